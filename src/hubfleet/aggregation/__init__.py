@@ -1,0 +1,1 @@
+"""The data path from a peer's update to the next model."""

@@ -1,0 +1,1 @@
+"""One instance of Paxos per round, and recovery after a start."""

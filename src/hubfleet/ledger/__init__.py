@@ -1,0 +1,1 @@
+"""Committed state: the roster, round records and update states."""

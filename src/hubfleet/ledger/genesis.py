@@ -1,0 +1,36 @@
+"""What every peer of a fleet is provisioned with: round 0 and the first roster."""
+
+from typing import Self
+
+import msgspec
+
+from hubfleet.ledger.record import EncodedRecord, ModelManifest, Record
+from hubfleet.ledger.roster import Roster
+from hubfleet.ledger.settled import SettledKeys
+from hubfleet.runtime.buffers import Buffer
+
+UNUSED_MARKER = "unused"
+"""An empty file in a provisioned data directory. A directory without it and without state was wiped."""
+
+
+class Genesis(msgspec.Struct, frozen=True):
+    fleet_id: bytes
+    roster: Roster
+    record: bytes
+    model_header: bytes
+    """The safetensors length prefix and JSON header, which every round's model file starts with."""
+
+    @classmethod
+    def create(
+        cls, fleet_id: bytes, roster: Roster, model: Buffer, chunk_size: int | None = None
+    ) -> Self:
+        """Describe a fleet whose round 0 is model, a valid safetensors file."""
+        record = Record(
+            round=0,
+            parent_hash=fleet_id,
+            model=ModelManifest.from_model(model, chunk_size),
+            roster_digest=roster.digest,
+            settled_digest=SettledKeys().digest,
+        )
+        header_size = 8 + int.from_bytes(model[:8], "little")
+        return cls(fleet_id, roster, EncodedRecord.encode(record).data, bytes(model[:header_size]))

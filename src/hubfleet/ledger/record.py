@@ -1,0 +1,154 @@
+"""The round record: the value that Paxos decides, and everything that it lists."""
+
+import hashlib
+import math
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Annotated, Self, TypeAlias
+
+import msgspec
+
+from hubfleet.ledger.bitmap import decode_bitmap
+from hubfleet.ledger.roster import PeerId
+from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests, compute_digest
+
+MAX_SAMPLE_COUNT = 2**40
+MIN_CHUNK_BYTES = 256 * 2**10
+MAX_CHUNK_BYTES = 2**20
+
+RoundNumber: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
+Digest: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE, max_length=DIGEST_SIZE)]
+UpdateKey: TypeAlias = tuple[PeerId, RoundNumber]
+"""The peer and the base round. At most one update per key is ever settled."""
+
+_UPDATE_ID_PATTERN = re.compile(r"(0|[1-9][0-9]{0,4})-(0|[1-9][0-9]{0,14})-([0-9a-f]{32})")
+
+
+class Update(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The identity of one update. The digest covers the delta and sample_count."""
+
+    peer: PeerId
+    base_round: RoundNumber
+    sample_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_COUNT)]
+    digest: Digest
+
+    @property
+    def key(self) -> UpdateKey:
+        return self.peer, self.base_round
+
+    @property
+    def id(self) -> str:
+        return f"{self.peer}-{self.base_round}-{self.digest.hex()}"
+
+
+def parse_update_key(update_id: str) -> UpdateKey | None:
+    """Return the key in update_id, or None if it is not an update id."""
+    match = _UPDATE_ID_PATTERN.fullmatch(update_id)
+    return (int(match[1]), int(match[2])) if match else None
+
+
+def compute_weight(sample_count: int, base_round: int, round_number: int) -> float:
+    """Return the weight in round_number of sample_count samples trained on base_round."""
+    staleness = round_number - 1 - base_round
+    return sample_count / math.sqrt(1 + staleness)
+
+
+class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The sample-weighted mean of updates and nested batches of one base round, summed in that order."""
+
+    updates: tuple[Update, ...] = ()
+    batches: "tuple[Batch, ...]" = ()
+
+    def iterate_updates(self) -> Iterator[Update]:
+        yield from self.updates
+        for batch in self.batches:
+            yield from batch.iterate_updates()
+
+
+class Rejection(msgspec.Struct, frozen=True, array_like=True):
+    update: Update
+    reason: str
+
+
+class ModelManifest(msgspec.Struct, frozen=True):
+    """Identifies a safetensors file, and verifies each chunk of it."""
+
+    sha256: bytes
+    size: int
+    chunk_size: Annotated[int, msgspec.Meta(ge=1)]
+    chunk_digests: tuple[Digest, ...]
+
+    @classmethod
+    def from_model(cls, model: Buffer, chunk_size: int | None = None) -> Self:
+        chunk_size = chunk_size or min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, len(model) // 64))
+        digests = tuple(compute_block_digests(model, chunk_size))
+        return cls(hashlib.sha256(model).digest(), len(model), chunk_size, digests)
+
+    def matches(self, model: Buffer) -> bool:
+        return tuple(compute_block_digests(model, self.chunk_size)) == self.chunk_digests
+
+
+class Record(msgspec.Struct, frozen=True, omit_defaults=True):
+    round: RoundNumber
+    parent_hash: bytes
+    model: ModelManifest
+    roster_digest: bytes
+    settled_digest: bytes
+    hubs: tuple[PeerId, ...] = ()
+    batches: tuple[Batch, ...] = ()
+    rejections: tuple[Rejection, ...] = ()
+    metrics: dict[str, float] = {}
+    present: bytes = b""
+    """Bitmap of the peers that answered the roll call. A hint for choosing peers, never a quorum."""
+    started: bytes = b""
+    """Bitmap of the peers known to have promised or voted in any round so far (rule S7)."""
+    archived_round_count: int = 0
+    """The archive holders have confirmed every round below this number (rule S9)."""
+
+
+_record_decoder = msgspec.msgpack.Decoder(Record)
+
+
+@dataclass(frozen=True)
+class EncodedRecord:
+    """A record with the bytes that define its hash. They are kept, never encoded again."""
+
+    data: bytes
+    hash: bytes
+    body: Record
+
+    @classmethod
+    def encode(cls, body: Record) -> Self:
+        data = msgspec.msgpack.encode(body)
+        return cls(data, compute_digest(data), body)
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        return cls(data, compute_digest(data), _record_decoder.decode(data))
+
+    @property
+    def round(self) -> int:
+        return self.body.round
+
+    @cached_property
+    def updates(self) -> list[Update]:
+        """The included updates."""
+        return [update for batch in self.body.batches for update in batch.iterate_updates()]
+
+    @cached_property
+    def present(self) -> int:
+        return decode_bitmap(self.body.present)
+
+
+@dataclass(frozen=True)
+class Commit:
+    """A decided record, with a bitmap of the quorum that was seen to vote for it."""
+
+    record: EncodedRecord
+    voters: int
+
+    @property
+    def round(self) -> int:
+        return self.record.round

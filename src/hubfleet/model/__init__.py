@@ -1,0 +1,1 @@
+"""Tensor layout and the arithmetic of aggregation."""

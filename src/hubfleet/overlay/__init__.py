@@ -1,0 +1,1 @@
+"""Long-lived links and the Elevator hub election."""

@@ -1,0 +1,1 @@
+"""The composition root of one peer, and its round driver."""

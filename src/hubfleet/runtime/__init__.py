@@ -1,0 +1,1 @@
+"""Task ownership, timers and byte types shared by every layer."""

@@ -1,0 +1,1 @@
+"""The disk interface and crash-safe files."""

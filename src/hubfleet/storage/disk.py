@@ -1,0 +1,52 @@
+"""The disk as a peer sees it. A directory implements it in production, memory in simulation."""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol, TypeVar
+
+from hubfleet.runtime.buffers import Buffer
+
+ResultT = TypeVar("ResultT")
+
+
+class Disk(Protocol):
+    """Files under one data directory, named by relative paths such as "rounds/x". The root is ".".
+
+    Every method but run blocks and may raise OSError, so call them inside run. A power loss may
+    drop any write before sync_file, and any create, rename or remove before sync_directory.
+    """
+
+    async def run(self, function: Callable[[], ResultT]) -> ResultT:
+        """Run blocking work (file operations, hashing, arithmetic) off the event loop.
+
+        Calls may run concurrently and finish in any order. Cancellation may not stop the function.
+        """
+
+    def make_directory(self, path: str) -> None:
+        """Create a directory unless it exists."""
+
+    def list_directory(self, path: str) -> list[str]:
+        """Return the names in a directory, sorted."""
+
+    def create(self, path: str) -> str:
+        """Create an empty file in place of any existing one, and return its identity."""
+
+    def get_identity(self, path: str) -> str:
+        """Return a value that survives rename and reboot, and differs for a copy of the file."""
+
+    def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
+        """Write buffers consecutively at offset of an existing file, extending it as needed."""
+
+    def read(self, path: str, offset: int = 0, size: int | None = None) -> bytes:
+        """Return size bytes from offset, or fewer at the end of the file. None reads to the end."""
+
+    def sync_file(self, path: str) -> None:
+        """Make the content of a file durable."""
+
+    def sync_directory(self, path: str) -> None:
+        """Make the names in a directory durable."""
+
+    def rename(self, source: str, target: str) -> None:
+        """Move a file atomically, replacing target."""
+
+    def remove(self, path: str) -> None:
+        """Remove a file if it exists."""

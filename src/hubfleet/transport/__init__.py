@@ -1,0 +1,1 @@
+"""Authenticated connections, framing, requests and flow control."""

@@ -1,0 +1,53 @@
+"""The network as a peer sees it. Mutual TLS implements it in production, virtual links in simulation."""
+
+from typing import Protocol
+
+from hubfleet.runtime.buffers import Buffer
+
+WIRE_VERSION = 1
+MAX_HEADER_BYTES = 8 * 2**20
+MAX_PAYLOAD_BYTES = 4 * 2**20
+
+
+class Connection(Protocol):
+    """An ordered, reliable stream of frames to one authenticated peer."""
+
+    @property
+    def peer_id(self) -> int:
+        """The id in the certificate of the other end."""
+
+    def send(self, header: bytes, payload: Buffer = b"") -> None:
+        """Queue one frame. Never raises: a closed or overflowing connection reports on_close.
+
+        The caller must not modify payload afterwards.
+        """
+
+    async def drain(self) -> None:
+        """Wait until the queued frames have been handed to the kernel, or the connection has closed."""
+
+    def close(self) -> None:
+        """Abort the connection. Idempotent. on_close follows from the event loop, never from this call."""
+
+
+class FrameHandler(Protocol):
+    """Receives the events of all connections, inbound and outbound."""
+
+    def on_frame(self, connection: Connection, header: Buffer, payload: Buffer) -> None:
+        """Handle one frame. The handler owns payload; header is valid only during the call."""
+
+    def on_close(self, connection: Connection) -> None:
+        """Called once for each connection that was established, whichever end closed it."""
+
+
+class Network(Protocol):
+    async def listen(self, handler: FrameHandler) -> None:
+        """Start accepting connections. Called once, before any connect."""
+
+    async def connect(self, peer_id: int, address: str) -> Connection:
+        """Dial address (host:port) and require the certificate of peer_id.
+
+        Raises OSError on failure. The caller applies a timeout by cancellation.
+        """
+
+    def close(self) -> None:
+        """Stop listening and abort every connection."""
