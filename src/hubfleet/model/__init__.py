@@ -1,1 +1,1 @@
-"""Tensor layout and the arithmetic of aggregation."""
+"""Tensor layout and arithmetic: model files, update vectors and their weighted sums."""

@@ -1,0 +1,139 @@
+"""Kernels on flat arrays.
+
+They work in blocks that fit the L2 cache and use only IEEE 754 basic operations in a fixed order (no BLAS,
+no fused multiply-add), so the same input gives the same bits on every peer.
+"""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from hubfleet.model.header import BFLOAT16, Array, DType
+
+BLOCK_LENGTH = 2**15
+FLOAT64_MAX = float(np.finfo(np.float64).max)
+FLOAT32_MAX = float(np.finfo(np.float32).max)
+BFLOAT16_MAX = (2 - 2.0**-7) * 2.0**127
+
+
+def iterate_blocks(length: int) -> Iterator[slice]:
+    for start in range(0, length, BLOCK_LENGTH):
+        yield slice(start, min(start + BLOCK_LENGTH, length))
+
+
+def allocate_buffer(size: int) -> memoryview:
+    """Return size writable bytes. Unlike a bytearray they are not zeroed, and may use huge pages."""
+    return np.empty(size, np.uint8).data
+
+
+def is_finite(values: Array) -> bool:
+    with np.errstate(invalid="ignore"):
+        return all(np.isfinite(values[block]).all() for block in iterate_blocks(len(values)))
+
+
+def measure_float32_norm(values: Array) -> float:
+    """Return the L2 norm, which is finite exactly if every value is."""
+    scratch = np.empty(min(len(values), BLOCK_LENGTH))
+    total = 0.0
+    with np.errstate(invalid="ignore"):
+        for block in iterate_blocks(len(values)):
+            squares = scratch[: block.stop - block.start]
+            squares[:] = values[block]
+            squares *= squares
+            total += float(squares.sum())
+    return math.sqrt(total)
+
+
+def measure_float64_norm(values: Array) -> float:
+    """Return the L2 norm of finite values, or infinity if float64 cannot represent it."""
+    norm = 0.0
+    for block in iterate_blocks(len(values)):
+        peak = float(np.abs(values[block]).max())
+        if peak > 0:
+            norm = math.hypot(norm, peak * math.sqrt(np.square(values[block] / peak).sum()))
+    return norm
+
+
+def accumulate_float32(total: Array, coefficient: float, values: Array, scratch: Array) -> None:
+    """Add coefficient * values to the float64 array total. scratch holds one float64 block."""
+    for block in iterate_blocks(len(values)):
+        products = scratch[: block.stop - block.start]
+        products[:] = values[block]
+        products *= coefficient
+        total[block] += products
+
+
+def accumulate_float64(total: Array, coefficient: float, values: Array) -> None:
+    """Add coefficient * values to total. Each step saturates, since opposite infinities would give NaN."""
+    with np.errstate(over="ignore"):
+        total += values * coefficient
+    total.clip(-FLOAT64_MAX, FLOAT64_MAX, out=total)
+
+
+def round_to_float32(total: Array, output: Array) -> None:
+    """Store the float64 array total in output, saturating."""
+    try:
+        with np.errstate(over="raise"):
+            output[:] = total
+    except FloatingPointError:
+        output[:] = total.clip(-FLOAT32_MAX, FLOAT32_MAX)
+
+
+def subtract_floats(values: Array, base: Array, output: Array) -> None:
+    """Store values - base in output, computed in the wider of the dtypes of values and output."""
+    dtype = np.float64 if max(values.itemsize, output.itemsize) > 4 else np.float32
+    with np.errstate(over="ignore", invalid="ignore"):
+        np.subtract(values, base, out=output, dtype=dtype)
+
+
+def add_floats(base: Array, delta: Array, output: Array) -> None:
+    """Store base + delta in output, saturating. Raises ValueError for a NaN."""
+    limit = BFLOAT16_MAX if base.dtype == BFLOAT16 else float(np.finfo(base.dtype).max)
+    scratch = None if base.dtype == delta.dtype else np.empty(min(len(base), BLOCK_LENGTH), delta.dtype)
+    with np.errstate(over="ignore", invalid="ignore"):
+        for block in iterate_blocks(len(base)):
+            total = output[block] if scratch is None else scratch[: block.stop - block.start]
+            np.add(base[block], delta[block], out=total, dtype=delta.dtype)
+            if not -limit <= total.min() <= total.max() <= limit:
+                if np.isnan(total).any():
+                    raise ValueError("the model or the delta contains a NaN")
+                total.clip(-limit, limit, out=total)
+            if scratch is not None:
+                output[block] = total
+
+
+def get_integer_range(dtype: DType) -> tuple[int, int]:
+    if dtype.kind == "b":
+        return 0, 1
+    limits = np.iinfo(dtype)
+    return int(limits.min), int(limits.max)
+
+
+def _get_bias(dtype: DType) -> np.uint64:
+    """Adding the bias modulo 2^64 maps the range of dtype, in order, to uint64 values from 0."""
+    return np.uint64(-get_integer_range(dtype)[0])
+
+
+def subtract_integers(values: Array, base: Array, output: Array) -> None:
+    """Store values - base in float64: the exact difference, rounded once. values fit the dtype of base."""
+    bias = _get_bias(base.dtype)
+    for block in iterate_blocks(len(base)):
+        new, old = values[block].astype(np.uint64) + bias, base[block].astype(np.uint64) + bias
+        magnitude = (np.maximum(new, old) - np.minimum(new, old)).astype(np.float64)
+        output[block] = np.where(new < old, -magnitude, magnitude)
+
+
+def add_integers(base: Array, delta: Array, output: Array) -> None:
+    """Store base + round(delta) in output, exactly and saturating. Raises ValueError for a NaN."""
+    minimum, maximum = get_integer_range(base.dtype)
+    bias, span = _get_bias(base.dtype), np.uint64(maximum - minimum)
+    for block in iterate_blocks(len(base)):
+        if np.isnan(delta[block]).any():
+            raise ValueError("the delta contains a NaN")
+        rounded = np.rint(np.abs(delta[block]))
+        overflows = rounded >= 2.0**64
+        magnitude = np.where(overflows, span, np.where(overflows, 0, rounded).astype(np.uint64))
+        old = base[block].astype(np.uint64) + bias
+        raised, lowered = old + np.minimum(magnitude, span - old), old - np.minimum(magnitude, old)
+        output[block] = np.where(delta[block] > 0, raised, lowered) - bias

@@ -1,0 +1,236 @@
+"""The mapping between a model file and a vector, and the arithmetic on both.
+
+A vector is a delta as flat bytes. The float64 section comes first and holds the float64, integer and bool
+tensors. The float32 section holds the float32, float16 and bfloat16 tensors. Each is in file order.
+"""
+
+import math
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from hubfleet.errors import InvalidUpdateError
+from hubfleet.model import arithmetic
+from hubfleet.model.header import Array, DType, FormatError, Tensor, is_float_dtype, parse_file, parse_header
+from hubfleet.runtime.buffers import Buffer
+
+_WIDE: DType = np.dtype("<f8")
+_NARROW: DType = np.dtype("<f4")
+
+
+@dataclass(frozen=True, slots=True)
+class _Segment:
+    """A range of the model file with one dtype, and its position in the vector."""
+
+    tensor: Tensor
+    is_float: bool
+    vector_dtype: DType
+    vector_offset: int
+
+    def get_delta(self, vector: Buffer) -> Array:
+        return np.frombuffer(vector, self.vector_dtype, self.tensor.element_count, self.vector_offset)
+
+
+class Layout:
+    """Immutable. Every method is blocking and thread-safe, and leaves its arguments unchanged."""
+
+    def __init__(self, header: bytes) -> None:
+        """header is the length prefix and the JSON header of a valid model file."""
+        parsed = parse_header(header)
+        self.header = header
+        self.model_size = parsed.file_size
+        self._segments: dict[str, _Segment] = {}
+        self.wide_size = self._append_section(parsed.tensors, _WIDE, 0)
+        self.vector_size = self._append_section(parsed.tensors, _NARROW, self.wide_size)
+        self._merged_segments = _merge_segments(self._segments.values())
+
+    def _append_section(self, tensors: Iterable[Tensor], vector_dtype: DType, offset: int) -> int:
+        for tensor in tensors:
+            is_float = is_float_dtype(tensor.dtype)
+            if vector_dtype == (_NARROW if is_float and tensor.dtype.itemsize <= 4 else _WIDE):
+                self._segments[tensor.name] = _Segment(tensor, is_float, vector_dtype, offset)
+                offset += tensor.element_count * vector_dtype.itemsize
+        return offset
+
+    def decode_weights(self, model: Buffer) -> dict[str, Array]:
+        """Return views of the tensors in model. They are writable if model is."""
+        self._check_model(model)
+        return {
+            name: segment.tensor.get_values(model).reshape(segment.tensor.shape)
+            for name, segment in self._segments.items()
+        }
+
+    def decode_delta_file(self, data: Buffer) -> Buffer:
+        """Convert a user's safetensors file of deltas to a vector. Raises InvalidUpdateError.
+
+        measure_norm, which every submission passes, is the check for NaN and infinity.
+        """
+        try:
+            tensors = {tensor.name: tensor for tensor in parse_file(data).tensors}
+        except FormatError as error:
+            raise InvalidUpdateError(f"the update is not a valid safetensors file: {error}") from None
+        self._check_names(tensors)
+        for name, segment in self._segments.items():
+            _check_tensor(segment, tensors[name].shape, tensors[name].dtype)
+            if segment.is_float and tensors[name].dtype.itemsize > segment.vector_dtype.itemsize:
+                raise _create_dtype_error(segment, tensors[name].dtype)
+        vector = arithmetic.allocate_buffer(self.vector_size)
+        for name, segment in self._segments.items():
+            delta = segment.get_delta(vector)
+            with np.errstate(invalid="ignore"):
+                delta[:] = tensors[name].get_values(data)
+            if segment.tensor.dtype.kind == "b":
+                _check_range(name, delta, -1, 1)
+        return vector
+
+    def subtract_weights(
+        self, weights: Mapping[str, Array], model: Buffer, output: memoryview | None = None
+    ) -> Buffer:
+        """Return the vector weights - model, in output if given. Raises InvalidUpdateError."""
+        self._check_model(model)
+        self._check_names(weights)
+        vector = arithmetic.allocate_buffer(self.vector_size) if output is None else output
+        for name, segment in self._segments.items():
+            if not isinstance(weights[name], np.ndarray | np.generic):
+                raise InvalidUpdateError(
+                    f"tensor {name!r} has type {type(weights[name]).__name__}, expected a NumPy array"
+                )
+            _check_tensor(segment, weights[name].shape, weights[name].dtype)
+            values, base = np.asarray(weights[name]).reshape(-1), segment.tensor.get_values(model)
+            if segment.is_float:
+                arithmetic.subtract_floats(values, base, segment.get_delta(vector))
+            else:
+                if values.dtype != base.dtype:
+                    _check_range(name, values, *arithmetic.get_integer_range(base.dtype))
+                arithmetic.subtract_integers(values, base, segment.get_delta(vector))
+        return vector
+
+    def measure_norm(self, vector: Buffer) -> float:
+        """Return the L2 norm of the floating-point tensors, saturated at the largest float64.
+
+        Raises InvalidUpdateError for a NaN, an infinity or a wrong size.
+        """
+        if len(vector) != self.vector_size:
+            raise InvalidUpdateError(f"the update has {len(vector)} bytes, expected {self.vector_size}")
+        wide, narrow = self.split_range(0, vector)
+        norm = arithmetic.measure_float32_norm(narrow)
+        if not (math.isfinite(norm) and arithmetic.is_finite(wide)):
+            name = next(
+                name
+                for name, segment in self._segments.items()
+                if not arithmetic.is_finite(segment.get_delta(vector))
+            )
+            raise InvalidUpdateError(f"tensor {name!r} contains a NaN or an infinity")
+        for segment in self._merged_segments:
+            if segment.tensor.dtype == _WIDE:
+                norm = math.hypot(norm, arithmetic.measure_float64_norm(segment.get_delta(vector)))
+        return min(norm, arithmetic.FLOAT64_MAX)
+
+    def count_range_values(self, offset: int, size: int) -> tuple[int, int]:
+        """Return the numbers of float64 and float32 values in a range of a vector. Raises ValueError."""
+        wide_size = min(size, max(0, self.wide_size - offset))
+        if not 0 <= offset <= offset + size <= self.vector_size or offset % 8 or wide_size % 8 or size % 4:
+            raise ValueError(
+                f"offset {offset} and size {size} are not an aligned range of {self.vector_size} bytes"
+            )
+        return wide_size // 8, (size - wide_size) // 4
+
+    def split_range(self, offset: int, data: Buffer) -> tuple[Array, Array]:
+        """Return views of the float64 and float32 values in data, the range of a vector from offset."""
+        wide_count, narrow_count = self.count_range_values(offset, len(data))
+        return (
+            np.frombuffer(data, _WIDE, wide_count),
+            np.frombuffer(data, _NARROW, narrow_count, wide_count * 8),
+        )
+
+    def sum_weighted(self, offset: int, terms: Iterable[tuple[float, Buffer]]) -> Buffer:
+        """Return the sum of coefficient * data, accumulated in float64 in the order of terms, saturating.
+
+        Each data is the same range of a finite vector, from offset. It is not used after the next term is
+        requested, so the caller may reuse one buffer. Raises ValueError for no terms or a wrong range.
+        """
+        result = None
+        for coefficient, data in terms:
+            wide, narrow = self.split_range(offset, data)
+            if result is None:
+                result = arithmetic.allocate_buffer(len(data))
+                wide_total, narrow_result = self.split_range(offset, result)
+                wide_total.fill(0)
+                narrow_total = np.zeros(len(narrow))
+                scratch = np.empty(min(len(narrow), arithmetic.BLOCK_LENGTH))
+            elif len(data) != len(result):
+                raise ValueError(f"a term has {len(data)} bytes, expected {len(result)}")
+            if len(wide):
+                arithmetic.accumulate_float64(wide_total, coefficient, wide)
+            arithmetic.accumulate_float32(narrow_total, coefficient, narrow, scratch)
+        if result is None:
+            raise ValueError("terms is empty")
+        arithmetic.round_to_float32(narrow_total, narrow_result)
+        return result
+
+    def apply_delta(self, model: Buffer, vector: Buffer) -> Buffer:
+        """Return the model file model + vector, saturating. Raises ValueError for a NaN or a wrong size."""
+        self._check_model(model)
+        if len(vector) != self.vector_size:
+            raise ValueError(f"vector has {len(vector)} bytes, expected {self.vector_size}")
+        result = arithmetic.allocate_buffer(self.model_size)
+        result[: len(self.header)] = self.header
+        for segment in self._merged_segments:
+            add = arithmetic.add_floats if segment.is_float else arithmetic.add_integers
+            add(
+                segment.tensor.get_values(model), segment.get_delta(vector), segment.tensor.get_values(result)
+            )
+        return result
+
+    def _check_model(self, model: Buffer) -> None:
+        if len(model) != self.model_size:
+            raise ValueError(f"model has {len(model)} bytes, expected {self.model_size}")
+
+    def _check_names(self, names: Collection[str]) -> None:
+        for name in self._segments:
+            if name not in names:
+                raise InvalidUpdateError(f"tensor {name!r} is missing")
+        for name in names:
+            if name not in self._segments:
+                raise InvalidUpdateError(f"tensor {name!r} is not in the model")
+
+
+def _merge_segments(segments: Iterable[_Segment]) -> list[_Segment]:
+    """Join adjacent tensors of one dtype, so that many small tensors cost the same as one large one."""
+    merged: list[_Segment] = []
+    for segment in segments:
+        last = merged[-1].tensor if merged else None
+        if last and last.dtype == segment.tensor.dtype and last.file_end == segment.tensor.file_offset:
+            count = last.element_count + segment.tensor.element_count
+            merged[-1] = replace(merged[-1], tensor=replace(last, shape=(count,), element_count=count))
+        else:
+            merged.append(segment)
+    return merged
+
+
+def _check_tensor(segment: _Segment, shape: tuple[int, ...], dtype: DType) -> None:
+    if shape != segment.tensor.shape:
+        raise InvalidUpdateError(
+            f"tensor {segment.tensor.name!r} has shape {shape}, expected {segment.tensor.shape}"
+        )
+    if segment.is_float:
+        is_compatible = is_float_dtype(dtype)
+    else:
+        is_compatible = dtype.kind in "iu" or dtype == segment.tensor.dtype
+    if not is_compatible:
+        raise _create_dtype_error(segment, dtype)
+
+
+def _create_dtype_error(segment: _Segment, dtype: DType) -> InvalidUpdateError:
+    return InvalidUpdateError(
+        f"tensor {segment.tensor.name!r} has dtype {dtype}, expected {segment.tensor.dtype}"
+    )
+
+
+def _check_range(name: str, values: Array, minimum: int, maximum: int) -> None:
+    for value in (int(values.min(initial=0)), int(values.max(initial=0))):
+        if not minimum <= value <= maximum:
+            raise InvalidUpdateError(
+                f"tensor {name!r} has the value {value}, expected {minimum} to {maximum}"
+            )

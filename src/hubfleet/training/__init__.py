@@ -1,0 +1,1 @@
+"""The Trainer protocol, the built-in trainers, the training loop and the PyTorch and Flower adapters."""

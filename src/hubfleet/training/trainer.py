@@ -1,0 +1,42 @@
+"""What a user implements to train on a peer."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, Protocol, TypeAlias
+
+from hubfleet.model.header import Array
+
+Weights: TypeAlias = Mapping[str, Array]
+"""A model's tensors by name."""
+
+
+@dataclass(frozen=True)
+class FitContext:
+    base_round: int
+    """The committed round that the weights are from."""
+    peer: str
+    site: str
+
+
+@dataclass(frozen=True)
+class FitResult:
+    weights: Weights
+    """The trained weights, not their difference, with the names and shapes of the model."""
+    sample_count: int
+    """The number of samples trained on, which weights the update. 0 skips the round."""
+    metrics: Mapping[str, float] = field(default_factory=dict)
+    """Each is averaged over the round's updates, weighted by sample_count."""
+
+
+class Trainer(Protocol):
+    """A trainer may also define get_initial_weights() -> Weights, which supplies round 0 for `cluster up`."""
+
+    def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
+        """Train on local data, or return None if there is no new data.
+
+        weights is a private, writable copy. fit may change it in place and return it.
+        """
+
+
+TrainerFactory: TypeAlias = Callable[[str, str, Mapping[str, Any]], Trainer]
+"""Called as factory(name, site, settings), where settings is the [trainer] table of peer.toml."""
