@@ -1,0 +1,1 @@
+"""The local launcher: many peer processes on one machine."""

@@ -1,0 +1,1 @@
+"""One peer as an operating system process: core, trainer and HTTP API."""

@@ -1,0 +1,26 @@
+"""Process-wide resource settings."""
+
+import functools
+import os
+import resource
+
+from threadpoolctl import threadpool_limits
+
+BLAS_THREAD_VARIABLE = "OPENBLAS_NUM_THREADS"
+
+
+def raise_file_limit() -> int:
+    """Raise the limit of open files to the hard limit, and return it."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    return hard_limit
+
+
+@functools.cache
+def limit_blas_threads() -> None:
+    """Limit the loaded BLAS libraries to one thread, unless OPENBLAS_NUM_THREADS is set.
+
+    The cache makes this do nothing in a forked child, where OpenBLAS would start one thread per core.
+    """
+    if BLAS_THREAD_VARIABLE not in os.environ:
+        threadpool_limits(1, user_api="blas")

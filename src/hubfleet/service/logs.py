@@ -1,0 +1,37 @@
+"""Structured logs: one JSON object per line on stderr."""
+
+import json
+import logging
+from datetime import UTC, datetime
+
+_STANDARD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
+
+
+class JsonFormatter(logging.Formatter):
+    """Writes the keys of a log call's `extra` as fields."""
+
+    def __init__(self, peer_name: str) -> None:
+        super().__init__()
+        self._peer_name = peer_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "peer": self._peer_name,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        fields |= {key: value for key, value in vars(record).items() if key not in _STANDARD_ATTRIBUTES}
+        if record.exc_info:
+            fields["traceback"] = self.formatException(record.exc_info)
+        return json.dumps(fields, default=str)
+
+
+def configure_logging(peer_name: str, level: str) -> None:
+    """Log hubfleet's messages from level, and those of libraries from WARNING."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter(peer_name))
+    logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
+    logging.getLogger("hubfleet").setLevel(level)
+    logging.captureWarnings(True)
