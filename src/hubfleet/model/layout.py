@@ -43,6 +43,8 @@ class Layout:
         self._segments: dict[str, _Segment] = {}
         self.wide_size = self._append_section(parsed.tensors, _WIDE, 0)
         self.vector_size = self._append_section(parsed.tensors, _NARROW, self.wide_size)
+        self.is_float32 = all(tensor.dtype == _NARROW for tensor in parsed.tensors)
+        """Whether a vector has the same layout as the model file after its header."""
         self._merged_segments = _merge_segments(self._segments.values())
 
     def _append_section(self, tensors: Iterable[Tensor], vector_dtype: DType, offset: int) -> int:

@@ -1,0 +1,101 @@
+"""One call of Trainer.fit, from a model file to a vector. Shared by the thread and the process executor."""
+
+import math
+import numbers
+import traceback
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Protocol
+
+from hubfleet.errors import HubfleetError, InvalidUpdateError
+from hubfleet.ledger.record import MAX_SAMPLE_COUNT
+from hubfleet.model.arithmetic import allocate_buffer
+from hubfleet.model.layout import Layout
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.training.trainer import FitContext, FitResult, Trainer
+
+MAX_ERROR_LENGTH = 1000
+
+
+class TrainerError(Exception):
+    """The trainer failed and has been discarded. The executor creates a new one for the next fit."""
+
+
+@dataclass(frozen=True)
+class LocalUpdate:
+    vector: Buffer
+    sample_count: int
+    metrics: dict[str, float]
+
+
+class Executor(Protocol):
+    """Runs a trainer outside the event loop."""
+
+    async def start(self) -> None:
+        """Create the trainer, unless it exists. Raises TrainerError."""
+
+    async def fit(self, model: Buffer, context: FitContext) -> LocalUpdate | None:
+        """Return None if the trainer has no new data. Raises TrainerError."""
+
+    async def stop(self) -> None:
+        """Discard the trainer."""
+
+
+def copy_model(model: Buffer) -> memoryview:
+    copy = allocate_buffer(len(model))
+    copy[:] = model
+    return copy
+
+
+def compute_update(
+    trainer: Trainer,
+    layout: Layout,
+    context: FitContext,
+    model: Buffer,
+    private_model: memoryview,
+    output: memoryview | None,
+) -> LocalUpdate | None:
+    """Let trainer change private_model, a copy of model, and return the difference, in output if given."""
+    result = trainer.fit(layout.decode_weights(private_model), context)
+    if result is None:
+        return None
+    if not isinstance(result, FitResult):
+        raise InvalidUpdateError(f"fit returned a {type(result).__name__}, expected a FitResult or None")
+    if (
+        not isinstance(result.sample_count, numbers.Integral)
+        or not 0 <= result.sample_count <= MAX_SAMPLE_COUNT
+    ):
+        raise InvalidUpdateError(
+            f"sample_count is {result.sample_count!r}, expected an integer from 0 to {MAX_SAMPLE_COUNT}"
+        )
+    if result.sample_count == 0:
+        return None
+    if not isinstance(result.weights, Mapping):
+        raise InvalidUpdateError(f"weights is a {type(result.weights).__name__}, expected a mapping")
+    metrics = _convert_metrics(result.metrics)
+    return LocalUpdate(
+        layout.subtract_weights(result.weights, model, output), int(result.sample_count), metrics
+    )
+
+
+def _convert_metrics(metrics: Mapping[str, float]) -> dict[str, float]:
+    """Omit non-finite values: a recall without positive samples is no reason to lose an update."""
+    converted = {}
+    for name, value in metrics.items():
+        try:
+            if math.isfinite(value):
+                converted[str(name)] = float(value)
+        except (TypeError, ValueError):
+            raise InvalidUpdateError(f"metric {name!r} is {value!r}, expected a number") from None
+    return converted
+
+
+def describe_error(error: BaseException) -> str:
+    """Return the message of error and, for an error of the user's code, its type and location."""
+    text = str(error)[:MAX_ERROR_LENGTH]
+    if not isinstance(error, HubfleetError):
+        frames = traceback.extract_tb(error.__traceback__)
+        location = f" ({frames[-1].filename}:{frames[-1].lineno})" if frames else ""
+        text = f"{type(error).__name__}: {text}{location}"
+    # A message that quotes a file name may contain surrogates, which no message format accepts.
+    return text.encode(errors="backslashreplace").decode()

@@ -1,0 +1,97 @@
+"""Resolves a trainer spec: `synthetic`, `noop` or MODULE:FACTORY.
+
+A user's module is imported only in child processes, never in a peer or in the launcher that forks peers.
+"""
+
+import importlib
+import importlib.machinery
+import importlib.util
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, cast
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.model.files import encode_weights, validate_model
+from hubfleet.training.noop import NoopTrainer
+from hubfleet.training.synthetic import SyntheticTrainer, create_initial_weights
+from hubfleet.training.trainer import Trainer, TrainerFactory
+
+BUILT_IN_FACTORIES: dict[str, TrainerFactory] = {"synthetic": SyntheticTrainer, "noop": NoopTrainer}
+INITIAL_MODEL_FILE = "model"
+INITIAL_ERROR_FILE = "error"
+
+
+def validate_trainer_spec(spec: str) -> None:
+    """Raise ConfigurationError if spec is malformed or its top-level module is missing. Runs no user code."""
+    if spec in BUILT_IN_FACTORIES:
+        return
+    module_name, _, factory_name = spec.partition(":")
+    if not all(part.isidentifier() for part in (*module_name.split("."), factory_name)):
+        raise ConfigurationError(
+            f"trainer {spec!r} is invalid: expected synthetic, noop or MODULE:FACTORY, "
+            "such as my_trainer:create_trainer for the file my_trainer.py"
+        )
+    package = module_name.partition(".")[0]
+    if not (importlib.machinery.PathFinder.find_spec(package, [os.getcwd()]) or _is_installed(package)):
+        raise ConfigurationError(
+            f"trainer {spec!r}: module {package!r} is neither installed "
+            f"nor in the working directory {os.getcwd()}"
+        )
+
+
+def _is_installed(package: str) -> bool:
+    return package in sys.modules or importlib.util.find_spec(package) is not None
+
+
+def load_trainer(spec: str, name: str, site: str, settings: Mapping[str, Any]) -> Trainer:
+    """Import the factory of spec into this process, and call it. Errors of the user's code propagate."""
+    validate_trainer_spec(spec)
+    if spec in BUILT_IN_FACTORIES:
+        return BUILT_IN_FACTORIES[spec](name, site, settings)
+    module_name, _, factory_name = spec.partition(":")
+    if os.getcwd() not in sys.path:
+        sys.path.insert(0, os.getcwd())
+    factory = getattr(importlib.import_module(module_name), factory_name, None)
+    if not callable(factory):
+        raise ConfigurationError(f"module {module_name!r} has no callable named {factory_name!r}")
+    trainer = factory(name, site, settings)
+    if not callable(getattr(trainer, "fit", None)):
+        raise ConfigurationError(f"{spec} returned a {type(trainer).__name__}, which has no fit method")
+    return cast(Trainer, trainer)
+
+
+def build_child_command(module_name: str, *arguments: str | int) -> list[str]:
+    """-P keeps files in the working directory from shadowing the modules that hubfleet imports."""
+    return [sys.executable, "-P", "-u", "-m", module_name, *map(str, arguments)]
+
+
+def create_initial_model(
+    trainer_spec: str, parameter_count: int, seed: int = 0, name: str = "peer-0", site: str = "site-0"
+) -> bytes:
+    """Return round 0: the trainer's get_initial_weights() if it has that method, else the synthetic model.
+
+    A custom trainer is created for the peer name in site, with empty settings. Raises ConfigurationError.
+    """
+    validate_trainer_spec(trainer_spec)
+    if trainer_spec not in BUILT_IN_FACTORIES and (model := _read_custom_model(trainer_spec, name, site)):
+        validate_model(model)
+        return model
+    if parameter_count < 1:
+        raise ConfigurationError(f"parameter_count is {parameter_count}, expected at least 1")
+    return encode_weights(create_initial_weights(parameter_count, seed))
+
+
+def _read_custom_model(spec: str, name: str, site: str) -> bytes | None:
+    with tempfile.TemporaryDirectory(prefix="hubfleet-") as directory:
+        command = build_child_command("hubfleet.training.initial_weights", spec, name, site, directory)
+        # The user's prints go to stderr, since stdout may carry JSON.
+        exit_code = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=2, check=False).returncode
+        model_path, error_path = Path(directory, INITIAL_MODEL_FILE), Path(directory, INITIAL_ERROR_FILE)
+        if exit_code:
+            cause = error_path.read_text("utf-8") if error_path.exists() else f"exit code {exit_code}"
+            raise ConfigurationError(f"trainer {spec!r} cannot be created: {cause}")
+        return model_path.read_bytes() if model_path.exists() else None

@@ -1,0 +1,120 @@
+"""The training loop of a peer: wait for a round, fit, and submit the update."""
+
+import asyncio
+import functools
+import logging
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any, TypeVar
+
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.peer.peer import Peer
+from hubfleet.training.fitting import Executor, TrainerError
+from hubfleet.training.loader import BUILT_IN_FACTORIES, load_trainer, validate_trainer_spec
+from hubfleet.training.process_executor import ProcessExecutor
+from hubfleet.training.thread_executor import ThreadExecutor
+from hubfleet.training.trainer import FitContext
+
+MIN_RESTART_DELAY_SECONDS = 1.0
+MAX_RESTART_DELAY_SECONDS = 60.0
+MIN_RETRY_DELAY_SECONDS = 0.1
+MAX_RETRY_DELAY_SECONDS = 5.0
+
+_logger = logging.getLogger(__name__)
+_Result = TypeVar("_Result")
+
+
+class TrainingRunner:
+    """A failure of the trainer skips rounds and sets error. It never ends run()."""
+
+    def __init__(
+        self,
+        peer: Peer,
+        trainer_spec: str,
+        name: str,
+        site: str,
+        settings: Mapping[str, Any],
+        on_submit: Callable[[int], None] | None = None,
+    ) -> None:
+        """on_submit receives the base round of each update before it is submitted.
+
+        Raises ConfigurationError for an invalid trainer_spec or settings.
+        """
+        validate_trainer_spec(trainer_spec)
+        self.error: str | None = None
+        """The last failure, until a round succeeds."""
+        self._peer = peer
+        self._name = name
+        self._site = site
+        self._on_submit = on_submit
+        self._restart_delay = MIN_RESTART_DELAY_SECONDS
+        self._restart_time = float("-inf")
+        self._executor: Executor
+        if trainer_spec in BUILT_IN_FACTORIES:
+            create_trainer = functools.partial(load_trainer, trainer_spec, name, site, settings)
+            self._executor = ThreadExecutor(create_trainer, peer.layout)
+        else:
+            self._executor = ProcessExecutor(trainer_spec, name, site, settings, peer.layout)
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        try:
+            try:
+                await self._executor.start()
+            except TrainerError as error:
+                self._delay_restart(error)
+            base_round = -1
+            while True:
+                base_round = await self._peer.wait_for_training(base_round)
+                if not await self._contribute_update(base_round):
+                    self._peer.skip_round(base_round)
+        finally:
+            await self._executor.stop()
+
+    async def _contribute_update(self, base_round: int) -> bool:
+        """Return whether an update for base_round was acknowledged."""
+        if asyncio.get_running_loop().time() < self._restart_time:
+            return False
+        try:
+            # No variable holds the model, so that the executor can release it before the trainer runs.
+            update = await self._executor.fit(
+                await self._peer.get_model(base_round), FitContext(base_round, self._name, self._site)
+            )
+            self._restart_delay = MIN_RESTART_DELAY_SECONDS
+            if update:
+                if self._on_submit:
+                    self._on_submit(base_round)
+                await _retry_while_unavailable(
+                    lambda: self._peer.submit_update(
+                        base_round, update.sample_count, update.vector, update.metrics
+                    )
+                )
+        except TrainerError as error:
+            self._delay_restart(error)
+        except (ConflictError, InvalidUpdateError) as error:
+            self._report_error(f"the update for base round {base_round} was refused: {error}")
+        except (NotFoundError, UnavailableError) as error:
+            self._report_error(f"the model of round {base_round} cannot be read: {error}")
+        else:
+            self.error = None
+            return update is not None
+        return False
+
+    def _delay_restart(self, error: TrainerError) -> None:
+        self._report_error(f"the trainer failed: {error}")
+        self._restart_time = asyncio.get_running_loop().time() + self._restart_delay
+        self._restart_delay = min(2 * self._restart_delay, MAX_RESTART_DELAY_SECONDS)
+
+    def _report_error(self, message: str) -> None:
+        self.error = message
+        _logger.error("%s", message)
+
+
+async def _retry_while_unavailable(call: Callable[[], Awaitable[_Result]]) -> _Result:
+    delay = MIN_RETRY_DELAY_SECONDS
+    while True:
+        try:
+            return await call()
+        except UnavailableError as error:
+            _logger.info("retrying the update in %.1f s: %s", delay, error)
+        await asyncio.sleep(delay)
+        delay = min(2 * delay, MAX_RETRY_DELAY_SECONDS)

@@ -1,0 +1,66 @@
+"""The process that runs a user's trainer. Arguments: PARENT_PID SOCKET_FD MODEL_FD VECTOR_FD."""
+
+import contextlib
+import ctypes
+import faulthandler
+import mmap
+import os
+import signal
+import socket
+import sys
+import tomllib
+import traceback
+from pathlib import Path
+
+import msgspec
+
+from hubfleet.model.layout import Layout
+from hubfleet.training.fitting import compute_update, copy_model, describe_error
+from hubfleet.training.loader import load_trainer
+from hubfleet.training.worker_messages import LENGTH_SIZE, Failed, Fit, Fitted, Ready, Start, encode_message
+
+_PR_SET_PDEATHSIG = 1
+
+
+def run_worker(parent_pid: int, socket_fd: int, model_fd: int, vector_fd: int) -> None:
+    # The kernel delivers this signal even while the trainer holds the GIL.
+    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)):
+        raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
+    if os.getppid() != parent_pid:
+        return
+    # Makes the kernel's OOM killer choose the trainer before the peer. /proc may be read-only.
+    with contextlib.suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    faulthandler.enable()
+    for descriptor in (socket_fd, model_fd, vector_fd):
+        os.set_inheritable(descriptor, False)
+    connection = socket.socket(fileno=socket_fd)
+    try:
+        _serve_requests(connection, model_fd, vector_fd)
+    except BaseException as error:
+        traceback.print_exc()
+        connection.sendall(encode_message(Failed(describe_error(error))))
+
+
+def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) -> None:
+    stream = connection.makefile("rb")
+
+    def read_message() -> bytes:
+        return stream.read(int.from_bytes(stream.read(LENGTH_SIZE), "little"))
+
+    start = msgspec.msgpack.decode(read_message(), type=Start)
+    layout = Layout(start.model_header)
+    model = memoryview(mmap.mmap(model_fd, layout.model_size, access=mmap.ACCESS_READ))
+    vector = memoryview(mmap.mmap(vector_fd, layout.vector_size))
+    trainer = load_trainer(start.trainer_spec, start.name, start.site, tomllib.loads(start.settings_toml))
+    connection.sendall(encode_message(Ready()))
+    while message := read_message():
+        context = msgspec.msgpack.decode(message, type=Fit).context
+        update = compute_update(trainer, layout, context, model, copy_model(model), vector)
+        connection.sendall(
+            encode_message(Fitted(update.sample_count, update.metrics) if update else Fitted())
+        )
+
+
+if __name__ == "__main__":
+    run_worker(*map(int, sys.argv[1:]))
