@@ -1,0 +1,152 @@
+"""Writes a new fleet: admin/ and one directory under peers/ for each inventory row."""
+
+import contextlib
+import itertools
+import os
+import secrets
+import shutil
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+import tomli_w
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
+from hubfleet.ledger.roster import Member, Roster, Settings
+from hubfleet.model.files import validate_model
+from hubfleet.provisioning.credentials import CertificateAuthority
+from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
+from hubfleet.provisioning.validation import InventoryRow, validate_rows, validate_settings
+from hubfleet.transport.address import ALL_INTERFACES, is_ip_address, parse_address
+
+STAGING_NAME = ".incomplete"
+_FLEET_ID_BYTES = 16
+_API_PORT_RANGES = (range(20000, 32768), range(1024, 20000), range(32768, 65536))
+"""In order of preference. Linux's ephemeral ports start at 32768."""
+_SECRET_MODE, _PUBLIC_MODE, _IMMUTABLE_MODE = 0o600, 0o644, 0o444
+
+
+def create_fleet(
+    rows: Sequence[InventoryRow], model: bytes, settings: Settings, output_directory: Path
+) -> None:
+    """Provision one peer per row, with the row's index as its id and model as round 0.
+
+    output_directory must be missing or empty. A failure raises ConfigurationError and leaves no fleet.
+    """
+    roster = build_roster(rows, settings)
+    validate_model(model)
+    configs = _build_configs(rows)
+    genesis = Genesis.create(secrets.token_bytes(_FLEET_ID_BYTES), roster, model)
+    try:
+        with _stage_fleet(output_directory) as staging_directory:
+            _write_fleet(staging_directory, configs, genesis, model)
+    except OSError as error:
+        raise ConfigurationError(f"cannot write the fleet to {output_directory}: {error}") from error
+
+
+def build_roster(rows: Sequence[InventoryRow], settings: Settings) -> Roster:
+    """Validate rows and settings. A link rate given in any row of a site applies to the whole site."""
+    validate_rows(rows)
+    validate_settings(settings, len(rows))
+    uplinks = {row.site: float(row.uplink_mbit) for row in rows if row.uplink_mbit}
+    downlinks = {row.site: float(row.downlink_mbit) for row in rows if row.downlink_mbit}
+    members = tuple(
+        Member(peer_id, row.name, row.site, row.address, uplinks.get(row.site), downlinks.get(row.site))
+        for peer_id, row in enumerate(rows)
+    )
+    # Decoding converts int seconds to float, so that the digest equals the one that each peer computes.
+    return msgspec.msgpack.decode(Roster(members, settings).encoded, type=Roster)
+
+
+def _build_configs(rows: Sequence[InventoryRow]) -> list[PeerConfig]:
+    used_ports = {
+        parse_address(address)[1]
+        for row in rows
+        for address in (row.address, row.api_address, row.listen_address)
+        if address
+    }
+    free_ports = [port for port in itertools.chain(*_API_PORT_RANGES) if port not in used_ports]
+    if not free_ports:
+        raise ConfigurationError("the inventory uses every port, so none is left for api_address")
+    # Ports repeat only in a fleet that could not run on one machine anyway.
+    api_ports = itertools.cycle(free_ports)
+    return [
+        PeerConfig(
+            name=row.name,
+            site=row.site,
+            peer_id=peer_id,
+            listen_address=row.listen_address or _choose_listen_address(row.address),
+            api_address=row.api_address or f"127.0.0.1:{next(api_ports)}",
+        )
+        for peer_id, row in enumerate(rows)
+    ]
+
+
+def _choose_listen_address(address: str) -> str:
+    """A box often resolves its own host name to loopback, where no other peer would reach it."""
+    host, port = parse_address(address)
+    return address if is_ip_address(host) or host == "localhost" else f"{ALL_INTERFACES}:{port}"
+
+
+@contextlib.contextmanager
+def _stage_fleet(output_directory: Path) -> Iterator[Path]:
+    """Yield a directory whose content moves to output_directory on success and is removed on failure.
+
+    It is inside output_directory, which may be a mount point. Creating it excludes a concurrent init.
+    """
+    staging_directory = output_directory / STAGING_NAME
+    with contextlib.ExitStack() as rollback:
+        if not output_directory.exists():
+            output_directory.mkdir(parents=True)
+            rollback.callback(_remove_if_empty, output_directory)
+        if staging_directory.exists():
+            raise ConfigurationError(
+                f"another init is writing to {output_directory}, or one was killed; "
+                f"if none is running, remove {output_directory}"
+            )
+        staging_directory.mkdir(mode=0o700)
+        rollback.callback(shutil.rmtree, staging_directory, ignore_errors=True)
+        if os.listdir(output_directory) != [STAGING_NAME]:
+            raise ConfigurationError(f"{output_directory} is not empty, and init never overwrites a fleet")
+        yield staging_directory
+        for name in ("admin", "peers"):
+            (staging_directory / name).rename(output_directory / name)
+            rollback.callback(shutil.rmtree, output_directory / name, ignore_errors=True)
+        staging_directory.rmdir()
+        rollback.pop_all()
+
+
+def _remove_if_empty(directory: Path) -> None:
+    with contextlib.suppress(OSError):
+        directory.rmdir()
+
+
+def _write_fleet(directory: Path, configs: Sequence[PeerConfig], genesis: Genesis, model: bytes) -> None:
+    authority = CertificateAuthority.create(genesis.fleet_id)
+    authority_certificate = authority.encode_certificate()
+    admin = PeerDirectory(directory / "admin")  # The files that peers also have are named alike.
+    admin.path.mkdir(mode=0o700)
+    _write_file(admin.path / "ca.key", authority.encode_key(), _SECRET_MODE)
+    _write_file(admin.ca_path, authority_certificate, _PUBLIC_MODE)
+    _write_file(admin.genesis_path, msgspec.msgpack.encode(genesis), _IMMUTABLE_MODE)
+    _write_file(admin.initial_model_path, model, _IMMUTABLE_MODE)
+    (directory / "peers").mkdir()
+    for config in configs:
+        peer = PeerDirectory(directory / "peers" / config.name)
+        credentials = authority.issue_credentials(config.peer_id)
+        peer.path.mkdir(mode=0o700)
+        _write_file(peer.config_path, tomli_w.dumps(msgspec.to_builtins(config)).encode(), _PUBLIC_MODE)
+        _write_file(peer.ca_path, authority_certificate, _PUBLIC_MODE)
+        _write_file(peer.certificate_path, credentials.encode_certificate(), _PUBLIC_MODE)
+        _write_file(peer.key_path, credentials.encode_key(), _SECRET_MODE)
+        _write_file(peer.token_path, secrets.token_hex(32).encode(), _SECRET_MODE)
+        os.link(admin.genesis_path, peer.genesis_path)
+        os.link(admin.initial_model_path, peer.initial_model_path)
+        peer.data_path.mkdir(mode=0o700)
+        _write_file(peer.data_path / UNUSED_MARKER, b"", _SECRET_MODE)
+
+
+def _write_file(path: Path, data: bytes, mode: int) -> None:
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+        file.write(data)

@@ -1,0 +1,100 @@
+"""The layout of the self-contained directory that one peer runs from."""
+
+import contextlib
+import fcntl
+import os
+import tomllib
+from collections.abc import Iterator
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.roster import PeerId
+from hubfleet.transport.address import parse_address
+
+
+class PeerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The content of peer.toml."""
+
+    name: str
+    site: str
+    peer_id: PeerId
+    listen_address: str
+    api_address: str
+    trainer_settings: dict[str, Any] = msgspec.field(default_factory=dict, name="trainer")
+
+    def __post_init__(self) -> None:
+        for key in ("listen_address", "api_address"):
+            try:
+                parse_address(getattr(self, key))
+            except ValueError as error:
+                raise ValueError(f"{key}: {error}") from error
+
+
+class PeerDirectory:
+    """Files are read on demand. A missing or invalid one raises ConfigurationError."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = Path(path)
+        self.config_path = self.path / "peer.toml"
+        self.ca_path = self.path / "ca.crt"
+        self.certificate_path = self.path / "peer.crt"
+        self.key_path = self.path / "peer.key"
+        self.token_path = self.path / "api.token"
+        self.genesis_path = self.path / "genesis.msgpack"
+        self.initial_model_path = self.path / "initial.safetensors"
+        self.data_path = self.path / "data"
+
+    @cached_property
+    def config(self) -> PeerConfig:
+        with _translate_errors(self.config_path):
+            return msgspec.convert(tomllib.loads(self.config_path.read_text("utf-8-sig")), PeerConfig)
+
+    def read_token(self) -> str:
+        with _translate_errors(self.token_path):
+            token = self.token_path.read_text("utf-8-sig").strip()
+        if not token:
+            raise ConfigurationError(f"{self.token_path} is empty")
+        return token
+
+    def read_genesis(self) -> Genesis:
+        with _translate_errors(self.genesis_path):
+            return msgspec.msgpack.decode(self.genesis_path.read_bytes(), type=Genesis)
+
+    def read_initial_model(self) -> bytes:
+        with _translate_errors(self.initial_model_path):
+            return self.initial_model_path.read_bytes()
+
+    @contextlib.contextmanager
+    def lock(self) -> Iterator[None]:
+        """Exclude other processes. The lock is on the directory itself, so a crash leaves no stale file."""
+        with _translate_errors(self.path):
+            descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise ConfigurationError(
+                    f"the peer directory {self.path} is already in use by another process"
+                ) from None
+            yield
+        finally:
+            os.close(descriptor)
+
+
+@contextlib.contextmanager
+def _translate_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (FileNotFoundError, NotADirectoryError) as error:
+        raise ConfigurationError(
+            f"{path} does not exist; expected a directory such as fleet/peers/NAME from `hubfleet init`"
+        ) from error
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+    except (ValueError, msgspec.DecodeError) as error:
+        raise ConfigurationError(f"{path} is invalid: {error}") from error

@@ -1,0 +1,150 @@
+"""The rules that an inventory and the fleet's settings must satisfy."""
+
+import math
+import re
+import unicodedata
+from collections.abc import Hashable, Iterator, Sequence
+from dataclasses import dataclass
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.roster import MAX_PEER_ID, MIN_QUORUM_SIZE, Settings
+from hubfleet.transport.address import ALL_INTERFACES, parse_address
+
+CATCH_UP_SECONDS = 60.0
+"""Promise P4."""
+COMMIT_INTERVAL_SECONDS = 600.0
+"""Promise P5."""
+MAX_NAME_LENGTH = 63
+MAX_STALENESS = 2**20
+RATE_COLUMNS = ("uplink_mbit", "downlink_mbit")
+_MIN_RATE_MBIT, _MAX_RATE_MBIT = 0.001, 10_000_000
+_NAME_PATTERN = re.compile(r"\w[\w.-]*")
+_WILDCARD_HOSTS = (ALL_INTERFACES, "0.0.0.0", "::")
+
+
+@dataclass(frozen=True)
+class InventoryRow:
+    """One peer. The link rates are those of its site."""
+
+    name: str
+    site: str
+    address: str
+    api_address: str | None = None
+    uplink_mbit: float | None = None
+    downlink_mbit: float | None = None
+    listen_address: str | None = None
+
+
+class CellError(ConfigurationError):
+    def __init__(self, row_number: int, column: str, reason: object) -> None:
+        super().__init__(f"row {row_number}, column {column}: {reason}")
+
+
+def validate_rows(rows: Sequence[InventoryRow], row_numbers: Sequence[int] | None = None) -> None:
+    """Raise ConfigurationError for the first invalid row. row_numbers defaults to 1, 2, 3, ..."""
+    first_uses: dict[tuple[str, Hashable], tuple[int, object]] = {}
+    for row_number, row in zip(row_numbers or range(1, len(rows) + 1), rows, strict=True):
+        _validate_cells(row, row_number)
+        for column, key in _iterate_keys(row):
+            value = getattr(row, column)
+            first_number, first_value = first_uses.setdefault((column, key), (row_number, value))
+            if first_number == row_number:
+                continue
+            if column in ("name", "address"):
+                reason = f"{value!r} duplicates {first_value!r} in row {first_number}"
+            elif value == first_value:
+                continue
+            elif column == "site":
+                reason = f"{value!r} is spelled {first_value!r} in row {first_number}; use one spelling"
+            else:
+                reason = (
+                    f"{value:g} conflicts with {first_value:g} in row {first_number}; "
+                    f"the peers of site {row.site!r} share one link"
+                )
+            raise CellError(row_number, column, reason)
+    if not MIN_QUORUM_SIZE <= len(rows) <= MAX_PEER_ID + 1:
+        raise ConfigurationError(
+            f"a fleet needs at least {MIN_QUORUM_SIZE} peers and at most {MAX_PEER_ID + 1}, "
+            f"but the inventory has {len(rows)}"
+        )
+
+
+def _iterate_keys(row: InventoryRow) -> Iterator[tuple[str, Hashable]]:
+    """Yield each column that is compared between rows, with the key under which rows are compared."""
+    yield "name", _fold_text(row.name)
+    yield "address", parse_address(row.address)
+    yield "site", _fold_text(row.site)
+    for column in RATE_COLUMNS:
+        if getattr(row, column) is not None:
+            yield column, row.site
+
+
+def _fold_text(text: str) -> str:
+    return " ".join(unicodedata.normalize("NFKC", text).casefold().split())
+
+
+def _validate_cells(row: InventoryRow, row_number: int) -> None:
+    for column in ("name", "site", "address"):
+        if not getattr(row, column):
+            raise CellError(row_number, column, "the cell is empty")
+    for column in ("name", "site"):
+        if len(getattr(row, column)) > MAX_NAME_LENGTH:
+            raise CellError(row_number, column, f"the value is longer than {MAX_NAME_LENGTH} characters")
+    if not _NAME_PATTERN.fullmatch(row.name):
+        raise CellError(
+            row_number,
+            "name",
+            f"{row.name!r} is unsafe as a directory name; use letters, digits, '_', '.' and '-', "
+            "and do not start with '.' or '-'",
+        )
+    if not row.site.isprintable():
+        raise CellError(row_number, "site", f"{row.site!r} contains an unprintable character")
+    endpoints: dict[str, tuple[str, int]] = {}
+    for column in ("address", "listen_address", "api_address"):
+        if (address := getattr(row, column)) is not None:
+            try:
+                endpoints[column] = parse_address(address)
+            except ValueError as error:
+                raise CellError(row_number, column, error) from error
+    if endpoints["address"][0] in _WILDCARD_HOSTS:
+        reason = f"other peers cannot dial {row.address!r}; a wildcard belongs in listen_address"
+        raise CellError(row_number, "address", reason)
+    if "api_address" in endpoints:
+        api_host, api_port = endpoints["api_address"]
+        host, port = endpoints.get("listen_address", endpoints["address"])
+        if api_host == ALL_INTERFACES:
+            raise CellError(row_number, "api_address", "write 0.0.0.0 or [::] instead of '*'")
+        if api_port == port and (api_host == host or api_host in _WILDCARD_HOSTS or host in _WILDCARD_HOSTS):
+            raise CellError(row_number, "api_address", f"the peer protocol already uses port {port}")
+    for column in RATE_COLUMNS:
+        rate = getattr(row, column)
+        if rate is not None and not _MIN_RATE_MBIT <= rate <= _MAX_RATE_MBIT:
+            reason = f"{rate:g} is not between {_MIN_RATE_MBIT} and {_MAX_RATE_MBIT} Mbit/s"
+            raise CellError(row_number, column, reason)
+
+
+def validate_settings(settings: Settings, peer_count: int) -> None:
+    """Raise ConfigurationError naming the command-line option that is invalid."""
+    if not (math.isfinite(settings.round_period) and settings.round_period >= 0):
+        raise ConfigurationError(
+            f"--round-period must be finite and at least 0, not {settings.round_period:g}"
+        )
+    for option, seconds in (
+        ("--collect-timeout", settings.collect_timeout),
+        ("--heartbeat-interval", settings.heartbeat_interval),
+    ):
+        if not (math.isfinite(seconds) and seconds > 0):
+            raise ConfigurationError(f"{option} must be finite and greater than 0, not {seconds:g}")
+    if settings.failure_timeout >= CATCH_UP_SECONDS:
+        raise ConfigurationError(
+            f"--heartbeat-interval {settings.heartbeat_interval:g} makes failure detection take "
+            f"{settings.failure_timeout:g} s, which contradicts catching up within {CATCH_UP_SECONDS:g} s"
+        )
+    if settings.hub_count is not None and not 1 <= settings.hub_count <= peer_count:
+        raise ConfigurationError(
+            f"--hub-count must be between 1 and the number of peers ({peer_count}), not {settings.hub_count}"
+        )
+    if not 0 <= settings.max_staleness <= MAX_STALENESS:
+        raise ConfigurationError(
+            f"--max-staleness must be between 0 and {MAX_STALENESS}, not {settings.max_staleness}"
+        )

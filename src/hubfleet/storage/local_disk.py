@@ -1,0 +1,121 @@
+"""The production disk: one directory of a Linux file system."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import struct
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.storage.disk import ResultT
+from hubfleet.storage.worker_pool import WorkerPool
+
+MAX_THREAD_COUNT = 4
+_IOV_MAX = os.sysconf("SC_IOV_MAX")
+_LONG_SIZE = struct.calcsize("l")
+_FS_IOC_GETVERSION = 0x80007601 | _LONG_SIZE << 16  # _IOR('v', 1, long) in linux/fs.h
+_UNSUPPORTED_IOCTL_ERRORS = (errno.ENOTTY, errno.EOPNOTSUPP, errno.EINVAL, errno.ENOSYS)
+
+
+class LocalDisk:
+    """Implements disk.Disk under root, which is created if it is missing."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = str(root.absolute())
+        self._pool = WorkerPool(MAX_THREAD_COUNT)
+        if not root.is_dir():
+            root.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.sync_directory("..")
+
+    async def run(self, function: Callable[[], ResultT]) -> ResultT:
+        return await self._pool.submit(function)
+
+    def close(self) -> None:
+        """Block until the work passed to run has finished, and stop the threads."""
+        self._pool.close()
+
+    def make_directory(self, path: str) -> None:
+        Path(self._resolve_path(path)).mkdir(mode=0o700, exist_ok=True)
+
+    def list_directory(self, path: str) -> list[str]:
+        return sorted(os.listdir(self._resolve_path(path)))
+
+    def create(self, path: str) -> str:
+        self.remove(path)  # Truncating would keep the identity and destroy hard-linked backups.
+        with self._open_file(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL) as descriptor:
+            return _read_identity(descriptor)
+
+    def get_identity(self, path: str) -> str:
+        with self._open_file(path, os.O_RDONLY) as descriptor:
+            return _read_identity(descriptor)
+
+    def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
+        views = [memoryview(buffer) for buffer in buffers if len(buffer)]
+        index = 0
+        with self._open_file(path, os.O_WRONLY) as descriptor:
+            while index < len(views):
+                size = os.pwritev(descriptor, views[index : index + _IOV_MAX], offset)
+                if not size:
+                    raise OSError(errno.EIO, f"pwritev wrote no bytes at offset {offset}", path)
+                offset += size
+                while index < len(views) and size >= len(views[index]):
+                    size -= len(views[index])
+                    index += 1
+                if size:
+                    views[index] = views[index][size:]
+
+    def read(self, path: str, offset: int = 0, size: int | None = None) -> bytes:
+        with self._open_file(path, os.O_RDONLY) as descriptor:
+            remaining = os.fstat(descriptor).st_size - offset
+            if size is not None:
+                remaining = min(remaining, size)
+            parts = []
+            while remaining > 0 and (part := os.pread(descriptor, remaining, offset)):
+                parts.append(part)
+                offset += len(part)
+                remaining -= len(part)
+            return b"".join(parts)  # No copy for a single part.
+
+    def sync_file(self, path: str) -> None:
+        with self._open_file(path, os.O_RDONLY) as descriptor:
+            os.fsync(descriptor)
+
+    def sync_directory(self, path: str) -> None:
+        with self._open_file(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
+            os.fsync(descriptor)
+
+    def rename(self, source: str, target: str) -> None:
+        os.replace(self._resolve_path(source), self._resolve_path(target))
+
+    def remove(self, path: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(self._resolve_path(path))
+
+    def _resolve_path(self, path: str) -> str:
+        return f"{self._root}/{path}"
+
+    @contextlib.contextmanager
+    def _open_file(self, path: str, flags: int) -> Iterator[int]:
+        descriptor = os.open(self._resolve_path(path), flags, 0o600)
+        try:
+            yield descriptor
+        finally:
+            os.close(descriptor)
+
+
+def _read_identity(descriptor: int) -> str:
+    """Return INODE:GENERATION, or INODE on a file system without generations (tmpfs, overlayfs).
+
+    The generation distinguishes a restored copy that was given the original's inode number. st_dev and
+    st_ctime are excluded because a reboot can change the first and chown changes the second.
+    """
+    inode = os.fstat(descriptor).st_ino
+    try:
+        version = fcntl.ioctl(descriptor, _FS_IOC_GETVERSION, bytes(_LONG_SIZE))
+    except OSError as error:
+        if error.errno not in _UNSUPPORTED_IOCTL_ERRORS:
+            raise
+        return str(inode)
+    return f"{inode}:{struct.unpack_from('I', version)[0]}"

@@ -1,0 +1,246 @@
+"""The production network: mutual TLS 1.3 over TCP. This file listens, dials and authenticates."""
+
+import asyncio
+import errno
+import logging
+import os
+import resource
+import socket
+import ssl
+from pathlib import Path
+from typing import Any
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.transport.address import ALL_INTERFACES, parse_address
+from hubfleet.transport.network import Connection, FrameHandler
+from hubfleet.transport.tls_connection import TLS_RECORD_BYTES, TlsConnection
+from hubfleet.transport.tls_identity import create_context, get_peer_id
+
+MAX_INBOUND_CONNECTIONS = 2048
+HANDSHAKE_TIMEOUT_SECONDS = 20.0
+_NEXT_ADDRESS_TIMEOUT_SECONDS = 2.0
+"""How long one address of a host name is tried while it has further addresses."""
+_ACCEPT_RETRY_SECONDS = 1.0
+_WARNING_INTERVAL_SECONDS = 10.0
+_LISTEN_BACKLOG = 1024
+_SOCKET_OPTIONS = (
+    (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
+    # Bounds the unsent bytes in the kernel, so that drain() follows the link's rate.
+    (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 128 * 2**10),
+    # Releases the connections of a box that lost power, after two minutes.
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 6),
+)
+
+_logger = logging.getLogger(__name__)
+
+
+class TlsNetwork:
+    """Implements network.Network."""
+
+    def __init__(
+        self,
+        listen_address: str,
+        ca_path: Path,
+        certificate_path: Path,
+        key_path: Path,
+        *,
+        max_inbound_connections: int = MAX_INBOUND_CONNECTIONS,
+        handshake_timeout: float = HANDSHAKE_TIMEOUT_SECONDS,
+    ) -> None:
+        self._listen_address = listen_address
+        self._server_context = create_context(ca_path, certificate_path, key_path, is_server=True)
+        self._client_context = create_context(ca_path, certificate_path, key_path, is_server=False)
+        # Half of the descriptors stay available for the disk, the API and outbound connections.
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._max_inbound_connections = min(max_inbound_connections, descriptor_limit // 2)
+        self._handshake_timeout = handshake_timeout
+        self._receive_buffer = memoryview(bytearray(TLS_RECORD_BYTES))
+        self._listeners: list[socket.socket] = []
+        self._handshakes: set[asyncio.Task[None]] = set()
+        self._inbound: set[TlsConnection] = set()
+        self._outbound: set[TlsConnection] = set()
+        self._next_warning_time = 0.0
+        self._is_closed = False
+
+    async def listen(self, handler: FrameHandler) -> None:
+        self._handler = handler
+        self._loop = asyncio.get_running_loop()
+        try:
+            host, port = parse_address(self._listen_address)
+            if host == ALL_INTERFACES:
+                host = "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
+            endpoints = await self._resolve_host(host, port)
+            self._bind_listeners(endpoints)
+        except (OSError, ValueError) as error:
+            self.close()
+            raise ConfigurationError(f"cannot listen on {self._listen_address}: {error}") from error
+
+    async def connect(self, peer_id: int, address: str) -> Connection:
+        tls_socket = self._client_context.wrap_socket(
+            await self._dial_address(address), do_handshake_on_connect=False
+        )
+        try:
+            remote_id = await self._authenticate(tls_socket)
+            if remote_id != peer_id:
+                raise ConnectionError(f"{address} has the certificate of peer {remote_id}, not {peer_id}")
+            return self._add_connection(tls_socket, peer_id, self._outbound)
+        except BaseException as error:
+            tls_socket.close()
+            if isinstance(error, ssl.SSLCertVerificationError):
+                self._log_warning(f"{address} does not belong to this fleet: {error}")
+            raise
+
+    def close(self) -> None:
+        self._is_closed = True
+        while self._listeners:
+            listener = self._listeners.pop()
+            self._loop.remove_reader(listener.fileno())
+            listener.close()
+        for task in self._handshakes:
+            task.cancel()
+        for connection in (*self._inbound, *self._outbound):
+            connection.close()
+
+    async def _resolve_host(self, host: str, port: int) -> list[tuple[socket.AddressFamily, Any]]:
+        results = await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+        return list(dict.fromkeys((family, endpoint) for family, _, _, _, endpoint in results))
+
+    def _bind_listeners(self, endpoints: list[tuple[socket.AddressFamily, Any]]) -> None:
+        for index, (family, endpoint) in enumerate(endpoints):
+            try:
+                listener = socket.create_server(  # Sets SO_REUSEADDR.
+                    endpoint, family=family, backlog=_LISTEN_BACKLOG, dualstack_ipv6=endpoint[0] == "::"
+                )
+            except OSError as error:
+                # A host name may have addresses that this machine lacks, such as ::1 without IPv6.
+                has_alternative = self._listeners or index + 1 < len(endpoints)
+                if has_alternative and error.errno in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
+                    continue
+                raise
+            self._listeners.append(listener)
+            _configure_socket(listener)  # Accepted sockets inherit the options.
+            self._start_accepting(listener)
+
+    def _start_accepting(self, listener: socket.socket) -> None:
+        if not self._is_closed:
+            self._loop.add_reader(listener.fileno(), self._accept_connection, listener)
+
+    def _accept_connection(self, listener: socket.socket) -> None:
+        try:
+            tcp_socket, endpoint = listener.accept()
+        except (BlockingIOError, ConnectionAbortedError):
+            return
+        except OSError as error:  # Out of descriptors or memory: the listener would stay readable.
+            self._log_warning(f"cannot accept connections: {error}")
+            self._loop.remove_reader(listener.fileno())
+            self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._start_accepting, listener)
+            return
+        if len(self._inbound) + len(self._handshakes) >= self._max_inbound_connections:
+            tcp_socket.close()
+            self._log_warning(
+                f"refused {endpoint[0]}: reached the limit of {self._max_inbound_connections} "
+                "inbound connections"
+            )
+            return
+        tcp_socket.setblocking(False)
+        task = self._loop.create_task(self._serve_handshake(tcp_socket, endpoint[0]))
+        self._handshakes.add(task)
+        task.add_done_callback(self._handshakes.discard)
+        # A task that is cancelled before its first step runs no cleanup. A no-op after wrap_socket.
+        task.add_done_callback(lambda _: tcp_socket.close())
+
+    async def _serve_handshake(self, tcp_socket: socket.socket, remote_host: str) -> None:
+        try:
+            tls_socket = self._server_context.wrap_socket(
+                tcp_socket, server_side=True, do_handshake_on_connect=False
+            )
+            try:
+                self._add_connection(tls_socket, await self._authenticate(tls_socket), self._inbound)
+            except BaseException:
+                tls_socket.close()
+                raise
+        except (ssl.SSLEOFError, ssl.SSLZeroReturnError, ConnectionResetError, BrokenPipeError) as error:
+            _logger.debug("%s disconnected during the TLS handshake: %s", remote_host, error)
+        except OSError as error:
+            self._log_warning(f"refused {remote_host}: {error}")
+
+    async def _dial_address(self, address: str) -> socket.socket:
+        try:
+            *alternatives, last = await self._resolve_host(*parse_address(address))
+        except ValueError as error:
+            raise ConnectionError(f"cannot dial {address}: {error}") from error
+        for family, endpoint in alternatives:
+            try:
+                async with asyncio.timeout(_NEXT_ADDRESS_TIMEOUT_SECONDS):
+                    return await self._dial_endpoint(family, endpoint)
+            except OSError as error:
+                _logger.debug("cannot connect to %s at %s: %s", address, endpoint[0], error)
+        return await self._dial_endpoint(*last)
+
+    async def _dial_endpoint(self, family: socket.AddressFamily, endpoint: Any) -> socket.socket:
+        """Unlike uvloop's sock_connect, this does not resolve endpoint again in a thread pool."""
+        tcp_socket = socket.socket(family, socket.SOCK_STREAM)
+        try:
+            _configure_socket(tcp_socket)
+            code = tcp_socket.connect_ex(endpoint)
+            if code == errno.EINPROGRESS:
+                await self._wait_until_ready(tcp_socket, is_write=True)
+                code = tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            if code:
+                raise OSError(code, f"{os.strerror(code)}: {endpoint[0]} port {endpoint[1]}")
+        except BaseException:
+            tcp_socket.close()
+            raise
+        return tcp_socket
+
+    async def _authenticate(self, tls_socket: ssl.SSLSocket) -> int:
+        """Run the TLS handshake and return the remote peer id. Later bytes stay in the kernel."""
+        try:
+            async with asyncio.timeout(self._handshake_timeout):
+                while True:
+                    try:
+                        tls_socket.do_handshake()
+                        return get_peer_id(tls_socket)
+                    except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+                        is_write = isinstance(error, ssl.SSLWantWriteError)
+                    await self._wait_until_ready(tls_socket, is_write)
+        except TimeoutError:
+            raise TimeoutError(f"the TLS handshake took over {self._handshake_timeout:g} s") from None
+
+    async def _wait_until_ready(self, waiting_socket: socket.socket, is_write: bool) -> None:
+        loop, descriptor = self._loop, waiting_socket.fileno()
+        ready = asyncio.Event()
+        (loop.add_writer if is_write else loop.add_reader)(descriptor, ready.set)
+        try:
+            await ready.wait()
+        finally:
+            (loop.remove_writer if is_write else loop.remove_reader)(descriptor)
+
+    def _add_connection(
+        self, tls_socket: ssl.SSLSocket, peer_id: int, connections: set[TlsConnection]
+    ) -> TlsConnection:
+        if self._is_closed:
+            raise ConnectionAbortedError("the network is closed")
+        connection = TlsConnection(
+            tls_socket, peer_id, self._handler, self._receive_buffer, connections.discard
+        )
+        connections.add(connection)
+        connection.start()
+        return connection
+
+    def _log_warning(self, message: str) -> None:
+        """Rate-limited, since anyone who reaches the port can cause these."""
+        if self._loop.time() < self._next_warning_time:
+            _logger.debug("%s", message)
+        else:
+            self._next_warning_time = self._loop.time() + _WARNING_INTERVAL_SECONDS
+            _logger.warning("%s", message)
+
+
+def _configure_socket(tcp_socket: socket.socket) -> None:
+    tcp_socket.setblocking(False)
+    for level, option, value in _SOCKET_OPTIONS:
+        tcp_socket.setsockopt(level, option, value)

@@ -1,0 +1,189 @@
+"""Frames over one established, non-blocking TLS socket.
+
+The socket is driven by add_reader and add_writer, not by an asyncio transport: OpenSSL then decrypts
+straight into the payload's buffer, and no per-connection buffer grows (journal/transport.md).
+"""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
+
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.transport.framing import FrameDecoder, FramingError, encode_preamble, encode_prefix
+from hubfleet.transport.network import FrameHandler
+
+TLS_RECORD_BYTES = 16 * 2**10
+MAX_SEND_QUEUE_BYTES = 64 * 2**20
+_RECORDS_PER_CALLBACK = 64
+"""How many TLS records one connection reads or writes before the event loop serves the others."""
+
+_logger = logging.getLogger(__name__)
+
+
+class TlsConnection:
+    """Implements network.Connection. receive_buffer is scratch space shared by the loop's connections."""
+
+    def __init__(
+        self,
+        tls_socket: ssl.SSLSocket,
+        peer_id: int,
+        handler: FrameHandler,
+        receive_buffer: memoryview,
+        on_release: Callable[["TlsConnection"], None],
+    ) -> None:
+        self.peer_id = peer_id
+        self._socket = tls_socket
+        self._descriptor = tls_socket.fileno()
+        self._handler = handler
+        self._receive_buffer = receive_buffer
+        self._on_release = on_release
+        self._loop = asyncio.get_running_loop()
+        self._decoder: FrameDecoder | None = FrameDecoder(self._deliver_frame)
+        self._send_queue: deque[Buffer] = deque()
+        self._queued_bytes = 0
+        self._drain_waiters: list[asyncio.Future[None]] = []
+        self._is_closed = False
+        self._has_writer = False
+        self._is_read_scheduled = False
+
+    def start(self) -> None:
+        """Start reading, and send the preamble without waiting for the remote one."""
+        self._loop.add_reader(self._descriptor, self._read_records)
+        self._enqueue(encode_preamble())
+        self._write_records()
+
+    def send(self, header: bytes, payload: Buffer = b"") -> None:
+        if self._is_closed:
+            return
+        try:
+            start = encode_prefix(len(header), len(payload)) + header
+        except FramingError as error:
+            self._fail(logging.ERROR, f"cannot send: {error}")
+            return
+        frame_size = len(start) + len(payload)
+        if self._queued_bytes + frame_size > MAX_SEND_QUEUE_BYTES:
+            self._fail(logging.WARNING, f"the send queue exceeds {MAX_SEND_QUEUE_BYTES} bytes")
+            return
+        if frame_size <= TLS_RECORD_BYTES:
+            self._enqueue(start + payload)
+        else:
+            self._enqueue(start)
+            if payload:
+                self._enqueue(payload)
+        if not self._has_writer:
+            self._write_records()
+
+    async def drain(self) -> None:
+        if self._send_queue:
+            waiter = self._loop.create_future()
+            self._drain_waiters.append(waiter)
+            try:
+                await waiter
+            finally:
+                self._drain_waiters.remove(waiter)
+
+    def close(self) -> None:
+        if self._is_closed:
+            return
+        self._is_closed = True
+        self._loop.remove_reader(self._descriptor)
+        self._send_queue.clear()
+        self._finish_writing()
+        self._socket.close()
+        self._decoder = None  # Breaks the reference cycle, so a partial payload is freed at once.
+        self._on_release(self)
+        self._loop.call_soon(self._handler.on_close, self)
+
+    def _fail(self, level: int, reason: object) -> None:
+        _logger.log(level, "closing the connection to peer %d: %s", self.peer_id, reason)
+        self.close()
+
+    def _enqueue(self, data: Buffer) -> None:
+        self._send_queue.append(data)
+        self._queued_bytes += len(data)
+
+    def _write_records(self) -> None:
+        """Write from the head of the queue. OpenSSL requires the same bytes again after a blocked write."""
+        queue = self._send_queue
+        is_bulk = self._queued_bytes > TLS_RECORD_BYTES
+        try:
+            if is_bulk:  # Merges records into large TCP segments despite TCP_NODELAY.
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            try:
+                for _ in range(_RECORDS_PER_CALLBACK):
+                    if not queue:
+                        break
+                    data = queue[0]
+                    size = self._socket.write(data)
+                    self._queued_bytes -= size
+                    if size == len(data):
+                        queue.popleft()
+                    else:
+                        queue[0] = memoryview(data)[size:]
+            except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
+                pass
+            if is_bulk:
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+        except OSError as error:
+            self._fail(logging.DEBUG, error)
+            return
+        if not queue:
+            self._finish_writing()
+        elif not self._has_writer:
+            self._has_writer = True
+            self._loop.add_writer(self._descriptor, self._write_records)
+
+    def _finish_writing(self) -> None:
+        if self._has_writer:
+            self._has_writer = False
+            self._loop.remove_writer(self._descriptor)
+        for waiter in self._drain_waiters:
+            if not waiter.done():
+                waiter.set_result(None)
+
+    def _read_records(self) -> None:
+        """Read until the socket would block.
+
+        Never rely on another readiness event before that: after a TCP reset, uvloop calls the reader
+        once and stops polling, and data that OpenSSL has already decrypted raises no event.
+        """
+        read = self._socket.read
+        try:
+            for _ in range(_RECORDS_PER_CALLBACK):
+                decoder = self._decoder
+                if decoder is None:
+                    return
+                window = decoder.get_window()
+                size: int = read(TLS_RECORD_BYTES, window or self._receive_buffer)  # type: ignore[assignment]
+                if not size:
+                    self.close()
+                elif window:
+                    decoder.advance(size)
+                else:
+                    decoder.feed(self._receive_buffer[:size])
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            return
+        except (FramingError, ssl.SSLError) as error:
+            self._fail(logging.WARNING, error)
+        except OSError as error:
+            self._fail(logging.DEBUG, error)
+        else:
+            if not self._is_read_scheduled:
+                self._is_read_scheduled = True
+                self._loop.call_soon(self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        self._is_read_scheduled = False
+        self._read_records()
+
+    def _deliver_frame(self, header: Buffer, payload: Buffer) -> None:
+        if self._is_closed:
+            return
+        try:
+            self._handler.on_frame(self, header, payload)
+        except Exception:
+            _logger.exception("closing the connection to peer %d: the frame handler failed", self.peer_id)
+            self.close()

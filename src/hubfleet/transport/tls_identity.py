@@ -1,0 +1,46 @@
+"""Which certificates a peer trusts, and how a certificate names a peer."""
+
+import re
+import ssl
+from pathlib import Path
+from typing import Any
+
+from hubfleet.errors import ConfigurationError
+
+_COMMON_NAME_PATTERN = re.compile(r"peer-(0|[1-9][0-9]{0,4})")
+
+
+def format_common_name(peer_id: int) -> str:
+    return f"peer-{peer_id}"
+
+
+def get_peer_id(tls_socket: ssl.SSLSocket) -> int:
+    """Return the id in the verified certificate of the remote end. Raises ConnectionError without one."""
+    certificate: Any = tls_socket.getpeercert() or {}
+    attributes = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
+    common_name = attributes.get("commonName", "")
+    match = _COMMON_NAME_PATTERN.fullmatch(common_name)
+    if not match:
+        raise ConnectionError(f"the certificate's common name {common_name!r} is not a peer id")
+    return int(match[1])
+
+
+def create_context(ca_path: Path, certificate_path: Path, key_path: Path, is_server: bool) -> ssl.SSLContext:
+    """Return a TLS 1.3 context that requires a certificate from the fleet's CA and trusts no other CA."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False  # The peer id is checked instead, so an address can change.
+    context.verify_mode = ssl.CERT_REQUIRED
+    if is_server:
+        context.num_tickets = 0
+    try:
+        context.load_verify_locations(ca_path)
+    except OSError as error:
+        raise ConfigurationError(f"cannot load the CA certificate {ca_path}: {error}") from error
+    try:
+        context.load_cert_chain(certificate_path, key_path)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot load the certificate {certificate_path} with the key {key_path}: {error}"
+        ) from error
+    return context
