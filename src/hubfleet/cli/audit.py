@@ -1,0 +1,81 @@
+"""The audit command: check the promises of a live fleet without changing it."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from hubfleet.api.client import Client
+from hubfleet.audit.live import AuditReport, run_audit
+from hubfleet.errors import ConfigurationError
+from hubfleet.provisioning.peer_directory import PeerDirectory
+
+_MAX_LISTED_PEERS = 10
+
+
+def audit_fleet(
+    peer_directory: Annotated[
+        list[Path] | None, typer.Option(help="A peer to ask. Repeat it to compare several peers.")
+    ] = None,
+    fleet_directory: Annotated[
+        Path | None, typer.Option(help="Ask and compare every peer under its peers/ directory.")
+    ] = None,
+    record_count: Annotated[int, typer.Option(min=1, help="How many of the newest records to check.")] = 288,
+    model_count: Annotated[
+        int, typer.Option(min=0, help="For how many of these to download the model and count its holders.")
+    ] = 3,
+    check_all: Annotated[bool, typer.Option("--all", help="Check every record and every model.")] = False,
+    timeout: Annotated[float, typer.Option(min=0.1, help="Seconds that a peer may be silent.")] = 120.0,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the report as JSON.")] = False,
+) -> None:
+    """Check the hash chain, models, quorums, updates and holders. Exits with 1 on a violation."""
+    directories = _list_peer_directories(peer_directory or [], fleet_directory)
+    roster = directories[0].read_genesis().roster
+    clients = {d.config.name: Client.from_peer_directory(d.path, timeout) for d in directories}
+    report = run_audit(
+        clients,
+        {member.name for member in roster.members},
+        roster.settings.max_staleness,
+        None if check_all else record_count,
+        None if check_all else model_count,
+    )
+    typer.echo(msgspec.json.encode(report).decode() if as_json else _format_report(report))
+    if report.violations:
+        raise typer.Exit(1)
+
+
+def _list_peer_directories(paths: list[Path], fleet_directory: Path | None) -> list[PeerDirectory]:
+    if fleet_directory is not None:
+        config_paths = sorted(fleet_directory.glob("peers/*/peer.toml"))
+        if not config_paths:
+            raise ConfigurationError(f"--fleet-directory {fleet_directory} has no peers/NAME/peer.toml")
+        paths = [*paths, *(path.parent for path in config_paths)]
+    if not paths:
+        raise ConfigurationError("give --peer-directory or --fleet-directory")
+    directories = [PeerDirectory(path) for path in paths]
+    ca_certificate = _read_ca_certificate(directories[0])
+    for directory in directories:
+        if _read_ca_certificate(directory) != ca_certificate:
+            raise ConfigurationError(f"{directories[0].path} and {directory.path} are of different fleets")
+    return directories
+
+
+def _read_ca_certificate(directory: PeerDirectory) -> bytes:
+    try:
+        return directory.ca_path.read_bytes()
+    except OSError as error:
+        raise ConfigurationError(f"{directory.path} is not a readable peer directory: {error}") from error
+
+
+def _format_report(report: AuditReport) -> str:
+    lines = [
+        f"Rounds {report.first_round} to {report.last_round}, read from {report.source_peer}. "
+        f"Records: {report.record_count}. Models: {report.model_count}. "
+        f"Peers compared: {report.compared_peer_count}. Peers skipped: {len(report.skipped_peers)}."
+    ]
+    skipped_peers = sorted(report.skipped_peers.items())[:_MAX_LISTED_PEERS]
+    lines += [f"Skipped {name}: {reason}" for name, reason in skipped_peers]
+    lines += [f"{v.promise} {v.check}: {v.message}" for v in report.violations]
+    lines.append(f"Violations: {len(report.violations)}." if report.violations else "No violation.")
+    return "\n".join(lines)
