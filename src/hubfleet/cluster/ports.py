@@ -44,7 +44,7 @@ def reserve_ports(count: int) -> Iterator[list[int]]:
 
 @contextmanager
 def reclaim_ports(ports: Iterable[int]) -> Iterator[None]:
-    """Keep the ports of a provisioned fleet from reserve_ports. Raises ConfigurationError if one is in use."""
+    """Keep the ports of an existing fleet from reserve_ports. Raises ConfigurationError if one is in use."""
     with ExitStack() as locks:
         for port in ports:
             _lock_block(port // BLOCK_SIZE, locks)

@@ -19,7 +19,8 @@ from typing import NoReturn, Self, TypeAlias
 
 from hubfleet.errors import HubfleetError
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit
-from hubfleet.service.process import STOP_SIGNALS, run_peer
+from hubfleet.service.process import run_peer
+from hubfleet.service.signals import STOP_SIGNALS
 
 STOP_TIMEOUT_SECONDS = 10.0
 _PR_SET_PDEATHSIG = 1
@@ -160,13 +161,13 @@ class ProcessGroup:
 
     def _fork_peer(self, name: str) -> None:
         parent_pid = os.getpid()
-        # Blocked signals keep the parent from losing the pid, and the child from running the parent's handlers.
+        # Otherwise a signal could make the parent lose the pid, or run the parent's handler in the child.
         signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
         try:
             pid = os.fork()
             if pid == 0:
                 self._run_child(name, parent_pid)
-            # In a process group of its own, a peer does not get the terminal's Ctrl-C before stop() is called.
+            # In a process group of its own, a peer does not receive the terminal's Ctrl-C.
             os.setpgid(pid, pid)
             with self._lock:
                 self._pids[name] = pid

@@ -4,7 +4,7 @@ import functools
 import os
 import resource
 
-from threadpoolctl import threadpool_limits
+from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 BLAS_THREAD_VARIABLE = "OPENBLAS_NUM_THREADS"
 

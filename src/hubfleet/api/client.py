@@ -1,0 +1,187 @@
+"""A blocking client of one peer's HTTP API, for a training loop in the user's own process."""
+
+import hashlib
+import http.client
+import json
+import math
+import os
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self, TypeVar
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from hubfleet.api.schema import Acknowledgement, ErrorBody, HeldUpdateList, HolderList, Status
+from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
+from hubfleet.model.files import decode_file, encode_weights
+from hubfleet.model.header import Array
+from hubfleet.peer.views import OverlayView, RoundView, UpdateView
+from hubfleet.provisioning.peer_directory import PeerDirectory
+
+_LONG_POLL_SECONDS = 30.0
+_MIN_RETRY_DELAY_SECONDS = 0.05
+_MAX_RETRY_DELAY_SECONDS = 2.0
+
+ResultT = TypeVar("ResultT")
+
+
+@dataclass(frozen=True)
+class Model:
+    """A committed model. The arrays are writable and belong to the caller."""
+
+    round: int
+    model_hash: str
+    weights: dict[str, Array]
+
+
+class Client:
+    """Thread-safe. Connects directly to address (host:port), whatever the proxy variables say.
+
+    An error response raises the HubfleetError subclass of its code. A peer that cannot be reached, or is
+    silent for request_timeout seconds, raises UnavailableError.
+    """
+
+    def __init__(self, address: str, token: str | None = None, request_timeout: float = 120.0) -> None:
+        self.address = address.removeprefix("http://").removesuffix("/")
+        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
+        self._request_timeout = request_timeout
+
+    @classmethod
+    def from_peer_directory(cls, path: str | os.PathLike[str], request_timeout: float = 120.0) -> Self:
+        directory = PeerDirectory(Path(path))
+        return cls(directory.config.api_address, directory.read_token(), request_timeout)
+
+    def wait_for_model(self, min_round: int = 0, timeout: float | None = None) -> Model:
+        """Return the peer's latest model once its round is at least min_round. Raises TimeoutError."""
+        deadline = _compute_deadline(timeout)
+        status = self.wait_for_round(min_round, timeout)
+        round_number, model_hash = status.round, status.model_hash
+        assert round_number is not None and model_hash is not None
+        model_file = _retry_until(deadline, lambda: self.get_model_file(round_number, model_hash))
+        return Model(round_number, model_hash, decode_file(bytearray(model_file)))
+
+    def wait_for_round(self, min_round: int, timeout: float | None = None) -> Status:
+        """Return the status once its round is at least min_round, also across restarts of the peer.
+
+        Raises TimeoutError after timeout seconds.
+        """
+        deadline = _compute_deadline(timeout)
+
+        def poll_status() -> Status:
+            wait = min(_LONG_POLL_SECONDS, self._request_timeout / 2, max(0, deadline - time.monotonic()))
+            status = self._get_json(f"/v1/status?min_round={min_round}&wait={wait:.3f}", Status)
+            if status.round is None or status.round < min_round:
+                raise UnavailableError(f"peer {status.peer} is {status.state} at round {status.round}")
+            return status
+
+        try:
+            return _retry_until(deadline, poll_status)
+        except UnavailableError as error:
+            raise TimeoutError(f"round {min_round} did not arrive within {timeout} s: {error}") from None
+
+    def submit_update(
+        self,
+        delta: Mapping[str, Array] | bytes,
+        *,
+        base_round: int,
+        sample_count: int,
+        metrics: Mapping[str, float] | None = None,
+        timeout: float | None = 300.0,
+    ) -> str:
+        """Submit trained weights minus the weights of base_round, and return the acknowledged update id.
+
+        delta is a mapping of tensors or a safetensors file. The same bytes are sent again until timeout,
+        which is safe since the id depends on them. After UnavailableError the outcome is unknown.
+        """
+        body = delta if isinstance(delta, bytes) else encode_weights(delta)
+        query: dict[str, int | str] = {"base_round": base_round, "sample_count": sample_count}
+        if metrics:
+            query["metrics"] = json.dumps({name: float(value) for name, value in metrics.items()})
+        target = f"/v1/updates?{urlencode(query)}"
+        response = _retry_until(_compute_deadline(timeout), lambda: self._send_request("POST", target, body))
+        return self._decode_response(response, Acknowledgement).update_id
+
+    def get_update_status(self, update_id: str) -> UpdateView:
+        return self._get_json(f"/v1/updates/{quote(update_id, safe='')}", UpdateView)
+
+    def list_held_updates(self) -> list[str]:
+        """Return the ids of the unsettled updates on the peer's disk."""
+        return self._get_json("/v1/updates", HeldUpdateList).update_ids
+
+    def get_status(self) -> Status:
+        return self._get_json("/v1/status", Status)
+
+    def get_overlay(self) -> OverlayView:
+        return self._get_json("/v1/overlay", OverlayView)
+
+    def get_round(self, round_number: int) -> RoundView:
+        return self._get_json(f"/v1/rounds/{round_number}", RoundView)
+
+    def get_holders(self, round_number: int) -> list[str]:
+        return self._get_json(f"/v1/rounds/{round_number}/holders", HolderList).holders
+
+    def get_model_file(self, round_number: int, model_hash: str | None = None) -> bytes:
+        """Return a round's safetensors file, verified against model_hash or else the round's record."""
+        expected_hash = model_hash or self.get_round(round_number).model_hash
+        model_file = self._send_request("GET", f"/v1/rounds/{round_number}/model")
+        if hashlib.sha256(model_file).hexdigest() != expected_hash:
+            raise HubfleetError(f"the model of round {round_number} does not have SHA-256 {expected_hash}")
+        return model_file
+
+    def get_metrics(self) -> str:
+        """Return the Prometheus text."""
+        return self._send_request("GET", "/metrics").decode()
+
+    def _get_json(self, target: str, body_type: type[ResultT]) -> ResultT:
+        return self._decode_response(self._send_request("GET", target), body_type)
+
+    def _decode_response(self, body: bytes, body_type: type[ResultT]) -> ResultT:
+        try:
+            return msgspec.json.decode(body, type=body_type)
+        except msgspec.DecodeError as error:
+            raise HubfleetError(f"the server at {self.address} is not a hubfleet API: {error}") from None
+
+    def _send_request(self, method: str, target: str, body: bytes | None = None) -> bytes:
+        try:
+            connection = http.client.HTTPConnection(self.address, timeout=self._request_timeout)
+        except http.client.InvalidURL:
+            raise ConfigurationError(f"address must be host:port, got {self.address!r}") from None
+        try:
+            connection.request(method, target, body, self._headers)
+            response = connection.getresponse()
+            response_body = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            raise UnavailableError(f"cannot reach the peer's API at {self.address}: {error}") from None
+        finally:
+            connection.close()
+        if response.status >= 300:
+            raise _create_error(response.status, self._decode_response(response_body, ErrorBody))
+        return response_body
+
+
+def _create_error(http_status: int, body: ErrorBody) -> HubfleetError:
+    error_types = {error_type.code: error_type for error_type in HubfleetError.__subclasses__()}
+    error = error_types.get(body.error, HubfleetError)(body.message)
+    error.code, error.http_status = body.error, http_status
+    return error
+
+
+def _compute_deadline(timeout: float | None) -> float:
+    return math.inf if timeout is None else time.monotonic() + timeout
+
+
+def _retry_until(deadline: float, function: Callable[[], ResultT]) -> ResultT:
+    """Call function again after each UnavailableError, with exponential backoff, until deadline."""
+    delay = _MIN_RETRY_DELAY_SECONDS
+    while True:
+        try:
+            return function()
+        except UnavailableError:
+            remaining_seconds = deadline - time.monotonic()
+            if remaining_seconds <= 0:
+                raise
+        time.sleep(min(delay, remaining_seconds))
+        delay = min(2 * delay, _MAX_RETRY_DELAY_SECONDS)

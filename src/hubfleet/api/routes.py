@@ -1,0 +1,171 @@
+"""The handlers of the HTTP API. docs/http-api.md describes each route."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+
+import msgspec
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
+
+from hubfleet.api.parameters import (
+    MAX_ROUND_NUMBER,
+    parse_integer,
+    parse_metrics,
+    parse_wait_seconds,
+    read_query,
+)
+from hubfleet.api.schema import (
+    Acknowledgement,
+    BadRequestError,
+    BodyTooLargeError,
+    HeldUpdateList,
+    HolderList,
+    RequestTimeoutError,
+    Status,
+)
+from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.ledger.record import MAX_SAMPLE_COUNT
+from hubfleet.peer.peer import Peer
+
+PUBLIC_PATHS = frozenset({"/v1/status", "/metrics"})
+MAX_CONCURRENT_BODIES = 4
+"""Of updates being received, and separately of models being sent."""
+QUEUE_TIMEOUT_SECONDS = 30.0
+STALL_TIMEOUT_SECONDS = 30.0
+_WRITE_CHUNK_BYTES = 2**20
+
+
+def create_json_response(body: msgspec.Struct, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
+
+
+class Routes:
+    def __init__(
+        self, peer: Peer, get_trainer_error: Callable[[], str | None], registry: CollectorRegistry
+    ) -> None:
+        self._peer = peer
+        self._get_trainer_error = get_trainer_error
+        self._registry = registry
+        self._upload_slots = asyncio.Semaphore(MAX_CONCURRENT_BODIES)
+        self._download_slots = asyncio.Semaphore(MAX_CONCURRENT_BODIES)
+        # Twice the valid size, so that float64 sent for float32 gets the error that names the tensor.
+        self._max_body_bytes = 2 * (peer.layout.vector_size + len(peer.layout.header)) + 2**20
+
+    def list_definitions(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/status", self.get_status),
+            web.get("/v1/overlay", self.get_overlay),
+            web.get("/v1/rounds/{round}", self.get_round),
+            web.get("/v1/rounds/{round}/model", self.get_model, allow_head=False),
+            web.get("/v1/rounds/{round}/holders", self.get_holders),
+            web.post("/v1/updates", self.submit_update),
+            web.get("/v1/updates", self.list_held_updates),
+            web.get("/v1/updates/{update_id}", self.get_update),
+            web.get("/metrics", self.get_metrics),
+        ]
+
+    async def get_status(self, request: web.Request) -> web.Response:
+        query = read_query(request, ("min_round", "wait"))
+        if query:
+            min_round = parse_integer(
+                "min_round", query.get("min_round", "0"), 0, MAX_ROUND_NUMBER, BadRequestError
+            )
+            with suppress(TimeoutError):
+                async with asyncio.timeout(parse_wait_seconds(query.get("wait", "30"))):
+                    await self._peer.wait_for_round(min_round)
+        fields = msgspec.structs.asdict(self._peer.get_status())
+        return create_json_response(Status(**fields, trainer_error=self._get_trainer_error()))
+
+    async def get_overlay(self, request: web.Request) -> web.Response:
+        return create_json_response(self._peer.get_overlay())
+
+    async def get_round(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._peer.get_round(_parse_round(request)))
+
+    async def get_holders(self, request: web.Request) -> web.Response:
+        return create_json_response(HolderList(await self._peer.get_holders(_parse_round(request))))
+
+    async def get_model(self, request: web.Request) -> web.StreamResponse:
+        round_number = _parse_round(request)
+        async with _acquire_slot(self._download_slots):
+            model = memoryview(await self._peer.get_model(round_number))
+            response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+            response.content_length = len(model)
+            try:
+                await response.prepare(request)
+                for start in range(0, len(model), _WRITE_CHUNK_BYTES):
+                    async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
+                        await response.write(model[start : start + _WRITE_CHUNK_BYTES])
+            except (TimeoutError, ConnectionError):
+                if request.transport is not None:
+                    request.transport.abort()
+            return response
+
+    async def submit_update(self, request: web.Request) -> web.Response:
+        query = read_query(request, ("base_round", "sample_count", "metrics"))
+        base_round = parse_integer(
+            "base_round", query.get("base_round"), 0, MAX_ROUND_NUMBER, InvalidUpdateError
+        )
+        sample_count = parse_integer(
+            "sample_count", query.get("sample_count"), 1, MAX_SAMPLE_COUNT, InvalidUpdateError
+        )
+        metrics = parse_metrics(query["metrics"]) if "metrics" in query else None
+        self._check_body_size(request.content_length or 0)
+        async with _acquire_slot(self._upload_slots):
+            vector = await asyncio.to_thread(
+                self._peer.layout.decode_delta_file, await self._read_body(request)
+            )
+            update_id = await self._peer.submit_update(base_round, sample_count, vector, metrics)
+        return create_json_response(Acknowledgement(update_id), status=202)
+
+    async def list_held_updates(self, request: web.Request) -> web.Response:
+        return create_json_response(HeldUpdateList(self._peer.list_held_updates()))
+
+    async def get_update(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._peer.get_update(request.match_info["update_id"]))
+
+    async def get_metrics(self, request: web.Request) -> web.Response:
+        return web.Response(
+            body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_LATEST}
+        )
+
+    def _check_body_size(self, size: int) -> None:
+        if size > self._max_body_bytes:
+            raise BodyTooLargeError(
+                f"the body exceeds {self._max_body_bytes} bytes, the limit for this model"
+            )
+
+    async def _read_body(self, request: web.Request) -> bytearray:
+        """Read a body with or without Content-Length, up to the size limit."""
+        body = bytearray()
+        try:
+            while True:
+                async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
+                    chunk = await request.content.readany()
+                if not chunk:
+                    return body
+                self._check_body_size(len(body) + len(chunk))
+                body += chunk
+        except TimeoutError:
+            raise RequestTimeoutError(f"no body bytes arrived for {STALL_TIMEOUT_SECONDS:g} s") from None
+        except (ConnectionError, web.RequestPayloadError, HttpProcessingError):
+            raise BadRequestError(f"the body is truncated or malformed after {len(body)} bytes") from None
+
+
+def _parse_round(request: web.Request) -> int:
+    return parse_integer("round", request.match_info["round"], 0, MAX_ROUND_NUMBER, NotFoundError)
+
+
+@asynccontextmanager
+async def _acquire_slot(slots: asyncio.Semaphore) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(QUEUE_TIMEOUT_SECONDS):
+            await slots.acquire()
+    except TimeoutError:
+        raise UnavailableError(f"{MAX_CONCURRENT_BODIES} other transfers are in progress") from None
+    try:
+        yield
+    finally:
+        slots.release()

@@ -1,0 +1,51 @@
+"""What the server and the client of the HTTP API share, beyond the peer's views."""
+
+import msgspec
+
+from hubfleet.errors import HubfleetError
+from hubfleet.peer.views import StatusView
+
+MAX_WAIT_SECONDS = 60.0
+"""The longest long poll of GET /v1/status."""
+
+
+class Status(StatusView, frozen=True, kw_only=True):
+    trainer_error: str | None
+    """Why the trainer last failed, until it succeeds."""
+
+
+class HolderList(msgspec.Struct, frozen=True):
+    holders: list[str]
+
+
+class HeldUpdateList(msgspec.Struct, frozen=True):
+    update_ids: list[str]
+
+
+class Acknowledgement(msgspec.Struct, frozen=True):
+    update_id: str
+
+
+class ErrorBody(msgspec.Struct, frozen=True):
+    error: str
+    message: str
+
+
+class BadRequestError(HubfleetError):
+    code = "bad_request"
+    http_status = 400
+
+
+class UnauthorizedError(HubfleetError):
+    code = "unauthorized"
+    http_status = 401
+
+
+class RequestTimeoutError(HubfleetError):
+    code = "request_timeout"
+    http_status = 408
+
+
+class BodyTooLargeError(HubfleetError):
+    code = "body_too_large"
+    http_status = 413

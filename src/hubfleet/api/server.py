@@ -1,0 +1,120 @@
+"""Serves the HTTP API: authentication, JSON errors and connection limits."""
+
+import asyncio
+import hmac
+import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from http import HTTPStatus
+
+from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
+
+from hubfleet.api.routes import PUBLIC_PATHS, Routes, create_json_response
+from hubfleet.api.schema import ErrorBody, UnauthorizedError
+from hubfleet.errors import HubfleetError
+
+MAX_CONNECTIONS = 512
+IDLE_TIMEOUT_SECONDS = 75.0
+_SHUTDOWN_TIMEOUT_SECONDS = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+@asynccontextmanager
+async def serve_api(routes: Routes, token: str, host: str, port: int) -> AsyncIterator[int]:
+    """Serve routes until the context exits, and yield the bound port. Raises OSError if binding fails."""
+    application = web.Application(middlewares=[_convert_errors, _create_token_check(token)])
+    application.add_routes(routes.list_definitions())
+    runner = web.AppRunner(application, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+    await runner.setup()
+    try:
+        manager = runner.server
+        assert manager is not None
+        loop = asyncio.get_running_loop()
+        listener = await loop.create_server(lambda: _Connection(manager), host, port)
+        try:
+            yield listener.sockets[0].getsockname()[1]
+        finally:
+            listener.close()
+    finally:
+        await runner.cleanup()
+
+
+class _Connection(web.RequestHandler):
+    """aiohttp's protocol, with a connection limit, and JSON for errors that reach no middleware."""
+
+    def __init__(self, manager: web.Server) -> None:
+        super().__init__(
+            manager,
+            loop=asyncio.get_running_loop(),
+            keepalive_timeout=IDLE_TIMEOUT_SECONDS,
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+        )
+        self._is_over_limit = len(manager.connections) >= MAX_CONNECTIONS
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        if self._is_over_limit:
+            self.force_close()
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        # The parser's exception and message quote the request, and so possibly the token: use neither.
+        if status == HTTPStatus.BAD_REQUEST:
+            description = "the request is not valid HTTP"
+        else:
+            logger.error("%s %s failed", request.method, request.path, exc_info=exc)
+            description = "the request failed; see the peer's log"
+        if request.writer.output_size > 0:
+            raise ConnectionError("the response has already started")
+        response = _create_error_response(status, description)
+        response.force_close()
+        return response
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        if isinstance(resp, web.Response) and resp.status >= 400 and resp.content_type == "text/plain":
+            allowed_methods = resp.headers.get("Allow")
+            resp = _create_error_response(resp.status, f"{resp.reason}: {request.method} {request.path!r}")
+            if allowed_methods:
+                resp.headers["Allow"] = allowed_methods
+        return await super().finish_response(request, resp, start_time)
+
+
+def _create_error_response(status: int, message: str, code: str | None = None) -> web.Response:
+    response = create_json_response(ErrorBody(code or HTTPStatus(status).name.lower(), message), status)
+    if status == HTTPStatus.UNAUTHORIZED:
+        response.headers["WWW-Authenticate"] = "Bearer"
+    return response
+
+
+@web.middleware
+async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except HubfleetError as error:
+        return _create_error_response(error.http_status, str(error), error.code)
+
+
+def _create_token_check(token: str) -> Middleware:
+    expected_token = token.encode()
+
+    @web.middleware
+    async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
+        resource = request.match_info.route.resource
+        if resource is not None and resource.canonical not in PUBLIC_PATHS:
+            scheme, _, given_token = request.headers.get("Authorization", "").partition(" ")
+            is_valid = hmac.compare_digest(given_token.encode(errors="surrogateescape"), expected_token)
+            if not is_valid or scheme.lower() != "bearer":
+                raise UnauthorizedError("send the peer's api.token as 'Authorization: Bearer TOKEN'")
+        return await handler(request)
+
+    return check_token

@@ -1,0 +1,136 @@
+"""Follows a running fleet through the HTTP API, with one long poll per peer and round."""
+
+import asyncio
+from collections import Counter
+from typing import Protocol
+
+import aiohttp
+import msgspec
+
+from hubfleet.api.client import Client
+from hubfleet.api.schema import Status
+from hubfleet.cluster.processes import ProcessGroup
+from hubfleet.errors import HubfleetError, NotFoundError, UnavailableError
+from hubfleet.peer.views import RoundView
+from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.runtime.tasks import Signal, TaskOwner
+
+_LONG_POLL_SECONDS = 20
+_RETRY_DELAY_SECONDS = 0.25
+
+
+class FleetListener(Protocol):
+    def on_progress(self, round_number: int, holder_count: int, running_count: int) -> None:
+        """holder_count of running_count peers hold round_number, the next round to be reported."""
+
+    def on_round(self, view: RoundView) -> None:
+        """Every running peer holds this round. Rounds are reported in order, without gaps."""
+
+    def on_warning(self, message: str) -> None: ...
+
+
+class FleetMonitor:
+    def __init__(self, group: ProcessGroup, quorum_size: int, listener: FleetListener) -> None:
+        self._group = group
+        self._quorum_size = quorum_size
+        self._listener = listener
+        self._held_rounds = dict.fromkeys(group.peer_directories, -1)
+        """The round of each running peer, or -1 before it reports one."""
+        self._peer_counts = Counter(self._held_rounds.values())
+        """The number of running peers at each round."""
+        self._first_active_round: int | None = None
+        self._model_hashes: dict[int, str] = {}
+        self._reported_trainer_errors: set[str] = set()
+        self._changed = Signal()
+
+    async def run(self, start_round: int | None, round_count: int | None) -> None:
+        """Report round_count rounds after start_round, or without end if round_count is None.
+
+        A start_round of None stands for the round that the fleet resumes from. Raises HubfleetError once
+        too few peers run to commit a round, or if two peers report different models for one round.
+        """
+        connector = aiohttp.TCPConnector(limit=0)
+        timeout = aiohttp.ClientTimeout(total=3 * _LONG_POLL_SECONDS)
+        async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
+            tasks = TaskOwner()
+            for name in self._group.peer_directories:
+                tasks.spawn(self._follow_peer(session, name))
+            report_task = tasks.spawn(self._report_rounds(start_round, round_count))
+            owner_task = asyncio.create_task(tasks.run())
+            try:
+                finished, _ = await asyncio.wait(
+                    (report_task, owner_task), return_when=asyncio.FIRST_COMPLETED
+                )
+                finished.pop().result()
+            finally:
+                owner_task.cancel()
+                await asyncio.gather(owner_task, return_exceptions=True)
+
+    async def _report_rounds(self, start_round: int | None, round_count: int | None) -> None:
+        if start_round is None:
+            await self._changed.wait_until(lambda: self._first_active_round is not None)
+            start_round = self._first_active_round or 0
+        round_number = start_round + 1
+        while round_count is None or round_number <= start_round + round_count:
+            running_count = len(self._held_rounds)
+            holder_count = sum(count for held, count in self._peer_counts.items() if held >= round_number)
+            self._listener.on_progress(round_number, holder_count, running_count)
+            if holder_count < running_count:
+                await self._changed.wait()
+                continue
+            self._listener.on_round(await self._fetch_round(round_number))
+            self._model_hashes.pop(round_number, None)
+            round_number += 1
+
+    async def _fetch_round(self, round_number: int) -> RoundView:
+        peer_index = round_number
+        while True:
+            names = list(self._held_rounds)
+            client = Client.from_peer_directory(
+                self._group.peer_directories[names[peer_index % len(names)]], _LONG_POLL_SECONDS
+            )
+            try:
+                return await asyncio.to_thread(client.get_round, round_number)
+            except (NotFoundError, UnavailableError):
+                peer_index += 1
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def _follow_peer(self, session: aiohttp.ClientSession, name: str) -> None:
+        url = f"http://{PeerDirectory(self._group.peer_directories[name]).config.api_address}/v1/status"
+        while self._group.is_running(name):
+            query = {"min_round": self._held_rounds[name] + 1, "wait": _LONG_POLL_SECONDS}
+            try:
+                async with session.get(url, params=query, raise_for_status=True) as response:
+                    status = msgspec.json.decode(await response.read(), type=Status)
+            except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            else:
+                self._record_status(name, status)
+        self._remove_peer(name)
+
+    def _record_status(self, name: str, status: Status) -> None:
+        if status.trainer_error and status.trainer_error not in self._reported_trainer_errors:
+            self._reported_trainer_errors.add(status.trainer_error)
+            self._listener.on_warning(f"the trainer of peer {name} failed: {status.trainer_error}")
+        if status.round is None or status.model_hash is None:
+            return
+        expected_hash = self._model_hashes.setdefault(status.round, status.model_hash)
+        if status.model_hash != expected_hash:
+            raise HubfleetError(
+                f"peer {name} reports model {status.model_hash} for round {status.round}, "
+                f"but another peer reports {expected_hash}"
+            )
+        if self._first_active_round is None and status.state == "active":
+            self._first_active_round = status.round
+        self._peer_counts -= Counter([self._held_rounds[name]])
+        self._peer_counts[status.round] += 1
+        self._held_rounds[name] = status.round
+        self._changed.notify()
+
+    def _remove_peer(self, name: str) -> None:
+        description = self._group.describe_exit(name)
+        if len(self._held_rounds) <= self._quorum_size:
+            raise UnavailableError(f"{description}; fewer than {self._quorum_size} peers, the quorum, run")
+        self._listener.on_warning(description)
+        self._peer_counts -= Counter([self._held_rounds.pop(name)])
+        self._changed.notify()

@@ -1,0 +1,56 @@
+"""Checks that this machine can hold a number of peers before any of them starts."""
+
+import os
+import resource
+import shutil
+from pathlib import Path
+
+import psutil
+
+from hubfleet.errors import ConfigurationError
+
+PEER_BASE_MEMORY_BYTES = 20 * 2**20
+MODEL_COPIES_IN_MEMORY = 5
+MODEL_COPIES_ON_DISK = 4
+THREADS_PER_PEER = 8
+_SPARE_FILE_COUNT = 128
+_CGROUP_MEMORY_LIMIT_PATH = Path("/sys/fs/cgroup/memory.max")
+
+
+def check_resources(peer_count: int, model_size: int, directory: Path | None) -> None:
+    """Raise ConfigurationError naming each resource that is short. Disk space is checked for directory."""
+    shortages = []
+
+    def check_bytes(name: str, required: int, available: int) -> None:
+        if required > available:
+            shortages.append(f"{required / 2**30:.1f} GiB of {name} ({available / 2**30:.1f} GiB available)")
+
+    def check_limit(name: str, required: int, limit: int) -> None:
+        if limit != resource.RLIM_INFINITY and required > limit:
+            shortages.append(f"{required} {name} (the limit is {limit})")
+
+    peer_memory_bytes = PEER_BASE_MEMORY_BYTES + MODEL_COPIES_IN_MEMORY * model_size
+    check_bytes("memory", peer_count * peer_memory_bytes, _get_available_memory())
+    if directory is not None:
+        required_bytes = peer_count * MODEL_COPIES_ON_DISK * model_size
+        existing_path = next(path for path in (directory, *directory.absolute().parents) if path.exists())
+        check_bytes(f"disk space in {existing_path}", required_bytes, shutil.disk_usage(existing_path).free)
+    # Two peers can have a connection in each direction.
+    file_count = 2 * peer_count + _SPARE_FILE_COUNT
+    check_limit(
+        "open files per process, ulimit -Hn", file_count, resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    )
+    if os.geteuid() != 0:
+        thread_count = peer_count * THREADS_PER_PEER
+        check_limit("threads, ulimit -u", thread_count, resource.getrlimit(resource.RLIMIT_NPROC)[0])
+    if shortages:
+        raise ConfigurationError(
+            f"{peer_count} peers with a {model_size / 1e6:.1f} MB model need about {' and '.join(shortages)}"
+        )
+
+
+def _get_available_memory() -> int:
+    """Return the available bytes, capped by the limit of a container."""
+    available = psutil.virtual_memory().available
+    limit = _CGROUP_MEMORY_LIMIT_PATH.read_text().strip() if _CGROUP_MEMORY_LIMIT_PATH.exists() else "max"
+    return available if limit == "max" else min(available, int(limit))

@@ -1,0 +1,124 @@
+"""Composes one peer process: the core on a real network and disk, the trainer and the HTTP API."""
+
+import logging
+import os
+import random
+import socket
+from collections.abc import Iterator, Mapping
+from contextlib import AsyncExitStack, contextmanager
+from pathlib import Path
+from typing import Any, Protocol
+
+import uvloop
+
+from hubfleet.api.metrics import PeerMetrics
+from hubfleet.api.routes import Routes
+from hubfleet.api.server import serve_api
+from hubfleet.errors import ConfigurationError
+from hubfleet.peer.peer import Peer
+from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.service.latency import LatencyTracker, TimedPeer
+from hubfleet.service.limits import limit_blas_threads, raise_file_limit
+from hubfleet.service.logs import configure_logging
+from hubfleet.service.signals import run_until_signal
+from hubfleet.storage.local_disk import LocalDisk
+from hubfleet.training.loader import validate_trainer_spec
+from hubfleet.training.runner import TrainingRunner
+from hubfleet.transport.address import parse_address
+from hubfleet.transport.tls import TlsNetwork
+
+logger = logging.getLogger(__name__)
+
+
+class PeerObserver(Protocol):
+    """Takes measurements inside a peer's process."""
+
+    def on_submit(self, base_round: int) -> None:
+        """Called when the trainer hands an update in."""
+
+    async def run(self, peer: Peer) -> None:
+        """Runs beside the peer until it is cancelled."""
+
+
+def run_peer(
+    peer_directory: Path,
+    trainer_spec: str | None,
+    *,
+    trainer_settings: Mapping[str, Any] | None = None,
+    observer: PeerObserver | None = None,
+    log_level: str = "INFO",
+) -> None:
+    """Run a peer until SIGTERM or SIGINT. An exception in any of its tasks stops it and is raised.
+
+    trainer_settings overrides keys of the [trainer] table in peer.toml.
+    """
+    directory = PeerDirectory(peer_directory)
+    configure_logging(directory.config.name, log_level)
+    raise_file_limit()
+    limit_blas_threads()
+    if trainer_spec is not None:
+        validate_trainer_spec(trainer_spec)
+    settings = {**directory.config.trainer_settings, **(trainer_settings or {})}
+    with directory.lock():
+        uvloop.run(run_until_signal(_serve_peer(directory, trainer_spec, settings, observer)))
+    logger.info("stopped")
+
+
+async def _serve_peer(
+    directory: PeerDirectory,
+    trainer_spec: str | None,
+    trainer_settings: Mapping[str, Any],
+    observer: PeerObserver | None,
+) -> None:
+    config = directory.config
+    async with AsyncExitStack() as resources:
+        disk = LocalDisk(directory.data_path)
+        resources.callback(disk.close)
+        network = TlsNetwork(
+            config.listen_address, directory.ca_path, directory.certificate_path, directory.key_path
+        )
+        resources.callback(network.close)
+        peer = TimedPeer(
+            config.peer_id,
+            directory.read_genesis(),
+            directory.read_initial_model,
+            network,
+            disk,
+            random.Random(),
+        )
+        runner = None
+        if trainer_spec is not None:
+            on_submit = observer.on_submit if observer else None
+            runner = TrainingRunner(
+                peer, trainer_spec, config.name, config.site, trainer_settings, on_submit=on_submit
+            )
+
+        def get_trainer_error() -> str | None:
+            return runner.error if runner else None
+
+        metrics = PeerMetrics(peer, get_trainer_error)
+        peer.latency_tracker = LatencyTracker(peer, metrics)
+        routes = Routes(peer, get_trainer_error, metrics.registry)
+        token = directory.read_token()
+        with _explain_bind_error("api_address", config.api_address):
+            await resources.enter_async_context(serve_api(routes, token, *parse_address(config.api_address)))
+        logger.info(
+            "started", extra={"listen_address": config.listen_address, "api_address": config.api_address}
+        )
+        coroutines = [peer.run(), peer.latency_tracker.run()]
+        if runner:
+            coroutines.append(runner.run())
+        if observer:
+            coroutines.append(observer.run(peer))
+        await run_concurrently(coroutines)
+
+
+@contextmanager
+def _explain_bind_error(setting_name: str, address: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        is_system_error = error.errno and not isinstance(error, socket.gaierror)
+        cause = os.strerror(error.errno) if error.errno and is_system_error else str(error)
+        raise ConfigurationError(f"cannot listen on {setting_name} {address}: {cause}") from None

@@ -1,0 +1,35 @@
+"""The signals that stop a peer or a launcher."""
+
+import asyncio
+import signal
+from collections.abc import Coroutine
+from typing import Any
+
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+
+async def run_until_signal(coroutine: Coroutine[Any, Any, None]) -> bool:
+    """Run coroutine, and return whether a stop signal cancelled it. Repeated signals are ignored."""
+    task = asyncio.create_task(coroutine)
+    is_stopping = False
+
+    def request_stop() -> None:
+        nonlocal is_stopping
+        if not is_stopping:
+            is_stopping = True
+            task.cancel()
+
+    for signal_number in STOP_SIGNALS:
+        asyncio.get_running_loop().add_signal_handler(signal_number, request_stop)
+    try:
+        await task
+    except asyncio.CancelledError:
+        if not is_stopping:
+            raise
+    return is_stopping
+
+
+def raise_interrupt_on_signal() -> None:
+    """Raise KeyboardInterrupt for SIGTERM too, and for SIGINT in a background job, which ignores it."""
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, signal.default_int_handler)
