@@ -1,0 +1,121 @@
+"""The cluster commands, which run many peers on this machine."""
+
+import asyncio
+import signal
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hubfleet.cli.common import JsonOption, TrainerOption
+from hubfleet.cli.progress import JsonReporter, TextReporter
+from hubfleet.cluster.local_fleet import FleetOptions, open_local_fleet
+from hubfleet.cluster.monitor import FleetMonitor
+from hubfleet.cluster.processes import ProcessGroup
+from hubfleet.cluster.resources import check_resources
+from hubfleet.errors import ConfigurationError, HubfleetError
+from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.service.signals import raise_interrupt_on_signal, run_until_signal
+from hubfleet.training.loader import validate_trainer_spec
+
+_DEFAULTS = FleetOptions()
+_EXIT_POLL_SECONDS = 0.5
+
+
+def run_local_fleet(
+    peers: Annotated[int | None, typer.Option(help=f"Peer processes. [default: {_DEFAULTS.peers}]")] = None,
+    sites: Annotated[
+        int | None, typer.Option(help=f"Sites, of uneven size. [default: {_DEFAULTS.sites}]")
+    ] = None,
+    parameters: Annotated[
+        int | None, typer.Option(min=1, help=f"Size of a built-in model. [default: {_DEFAULTS.parameters}]")
+    ] = None,
+    rounds: Annotated[
+        int | None, typer.Option(min=1, help="Stop after this many further rounds. [default: until Ctrl-C]")
+    ] = None,
+    round_period: Annotated[
+        float | None, typer.Option(help="Least seconds between the openings of two rounds. [default: 0]")
+    ] = None,
+    trainer: Annotated[
+        str | None,
+        typer.Option(metavar="SPEC", help="synthetic, noop or MODULE:FACTORY. [default: synthetic]"),
+    ] = None,
+    directory: Annotated[
+        Path | None,
+        typer.Option(metavar="DIR", help="Keep the fleet here, or resume the one here. [default: temporary]"),
+    ] = None,
+    collect_timeout: Annotated[
+        float | None,
+        typer.Option(
+            help=f"Seconds that a round waits for updates. [default: {_DEFAULTS.collect_timeout:g}]"
+        ),
+    ] = None,
+    heartbeat_interval: Annotated[
+        float | None,
+        typer.Option(help=f"Seconds; scales failure detection. [default: {_DEFAULTS.heartbeat_interval:g}]"),
+    ] = None,
+    hub_count: Annotated[int | None, typer.Option(help="Hubs per round. [default: by fleet size]")] = None,
+    seed: Annotated[int | None, typer.Option(min=0, help="Seed of the initial model. [default: 0]")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Provision or resume a local fleet, run one process per peer and show its progress."""
+    options = {
+        "peers": peers,
+        "sites": sites,
+        "parameters": parameters,
+        "trainer": trainer,
+        "seed": seed,
+        "round_period": round_period,
+        "collect_timeout": collect_timeout,
+        "heartbeat_interval": heartbeat_interval,
+        "hub_count": hub_count,
+    }
+    given_options = {name: value for name, value in options.items() if value is not None}
+    raise_interrupt_on_signal()
+    with open_local_fleet(directory, given_options) as fleet:
+        reporter = JsonReporter() if as_json else TextReporter(fleet, is_temporary=directory is None)
+        try:
+            with ProcessGroup(fleet.peer_directories, fleet.options.trainer, fleet.log_directory) as group:
+                group.start_all()
+                reporter.start()
+                monitor = FleetMonitor(group, fleet.roster.quorum_size, reporter)
+                start_round = None if fleet.is_resumed else 0
+                is_interrupted = asyncio.run(run_until_signal(monitor.run(start_round, rounds)))
+        finally:
+            reporter.finish()
+    # Without --rounds, a signal is the ordinary way to stop.
+    if is_interrupted and rounds is not None:
+        raise typer.Exit(128 + signal.SIGINT)
+
+
+def run_provisioned_peers(
+    peer_directories: Annotated[list[Path], typer.Argument(metavar="PEER_DIRECTORY...")],
+    trainer: TrainerOption = None,
+    log_directory: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Write NAME.log for each peer here. [default: stderr]")
+    ] = None,
+) -> None:
+    """Run this machine's share of a provisioned fleet until SIGTERM or SIGINT."""
+    paths_by_name: dict[str, Path] = {}
+    for path in peer_directories:
+        name = PeerDirectory(path).config.name
+        if name in paths_by_name:
+            raise ConfigurationError(f"{paths_by_name[name]} and {path} are both peer {name}")
+        paths_by_name[name] = path
+    if trainer is not None:
+        validate_trainer_spec(trainer)
+    check_resources(len(paths_by_name), len(PeerDirectory(peer_directories[0]).read_initial_model()), None)
+    raise_interrupt_on_signal()
+    with suppress(KeyboardInterrupt), ProcessGroup(paths_by_name, trainer, log_directory) as group:
+        group.start_all()
+        print(f"Started {len(paths_by_name)} peers.", flush=True)
+        running_names = set(paths_by_name)
+        while running_names:
+            time.sleep(_EXIT_POLL_SECONDS)
+            for name in sorted(running_names.difference(group.list_running())):
+                running_names.remove(name)
+                print(f"warning: {group.describe_exit(name)}", file=sys.stderr)
+        raise HubfleetError("every peer has exited")

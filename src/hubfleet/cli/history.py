@@ -1,0 +1,179 @@
+"""Commands that read the committed history through a peer: rounds, updates and export."""
+
+import os
+from collections.abc import Iterator
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, TypeAlias
+
+import msgspec
+import typer
+
+from hubfleet.api.client import Client
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, format_metrics, print_json, print_table
+from hubfleet.errors import ConfigurationError, NotFoundError, UnavailableError
+from hubfleet.ledger.record import parse_update_key
+from hubfleet.peer.views import RoundView, UpdateView
+from hubfleet.provisioning.peer_directory import PeerDirectory
+
+DEFAULT_ROUND_COUNT = 20
+
+FirstRoundOption: TypeAlias = Annotated[
+    int | None, typer.Option(min=0, help=f"[default: the last {DEFAULT_ROUND_COUNT} rounds]")
+]
+LastRoundOption: TypeAlias = Annotated[int | None, typer.Option(min=0, help="[default: the latest round]")]
+
+
+class UpdateState(StrEnum):
+    COMMITTED = "committed"
+    REJECTED = "rejected"
+    DEFERRED = "deferred"
+
+
+class UpdateRow(msgspec.Struct, frozen=True):
+    update_id: str
+    peer: str
+    site: str
+    base_round: int
+    state: str
+    round: int | None
+    sample_count: int | None
+    reason: str | None
+
+
+def list_rounds(
+    peer_directory: PeerDirectoryOption = Path(),
+    first_round: FirstRoundOption = None,
+    last_round: LastRoundOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List committed rounds with their hubs and metrics."""
+    views = _fetch_rounds(Client.from_peer_directory(peer_directory), first_round, last_round)
+    if as_json:
+        for view in views:
+            print_json(view)
+        return
+    rows = [
+        (
+            view.round,
+            view.model_hash[:12],
+            len(view.updates),
+            len(view.rejected),
+            " ".join(view.hubs) or None,
+            format_metrics(view.metrics) or None,
+        )
+        for view in views
+    ]
+    print_table([("ROUND", "MODEL", "UPDATES", "REJECTED", "HUBS", "METRICS"), *rows])
+
+
+def list_updates(
+    peer_directory: PeerDirectoryOption = Path(),
+    state: Annotated[UpdateState | None, typer.Option(help="Only updates in this state.")] = None,
+    peer: Annotated[str | None, typer.Option(metavar="NAME", help="Only this peer's updates.")] = None,
+    site: Annotated[str | None, typer.Option(metavar="NAME", help="Only this site's updates.")] = None,
+    first_round: FirstRoundOption = None,
+    last_round: LastRoundOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List the updates that rounds included or rejected, and the deferred ones that this peer holds."""
+    roster = PeerDirectory(peer_directory).read_genesis().roster
+    if peer is not None and all(member.name != peer for member in roster.members):
+        raise NotFoundError(f"the fleet has no peer {peer!r}")
+    if site is not None and site not in roster.by_site:
+        raise NotFoundError(f"the fleet has no site {site!r}")
+    rows = []
+    client = Client.from_peer_directory(peer_directory)
+    for update_id, view, sample_count in _fetch_updates(client, state, first_round, last_round):
+        key = parse_update_key(update_id)
+        assert key is not None
+        member = roster.by_id[key[0]]
+        if state in (None, view.state) and peer in (None, member.name) and site in (None, member.site):
+            rows.append(
+                UpdateRow(
+                    update_id,
+                    member.name,
+                    member.site,
+                    key[1],
+                    view.state,
+                    view.round,
+                    sample_count,
+                    view.reason,
+                )
+            )
+    if as_json:
+        for row in rows:
+            print_json(row)
+    else:
+        print_table(
+            [[name.upper() for name in UpdateRow.__struct_fields__], *map(msgspec.structs.astuple, rows)]
+        )
+
+
+def export_model(
+    peer_directory: PeerDirectoryOption = Path(),
+    round_number: Annotated[
+        int | None, typer.Option("--round", min=0, help="[default: the latest round]")
+    ] = None,
+    output: Annotated[
+        Path | None, typer.Option("--output", "-o", metavar="FILE", help="[default: round-ROUND.safetensors]")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a round's verified model as a safetensors file."""
+    client = Client.from_peer_directory(peer_directory)
+    view = client.get_round(_get_latest_round(client) if round_number is None else round_number)
+    output = output or Path(f"round-{view.round}.safetensors")
+    if (output.exists() and not output.is_file()) or not output.parent.is_dir():
+        raise ConfigurationError(f"--output must be a regular file in an existing directory, got {output}")
+    partial_path = output.with_name(f".{output.name}.{os.getpid()}.partial")
+    try:
+        with partial_path.open("xb") as partial_file:
+            partial_file.write(client.get_model_file(view.round, view.model_hash))
+            partial_file.flush()
+            os.fsync(partial_file.fileno())
+        partial_path.replace(output)
+    finally:
+        partial_path.unlink(missing_ok=True)
+    if as_json:
+        print_json({"round": view.round, "model_hash": view.model_hash, "path": str(output)})
+    else:
+        print(f"Wrote round {view.round} to {output} (SHA-256 {view.model_hash})")
+
+
+def _get_latest_round(client: Client) -> int:
+    status = client.get_status()
+    if status.round is None:
+        raise UnavailableError(f"peer {status.peer} is {status.state} and reports no round yet")
+    return status.round
+
+
+def _fetch_rounds(client: Client, first_round: int | None, last_round: int | None) -> Iterator[RoundView]:
+    latest_round = _get_latest_round(client)
+    last_round = latest_round if last_round is None else min(last_round, latest_round)
+    if first_round is None:
+        first_round = max(0, last_round - DEFAULT_ROUND_COUNT + 1)
+    if first_round > last_round:
+        raise ConfigurationError(f"--first-round {first_round} is after the last round, {last_round}")
+    return map(client.get_round, range(first_round, last_round + 1))
+
+
+def _fetch_updates(
+    client: Client, state: UpdateState | None, first_round: int | None, last_round: int | None
+) -> Iterator[tuple[str, UpdateView, int | None]]:
+    """Yield the id, the state and the sample count, if known, of at least the updates in state."""
+    if state != UpdateState.DEFERRED:
+        for view in _fetch_rounds(client, first_round, last_round):
+            for update in view.updates:
+                yield update.update_id, UpdateView(view.round, "committed", view.round), update.sample_count
+            for rejection in view.rejected:
+                yield (
+                    rejection.update_id,
+                    UpdateView(view.round, "rejected", view.round, rejection.reason),
+                    None,
+                )
+    if state in (None, UpdateState.DEFERRED):
+        for update_id in client.list_held_updates():
+            update_view = client.get_update_status(update_id)
+            if update_view.state == "deferred":
+                yield update_id, update_view, None
