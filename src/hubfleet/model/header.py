@@ -84,6 +84,11 @@ _metadata_decoder = msgspec.json.Decoder(dict[str, str] | None)
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 
+def extract_header(model: Buffer) -> bytes:
+    """Return the length prefix and the JSON header of a valid file."""
+    return bytes(model[: PREFIX_SIZE + int.from_bytes(model[:PREFIX_SIZE], "little")])
+
+
 def parse_header(data: Buffer) -> Header:
     """Parse the header that data starts with. Raises FormatError."""
     if len(data) < PREFIX_SIZE:

@@ -63,6 +63,13 @@ class Layout:
             for name, segment in self._segments.items()
         }
 
+    def decode_vector(self, vector: Buffer) -> dict[str, Array]:
+        """Return views of the tensors in vector, as float32 or float64."""
+        return {
+            name: segment.get_delta(vector).reshape(segment.tensor.shape)
+            for name, segment in self._segments.items()
+        }
+
     def decode_delta_file(self, data: Buffer) -> Buffer:
         """Convert a user's safetensors file of deltas to a vector. Raises InvalidUpdateError.
 

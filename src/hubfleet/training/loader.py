@@ -70,7 +70,7 @@ def build_child_command(module_name: str, *arguments: str | int) -> list[str]:
 
 
 def create_initial_model(
-    trainer_spec: str, parameter_count: int, seed: int = 0, name: str = "peer-0", site: str = "site-0"
+    trainer_spec: str, parameter_count: int, seed: int = 0, name: str = "peer0", site: str = "yard000"
 ) -> bytes:
     """Return round 0: the trainer's get_initial_weights() if it has that method, else the synthetic model.
 

@@ -1,0 +1,85 @@
+"""Adapts a Flower NumPyClient to the Trainer protocol. It does not import Flower."""
+
+import numbers
+from collections.abc import Mapping, Sequence
+from typing import Any, Protocol
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.model.header import Array
+from hubfleet.training.trainer import FitContext, FitResult, Weights
+
+_TRAINING_PREFIX = "train_"
+
+
+class NumPyClient(Protocol):
+    """The methods of flwr.client.NumPyClient that the adapter calls."""
+
+    def get_parameters(self, config: dict[str, Any], /) -> list[Array]: ...
+
+    def fit(
+        self, parameters: list[Array], config: dict[str, Any], /
+    ) -> tuple[list[Array], int, dict[str, Any]]: ...
+
+    def evaluate(
+        self, parameters: list[Array], config: dict[str, Any], /
+    ) -> tuple[float, int, dict[str, Any]]: ...
+
+
+class FlowerTrainer:
+    """Each fit calls the client's evaluate on the committed weights, and then its fit."""
+
+    def __init__(
+        self,
+        client: NumPyClient,
+        config: Mapping[str, Any] | None = None,
+        *,
+        names: Sequence[str] | None = None,
+        initial_parameters: Sequence[Array] | None = None,
+    ) -> None:
+        """client may also be the result of NumPyClient.to_client().
+
+        config is passed to the client, with server_round added. names are the tensor names in the order of
+        the client's list; the default is parameter_0, parameter_1 and so on. initial_parameters is round 0
+        for a client without get_parameters.
+        """
+        self._client: NumPyClient = getattr(client, "numpy_client", client)
+        self._config = dict(config or {})
+        self._names = None if names is None else list(names)
+        self._initial_parameters = initial_parameters
+
+    def get_initial_weights(self) -> Weights:
+        parameters = self._initial_parameters or self._client.get_parameters(dict(self._config))
+        if not parameters:
+            raise ConfigurationError("the client's get_parameters returned no array; pass initial_parameters")
+        return _assign_names(self._get_names(len(parameters)), parameters)
+
+    def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
+        names = self._get_names(len(weights))
+        if mismatched_names := set(names) ^ set(weights):
+            raise ConfigurationError(
+                f"tensor {min(mismatched_names)!r} is in only one of the fleet's model and the client's names"
+            )
+        parameters = [weights[name] for name in names]
+        config = {**self._config, "server_round": context.base_round + 1}
+
+        # The inherited NumPyClient.evaluate returns a sample count of 0.
+        loss, evaluated_count, evaluation_metrics = self._client.evaluate(list(parameters), dict(config))
+        metrics = {**evaluation_metrics, "loss": loss} if evaluated_count else {}
+        trained, sample_count, training_metrics = self._client.fit(parameters, config)
+        if sample_count == 0:
+            return None
+        for name, value in training_metrics.items():
+            metrics[_TRAINING_PREFIX + name.removeprefix(_TRAINING_PREFIX)] = value
+        numeric_metrics = {
+            name: float(value) for name, value in metrics.items() if isinstance(value, numbers.Real)
+        }
+        return FitResult(_assign_names(names, trained), sample_count, numeric_metrics)
+
+    def _get_names(self, tensor_count: int) -> list[str]:
+        return self._names or [f"parameter_{index}" for index in range(tensor_count)]
+
+
+def _assign_names(names: Sequence[str], parameters: Sequence[Array]) -> Weights:
+    if len(parameters) != len(names):
+        raise ConfigurationError(f"the client returned {len(parameters)} arrays, expected {len(names)}")
+    return dict(zip(names, parameters, strict=True))

@@ -1,0 +1,79 @@
+"""Adapts a PyTorch module to the Trainer protocol. Needs the `torch` extra; nothing else imports this."""
+
+from collections.abc import Callable, Mapping
+from typing import TypeAlias
+
+import numpy as np
+import torch  # type: ignore[import-not-found, unused-ignore]
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.model.header import BFLOAT16, Array
+from hubfleet.training.trainer import FitContext, FitResult, Weights
+
+TrainFunction: TypeAlias = Callable[[torch.nn.Module, FitContext], tuple[int, Mapping[str, float]] | None]
+"""Trains the module in place. Returns the sample count and metrics, or None if there is no new data."""
+EvaluateFunction: TypeAlias = Callable[[torch.nn.Module, FitContext], Mapping[str, float]]
+
+
+def export_weights(module: torch.nn.Module) -> dict[str, Array]:
+    """Return the state_dict of module as NumPy arrays. Those of CPU tensors share the module's memory.
+
+    A tied tensor appears under each of its names.
+    """
+    weights = {}
+    for name, tensor in module.state_dict().items():
+        if not isinstance(tensor, torch.Tensor):
+            raise ConfigurationError(
+                f"state_dict entry {name!r} is a {type(tensor).__name__}, expected a tensor"
+            )
+        try:
+            if tensor.dtype == torch.bfloat16:
+                weights[name] = tensor.view(torch.int16).numpy(force=True).view(BFLOAT16)
+            else:
+                weights[name] = tensor.numpy(force=True)
+        except TypeError as error:
+            raise ConfigurationError(f"tensor {name!r} has no NumPy equivalent: {error}") from None
+    return weights
+
+
+def load_weights(module: torch.nn.Module, weights: Weights) -> None:
+    """Copy weights into module, with load_state_dict(strict=True)."""
+    module.load_state_dict({name: _convert_array(values) for name, values in weights.items()}, strict=True)
+
+
+def _convert_array(values: Array) -> torch.Tensor:
+    # PyTorch supports no read-only or unaligned array, and no negative stride.
+    values = np.require(values, requirements=("C", "ALIGNED", "WRITEABLE"))
+    if values.dtype == BFLOAT16:
+        return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
+    return torch.from_numpy(values)
+
+
+class TorchTrainer:
+    """Each fit loads the committed weights, calls evaluate on them without gradients, and calls train."""
+
+    def __init__(
+        self, module: torch.nn.Module, train: TrainFunction, evaluate: EvaluateFunction | None = None
+    ) -> None:
+        self._module = module
+        self._train = train
+        self._evaluate = evaluate
+
+    def get_initial_weights(self) -> Weights:
+        return export_weights(self._module)
+
+    def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
+        load_weights(self._module, weights)
+        evaluation_metrics: Mapping[str, float] = {}
+        if self._evaluate:
+            self._module.eval()
+            with torch.no_grad():
+                evaluation_metrics = self._evaluate(self._module, context)
+        self._module.train()
+        result = self._train(self._module, context)
+        if result is None:
+            return None
+        sample_count, training_metrics = result
+        return FitResult(
+            export_weights(self._module), sample_count, {**evaluation_metrics, **training_metrics}
+        )

@@ -1,0 +1,22 @@
+"""Federated averaging in one process, on the production arithmetic."""
+
+from hubfleet.model.header import extract_header
+from hubfleet.model.layout import Layout
+from hubfleet.training.fitting import compute_update, copy_model
+from hubfleet.training.trainer import FitContext
+
+
+def run_federated_averaging(model, trainers, round_count):
+    """Return the last model, and the first trainer's metrics of each round."""
+    layout = Layout(extract_header(model))
+    history = []
+    for base_round in range(round_count):
+        context = FitContext(base_round, "peer", "site")
+        updates = [
+            compute_update(trainer, layout, context, model, copy_model(model), None) for trainer in trainers
+        ]
+        total_count = sum(update.sample_count for update in updates)
+        terms = [(update.sample_count / total_count, update.vector) for update in updates]
+        model = layout.apply_delta(model, layout.sum_weighted(0, terms))
+        history.append(updates[0].metrics)
+    return model, history
