@@ -1,0 +1,99 @@
+"""The command line: run a range of seeds, or replay one."""
+
+import os
+import statistics
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from typing import Annotated
+
+import typer
+from threadpoolctl import threadpool_limits
+
+from simulator.runner import SeedResult, run_seed
+
+MAX_VIOLATION_CHARACTERS = 300
+MIN_PEER_COUNT = 4
+
+app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, help="The hubfleet simulator.")
+PeersOption = Annotated[str, typer.Option(help="The fleet size, as MIN:MAX with both included.")]
+
+
+@app.command("run")
+def run_seeds(
+    seeds: Annotated[str, typer.Option(help="FIRST:END, with END excluded.")] = "0:100",
+    jobs: Annotated[int, typer.Option(min=1, help="The number of processes.")] = os.cpu_count() or 1,
+    peers: PeersOption = "5:50",
+) -> None:
+    """Run many seeds, print each violation and a summary, and exit with 1 if there was a violation."""
+    seed_range = range(*_parse_range(seeds, "--seeds"))
+    if not seed_range:
+        raise typer.BadParameter(f"{seeds!r} is an empty range", param_hint="--seeds")
+    run_one_seed = partial(run_seed, peer_range=_parse_peer_range(peers))
+    start_time = time.monotonic()
+    results = []
+    with ProcessPoolExecutor(jobs, initializer=threadpool_limits, initargs=(1,)) as executor:
+        for result in executor.map(run_one_seed, seed_range):
+            results.append(result)
+            if result.violation:
+                violation = result.violation[:MAX_VIOLATION_CHARACTERS]
+                print(f"seed {result.seed} ({result.peer_count} peers): {violation}", flush=True)
+    _print_summary(results)
+    print(f"wall time: {time.monotonic() - start_time:.0f} s")
+    raise typer.Exit(int(any(result.violation for result in results)))
+
+
+@app.command("replay")
+def replay_seed(
+    seed: int,
+    log: Annotated[bool, typer.Option("--log", help="Also print the peers' log lines.")] = False,
+    peers: PeersOption = "5:50",
+) -> None:
+    """Run one seed, and print its timeline of faults and commits."""
+    result = run_seed(seed, _parse_peer_range(peers), sys.stdout, has_peer_logs=log)
+    print(result.violation_traceback or "", end="")
+    _print_summary([result])
+    print(f"trace digest: {result.trace_digest}")
+    print(result.violation or "no violation")
+    raise typer.Exit(int(result.violation is not None))
+
+
+def _parse_range(text: str, option: str) -> tuple[int, int]:
+    first, _, second = text.partition(":")
+    if not (first.isdecimal() and second.isdecimal()):
+        raise typer.BadParameter(f"expected two integers as A:B, got {text!r}", param_hint=option)
+    return int(first), int(second)
+
+
+def _parse_peer_range(text: str) -> tuple[int, int]:
+    minimum, maximum = _parse_range(text, "--peers")
+    if not MIN_PEER_COUNT <= minimum <= maximum:
+        raise typer.BadParameter(
+            f"expected {MIN_PEER_COUNT} <= MIN <= MAX, got {text!r}", param_hint="--peers"
+        )
+    return minimum, maximum
+
+
+def _print_summary(results: list[SeedResult]) -> None:
+    checkers = Counter(result.violation.split()[0].rstrip(":") for result in results if result.violation)
+    cpu_times = [result.cpu_seconds for result in results]
+    print(f"seeds: {len(results)}, failed: {checkers.total()} {dict(checkers) or ''}")
+    print(
+        f"rounds: {sum(result.round_count for result in results)}, "
+        f"faults: {sum(len(result.faults) for result in results)}, "
+        f"acknowledged updates: {sum(result.acknowledged_update_count for result in results)}, "
+        f"of which included: {sum(result.included_update_count for result in results)}"
+    )
+    longest_gap = max(result.longest_commit_gap for result in results)
+    print(f"longest commit gap with a connected majority: {longest_gap:.1f} s")
+    print(
+        f"virtual time: {sum(result.virtual_seconds for result in results):.0f} s, CPU per seed: "
+        f"mean {statistics.mean(cpu_times):.2f} s, median {statistics.median(cpu_times):.2f} s, "
+        f"max {max(cpu_times):.2f} s"
+    )
+
+
+if __name__ == "__main__":
+    app()

@@ -1,0 +1,76 @@
+"""P2: a round is reported only once its model is durable on 3 peers, and it is never lost."""
+
+import hashlib
+import itertools
+
+from hubfleet.peer.views import RoundView
+from hubfleet.runtime.buffers import Buffer
+from simulator import store
+from simulator.checkers.base import Checker
+from simulator.fleet import Fleet
+from simulator.host import Host
+
+MIN_COPY_COUNT = 3
+ARCHIVE_COPY_COUNT = 5
+
+
+class DurabilityChecker(Checker):
+    """A copy that a disk fault destroyed still counts: its holder did store it, and nobody can know yet."""
+
+    name = "P2"
+
+    def __init__(self, fleet: Fleet) -> None:
+        super().__init__(fleet)
+        fleet.remove_callbacks.append(self._check_removal)
+
+    def check_new_round(self, round_number: int) -> None:
+        self._check_copy_count(round_number, f"{self.history.reports[round_number].peer} reports it")
+        paths = store.get_model_paths(round_number, self.history.reports[round_number].model_hash)
+        holders = [host for host in self.fleet.hosts if not host.synced_paths.isdisjoint(paths)]
+        if len(holders) <= len(self.fleet.hosts) // 2:
+            self.report_violation(
+                f"round {round_number} is reported, but only {holders} ever stored it (rule S3)"
+            )
+
+    def check_model(self, host: Host, view: RoundView, model: Buffer) -> None:
+        if hashlib.sha256(model).hexdigest() != view.model_hash:
+            self.report_violation(
+                f"the model of round {view.round} from {host} does not match its model_hash"
+            )
+
+    def list_pending_conditions(self) -> list[str]:
+        """Rule S9. A copy with a flipped bit counts until a peer reads it and finds the damage."""
+        conditions = []
+        for round_number, view in self.history.views.items():
+            model_paths = store.get_model_paths(round_number, view.model_hash)
+            record_paths = store.get_record_paths(round_number)
+            holders = [
+                host
+                for host in self.fleet.hosts
+                if any(map(host.disk.files.find_inode, model_paths))
+                and any(map(host.disk.files.find_inode, record_paths))
+            ]
+            if round_number > 0 and len(holders) < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
+                conditions.append(f"P2: round {round_number} is stored only on {holders} (rule S9)")
+        return conditions
+
+    def _check_removal(self, host: Host, path: str) -> None:
+        round_number, model_hash = store.parse_model_path(path) or (0, "")
+        report = self.history.reports.get(round_number)
+        if report and report.model_hash == model_hash:
+            self._check_copy_count(round_number, f"{host} removes {path}")
+
+    def _check_copy_count(self, round_number: int, event: str) -> None:
+        model_hash = self.history.reports[round_number].model_hash
+        paths = store.get_model_paths(round_number, model_hash)
+        all_holders = (
+            host
+            for host in self.fleet.hosts
+            if not host.destroyed_paths.isdisjoint(paths)
+            or store.has_durable_model(host.disk.files, round_number, model_hash)
+        )
+        holders = list(itertools.islice(all_holders, MIN_COPY_COUNT))
+        if len(holders) < MIN_COPY_COUNT:
+            self.report_violation(
+                f"the model of round {round_number} is durable only on {holders} when {event}"
+            )

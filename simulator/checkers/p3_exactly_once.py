@@ -1,0 +1,191 @@
+"""P3: every acknowledged update is in exactly one round, in the ledger and in the weights."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+import safetensors.numpy
+
+from hubfleet.errors import ConflictError, HubfleetError
+from hubfleet.peer.views import RoundView, UpdateView
+from hubfleet.runtime.buffers import Buffer
+from simulator import store
+from simulator.checkers.base import Checker
+from simulator.fleet import TENSOR_NAME, Fleet
+from simulator.history import Submission
+from simulator.host import Host
+
+MAX_MISSED_ROUNDS = 1
+"""An update may expire only if it was reachable throughout at most this many fault-free rounds."""
+
+
+@dataclass
+class Acknowledgement:
+    submission: Submission
+    time: float
+    decided_round: int
+    """The latest round known to any peer at the time."""
+    damage_counts: dict[Host, int]
+    """The hosts that had stored a copy, and their damage_count at the time. -1 if it was destroyed."""
+    missed_rounds: tuple[int, ...] = ()
+
+    def list_surviving_holders(self) -> list[Host]:
+        return [host for host, count in self.damage_counts.items() if host.damage_count == count]
+
+
+class ExactlyOnceChecker(Checker):
+    name = "P3"
+
+    def __init__(self, fleet: Fleet) -> None:
+        super().__init__(fleet)
+        self.acknowledgements: dict[str, Acknowledgement] = {}
+        self.included_rounds: dict[str, int] = {}
+        """The round of each included update id."""
+        self._included_ids: dict[tuple[str, int], str] = {}
+        self._rejection_reasons: dict[str, str] = {}
+        self._unsettled: dict[str, Acknowledgement] = {}
+        self._recorded_round = 0
+        self._weights = np.zeros(fleet.config.coordinate_count)
+        fleet.durable_callbacks.append(self._track_records)
+
+    def check_acknowledgement(self, submission: Submission, update_id: str) -> None:
+        if submission.update_id not in (None, update_id):
+            self.report_violation(f"the retry of {submission} returned another id, {update_id}")
+        submission.update_id = update_id
+        if update_id in self.acknowledgements:
+            if self.acknowledgements[update_id].submission is not submission:
+                self.report_violation(f"two different updates were acknowledged as {update_id}")
+            return
+        path = store.get_update_path(update_id)
+        damage_counts = {
+            host: -1 if path in host.destroyed_paths else host.damage_count
+            for host in self.fleet.hosts
+            if path in host.synced_paths
+        }
+        acknowledgement = Acknowledgement(
+            submission, self.fleet.now, self._get_decided_round(), damage_counts
+        )
+        self.acknowledgements[update_id] = self._unsettled[update_id] = acknowledgement
+
+    def check_refusal(self, host: Host, submission: Submission, error: HubfleetError) -> None:
+        if isinstance(error, ConflictError):
+            is_justified = len(self.history.submissions[submission.peer, submission.base_round]) > 1
+        else:
+            is_in_future = submission.base_round > host.reported_round
+            is_justified = is_in_future or self._get_decided_round() + 1 >= self._get_last_round(submission)
+        if not is_justified:
+            self.report_violation(f"the valid {submission} was refused: {error!r}")
+
+    def check_new_round(self, round_number: int) -> None:
+        previous = self.history.reports.get(round_number - 1)
+        if previous is None or self.fleet.last_fault_time >= previous.time:
+            return
+        for acknowledgement in self._unsettled.values():
+            is_reachable = any(
+                self.fleet.connectivity.connected_since[host.id] < previous.time
+                and host.reported_round >= round_number - 1
+                and host.is_intact
+                for host in acknowledgement.list_surviving_holders()
+            )
+            is_in_window = round_number <= self._get_last_round(acknowledgement.submission)
+            if is_reachable and is_in_window and acknowledgement.time < previous.time:
+                acknowledgement.missed_rounds += (round_number,)
+
+    def check_round_view(self, host: Host, view: RoundView) -> None:
+        if view.round in self.history.views:
+            return
+        for update in view.updates:
+            key = update.peer, update.base_round
+            staleness = view.round - 1 - update.base_round
+            submission = self.history.find_submission(*key, update.sample_count)
+            if submission is None or submission.update_id not in (None, update.update_id):
+                self.report_violation(f"round {view.round} includes {update}, which nobody submitted")
+            elif key in self._included_ids:
+                other_id = self._included_ids[key]
+                self.report_violation(
+                    f"round {view.round} includes {update.update_id}, and round "
+                    f"{self.included_rounds[other_id]} includes {other_id} under the same key"
+                )
+            elif not 0 <= staleness <= self.fleet.settings.max_staleness:
+                self.report_violation(f"round {view.round} includes {update} with staleness {staleness}")
+            elif not math.isclose(update.weight, update.sample_count / math.sqrt(1 + staleness)):
+                self.report_violation(f"round {view.round} gives the wrong weight to {update}")
+            self._included_ids[key] = update.update_id
+            self.included_rounds[update.update_id] = view.round
+            self._unsettled.pop(update.update_id, None)
+        for rejection in view.rejected:
+            self._rejection_reasons[rejection.update_id] = rejection.reason
+
+    def check_model(self, host: Host, view: RoundView, model: Buffer) -> None:
+        """Compare the weights with an independent computation of the aggregation formula."""
+        expected = self._weights
+        total_sample_count = sum(update.sample_count for update in view.updates)
+        for update in view.updates:
+            if submission := self.history.find_submission(
+                update.peer, update.base_round, update.sample_count
+            ):
+                weight = update.sample_count / math.sqrt(view.round - update.base_round)
+                expected[submission.coordinate] += weight * submission.value / total_sample_count
+        self._weights = safetensors.numpy.load(bytes(model))[TENSOR_NAME].astype(np.float64)
+        is_close = np.isclose(self._weights, expected, rtol=1e-5, atol=0.0)
+        if not is_close.all():
+            index = int(is_close.argmin())
+            self.report_violation(
+                f"weight {index} of round {view.round} is {self._weights[index]}, expected {expected[index]}"
+            )
+
+    def list_pending_conditions(self) -> list[str]:
+        return [
+            f"P3: update {update_id}, stored on {holders}, is still not included"
+            for update_id, acknowledgement in self._unsettled.items()
+            if self._get_expected_state(update_id, max(self.history.views, default=0))[0] == "deferred"
+            and (holders := acknowledgement.list_surviving_holders())
+        ]
+
+    def check_outcomes(self) -> None:
+        """Check every acknowledged update, once history.views has all rounds."""
+        for update_id, acknowledgement in self.acknowledgements.items():
+            state, detail = self._get_expected_state(update_id, max(self.history.views))
+            holders = list(acknowledgement.damage_counts)
+            was_committed = self.included_rounds.get(update_id, math.inf) <= acknowledgement.decided_round
+            if len(holders) < 2 and not was_committed:
+                self.report_violation(
+                    f"{update_id} was acknowledged at {acknowledgement.time:.3f} s, stored only on {holders}"
+                )
+            if update_id in self._rejection_reasons and self._rejection_reasons[update_id] != detail:
+                reason = self._rejection_reasons[update_id]
+                self.report_violation(
+                    f"a record rejects {update_id} as {reason}, but it is {state} ({detail})"
+                )
+            if detail == "expired" and len(acknowledgement.missed_rounds) > MAX_MISSED_ROUNDS:
+                self.report_violation(
+                    f"{update_id} expired, although a copy on {holders} was reachable throughout "
+                    f"rounds {acknowledgement.missed_rounds}"
+                )
+
+    def check_update_view(self, host: Host, update_id: str, view: UpdateView) -> None:
+        """Compare a result of get_update with the ledger. history.views must reach view.as_of_round."""
+        expected = self._get_expected_state(update_id, view.as_of_round)
+        if (view.state, view.round or view.reason) != expected:
+            self.report_violation(f"{host} reports {update_id} as {view}, but the ledger says {expected}")
+
+    def _get_expected_state(self, update_id: str, as_of_round: int) -> tuple[str, int | str | None]:
+        """Return the state of an acknowledged update, with its round or reason."""
+        submission = self.acknowledgements[update_id].submission
+        included_id = self._included_ids.get((submission.peer, submission.base_round))
+        if included_id is not None and self.included_rounds[included_id] <= as_of_round:
+            is_own = included_id == update_id
+            return ("committed", self.included_rounds[update_id]) if is_own else ("rejected", "superseded")
+        return (
+            ("rejected", "expired") if as_of_round >= self._get_last_round(submission) else ("deferred", None)
+        )
+
+    def _get_last_round(self, submission: Submission) -> int:
+        """Return the last round that can include submission."""
+        return submission.base_round + 1 + self.fleet.settings.max_staleness
+
+    def _get_decided_round(self) -> int:
+        return max(self._recorded_round, self.history.latest_round)
+
+    def _track_records(self, host: Host, path: str) -> None:
+        self._recorded_round = max(self._recorded_round, store.parse_record_path(path) or 0)

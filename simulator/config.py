@@ -1,0 +1,128 @@
+"""The shape, settings and load of a simulated fleet, and their derivation from a seed."""
+
+import random
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+
+from hubfleet.ledger.roster import Member, Roster, Settings
+
+
+@dataclass(frozen=True)
+class Site:
+    """A rate of None is unlimited."""
+
+    peer_count: int
+    uplink_mbit: float | None = None
+    downlink_mbit: float | None = None
+
+
+@dataclass(frozen=True)
+class FleetConfig:
+    """Times are in seconds. Peer ids are assigned site by site."""
+
+    sites: tuple[Site, ...]
+    settings: Settings = field(default_factory=lambda: Settings(round_period=0.0, collect_timeout=15.0))
+    training_time: float = 3.0
+    """The median over peers. Each peer has its own speed."""
+    irregular_update_probability: float = 0.05
+    """The probability, each, of a skipped round, a stale base, a repeated request and a straggler."""
+    coordinates_per_peer: int = 64
+    chunk_count: int = 4
+    scaled_model_bytes: float | None = None
+    """Scale all payloads so that the model costs the link time and counts of this many bytes."""
+    lan_mbit: float | None = None
+    has_rates_in_roster: bool = True
+    wan_latency: float = 0.03
+    latency_jitter: float = 0.5
+    """Each frame is delayed by a random extra of up to this multiple of the latency."""
+    connection_timeout: float = 900.0
+    disk_latency: float = 0.005
+    max_clock_drift: float = 1e-3
+
+    @cached_property
+    def site_indexes(self) -> list[int]:
+        """The site index of each peer id."""
+        return [index for index, site in enumerate(self.sites) for _ in range(site.peer_count)]
+
+    @property
+    def peer_count(self) -> int:
+        return len(self.site_indexes)
+
+    @property
+    def coordinate_count(self) -> int:
+        return self.coordinates_per_peer * self.peer_count
+
+    @property
+    def byte_scale(self) -> float:
+        return self.scaled_model_bytes / (4 * self.coordinate_count) if self.scaled_model_bytes else 1
+
+    def create_roster(self) -> Roster:
+        """Link rates are divided by byte_scale, so that a peer's estimate of a transfer time is right."""
+        members = []
+        for peer_id, site_index in enumerate(self.site_indexes):
+            site = self.sites[site_index]
+            rates = (site.uplink_mbit, site.downlink_mbit) if self.has_rates_in_roster else (None, None)
+            scaled_rates = [rate and rate / self.byte_scale for rate in rates]
+            name = f"p{peer_id}"
+            members.append(Member(peer_id, name, f"s{site_index}", f"{name}.invalid:7000", *scaled_rates))
+        return Roster(tuple(members), self.settings)
+
+
+def create_sites(*peer_counts: int) -> tuple[Site, ...]:
+    """Return sites with unlimited links."""
+    return tuple(Site(peer_count) for peer_count in peer_counts)
+
+
+def generate_config(rng: random.Random, min_peer_count: int = 5, max_peer_count: int = 50) -> FleetConfig:
+    """Small fleets are the most frequent: they are cheap, and their quorums have the least slack."""
+    peer_count = round(min_peer_count * (max_peer_count / min_peer_count) ** (rng.random() ** 1.7))
+    has_default_settings = peer_count <= 7 and rng.random() < 0.15
+    settings = Settings() if has_default_settings else _generate_settings(rng)
+    heartbeat = settings.heartbeat_interval
+    config = FleetConfig(
+        sites=create_sites(*_generate_site_sizes(rng, peer_count)),
+        settings=settings,
+        training_time=settings.collect_timeout * rng.uniform(0.1, 0.4),
+        irregular_update_probability=rng.choice((0.0, 0.03, 0.1)),
+        chunk_count=rng.randint(2, 6),
+        wan_latency=heartbeat * rng.choice((0.002, 0.015, 0.04)),
+        latency_jitter=rng.choice((0.1, 0.5, 3.0)),
+        connection_timeout=rng.choice((20.0, 900.0)),
+        disk_latency=heartbeat * rng.choice((0.0005, 0.003, 0.015)),
+    )
+    if rng.random() < 0.75:
+        return config
+    # One model takes about 1/20 heartbeat on the slowest uplink, so every site can upload within a round.
+    sites = tuple(
+        Site(site.peer_count, rng.choice((1, 2, 10)) * 10.0 * site.peer_count, rng.choice((100.0, 500.0)))
+        for site in config.sites
+    )
+    return replace(
+        config,
+        sites=sites,
+        lan_mbit=1000.0,
+        scaled_model_bytes=heartbeat * 62_500,
+        has_rates_in_roster=rng.random() < 0.7,
+    )
+
+
+def _generate_settings(rng: random.Random) -> Settings:
+    heartbeat = rng.choice((0.5, 1.0, 2.0, 2.0))
+    return Settings(
+        round_period=heartbeat * rng.choice((0, 0, 3, 8)),
+        collect_timeout=heartbeat * rng.choice((4, 7, 12)),
+        hub_count=rng.choice((None, None, 1, 3, 5)),
+        max_staleness=rng.choice((288, 288, 288, 8, 4, 1)),
+        heartbeat_interval=heartbeat,
+    )
+
+
+def _generate_site_sizes(rng: random.Random, peer_count: int) -> list[int]:
+    shape = rng.choice(("skewed", "skewed", "skewed", "single", "separate"))
+    if shape != "skewed":
+        return [peer_count] if shape == "single" else [1] * peer_count
+    sizes = [1] * rng.randint(2, max(3, peer_count // 3))
+    weights = [rng.lognormvariate(0.0, 1.0) for _ in sizes]
+    for index in rng.choices(range(len(sizes)), weights, k=peer_count - len(sizes)):
+        sizes[index] += 1
+    return sizes

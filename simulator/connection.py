@@ -1,0 +1,210 @@
+"""One end of a TCP-like connection.
+
+A frame passes through the shared links on its path, if it is large enough to matter, then through the
+propagation delay. If the path is blocked on arrival, the stream stalls and is retransmitted with
+exponential backoff until it gets through or the connection times out.
+"""
+
+import asyncio
+from collections import deque
+from typing import TYPE_CHECKING
+from zlib import crc32
+
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.transport.network import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES
+
+if TYPE_CHECKING:
+    from simulator.network import NetworkInterface
+
+FRAME_OVERHEAD_BYTES = 8
+UNSHAPED_FRAME_BYTES = 1500
+SEND_BUFFER_BYTES = 256 * 2**10
+MIN_RETRANSMIT_SECONDS = 0.2
+MAX_RETRANSMIT_SECONDS = 120.0
+
+Frame = tuple[bytes, Buffer, float]
+"""The header, the payload and the scaled size."""
+
+_HELLO: Frame = (b"hello", b"", 0)
+_ACCEPT: Frame = (b"accept", b"", 0)
+_RESET: Frame = (b"reset", b"", 0)
+
+
+class VirtualConnection:
+    """Implements hubfleet.transport.network.Connection, and carries the frames that this end sends."""
+
+    remote: "VirtualConnection"
+
+    def __init__(self, interface: "NetworkInterface", peer_id: int) -> None:
+        network = interface.network
+        self.peer_id = peer_id
+        self.is_established = False
+        self.is_closed = False
+        self._interface = interface
+        self._local_id = interface.peer_id
+        self._network = network
+        self._scheduler = network.scheduler
+        self._latency = network.get_latency(self._local_id, peer_id)
+        self._links = network.get_links(self._local_id, peer_id)
+        self._counters = network.get_counters(self._local_id, peer_id)
+        self._last_arrival_time = 0.0
+        self._is_severed = False
+        self._unsent: deque[Frame] = deque()
+        self._busy_link_count = 0
+        self._stalled: deque[Frame] = deque()
+        self._drain_waiters: list[asyncio.Future[None]] = []
+        self._handshake: asyncio.Future[None] | None = None
+        interface.connections[self] = None
+
+    def send(self, header: bytes, payload: Buffer = b"") -> None:
+        if self.is_closed:
+            return
+        if len(header) > MAX_HEADER_BYTES or len(payload) > MAX_PAYLOAD_BYTES:
+            self.close()
+            return
+        network = self._network
+        size = FRAME_OVERHEAD_BYTES + len(header) + len(payload) * network.byte_scale
+        network.trace_hash = hash((network.trace_hash, self._scheduler.now, self.peer_id, crc32(header)))
+        for tap in network.taps:
+            tap(self._local_id, self.peer_id, header, payload)
+        if self._unsent or (self._links and size > UNSHAPED_FRAME_BYTES):
+            self._unsent.append((header, payload, size))
+            self._transmit_unsent()
+        else:
+            self._propagate((header, payload, size))
+
+    async def drain(self) -> None:
+        if self._is_buffer_full():
+            waiter = self._interface.loop.create_future()
+            self._drain_waiters.append(waiter)
+            await waiter
+
+    def close(self) -> None:
+        if not self.is_closed:
+            self._release()
+            self._propagate(_RESET)
+
+    async def perform_handshake(self) -> None:
+        """Raises ConnectionResetError. Waits for as long as the other process is paused or unreachable."""
+        self._handshake = self._interface.loop.create_future()
+        self._propagate(_HELLO)
+        try:
+            await self._handshake
+        except asyncio.CancelledError:
+            self.close()
+            raise
+
+    def sever(self) -> None:
+        """Drop the frames in flight, and close this end without notifying the other."""
+        self._is_severed = True
+        self._stalled.clear()
+        self._release()
+
+    def abandon(self) -> None:
+        """Close this end as a power loss does: frames on the wire arrive, but none is retransmitted."""
+        if self._stalled:
+            self.sever()
+        self._release()
+
+    def _release(self) -> None:
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self._unsent.clear()
+        interface = self._interface
+        del interface.connections[self]
+        self._wake_drain_waiters()
+        if self.is_established:
+            interface.loop.call_soon(interface.handler.on_close, self)
+        elif self._handshake is not None and not self._handshake.done():
+            self._handshake.set_exception(ConnectionResetError(f"peer {self.peer_id} reset the handshake"))
+
+    def _is_buffer_full(self) -> bool:
+        if self.is_closed or not (self._unsent or self._stalled):
+            return False
+        return sum(frame[2] for frame in (*self._unsent, *self._stalled)) > SEND_BUFFER_BYTES
+
+    def _wake_drain_waiters(self) -> None:
+        if self._drain_waiters and not self._is_buffer_full():
+            for waiter in self._drain_waiters:
+                if not waiter.done():
+                    waiter.set_result(None)
+            self._drain_waiters.clear()
+
+    def _transmit_unsent(self) -> None:
+        while self._unsent and not self._busy_link_count and not self._stalled:
+            size = self._unsent[0][2]
+            if size <= UNSHAPED_FRAME_BYTES:
+                self._propagate(self._unsent.popleft())
+                continue
+            self._busy_link_count = len(self._links)
+            for link in self._links:
+                link.transmit(size, self._finish_link)
+        self._wake_drain_waiters()
+
+    def _finish_link(self) -> None:
+        self._busy_link_count -= 1
+        if not self._busy_link_count and self._unsent:
+            self._propagate(self._unsent.popleft())
+            self._transmit_unsent()
+
+    def _propagate(self, frame: Frame) -> None:
+        network = self._network
+        time = self._scheduler.now + self._latency * (1.0 + network.jitter * network.rng.random())
+        if time > self._last_arrival_time:
+            self._last_arrival_time = time
+        if size := frame[2]:
+            for counter in self._counters:
+                counter.byte_count += size
+                counter.message_count += 1
+        self._scheduler.call_at(self._last_arrival_time, self._arrive, frame)
+
+    def _arrive(self, frame: Frame) -> None:
+        if self._is_severed and frame is not _RESET:
+            return
+        if self._stalled:
+            self._stalled.append(frame)
+        elif self._network.blocked[self._local_id] >> self.peer_id & 1:
+            self._stalled.append(frame)
+            deadline = self._scheduler.now + self._network.connection_timeout
+            self._scheduler.call_later(
+                MIN_RETRANSMIT_SECONDS, self._retransmit, MIN_RETRANSMIT_SECONDS, deadline
+            )
+        else:
+            self._deliver(frame)
+
+    def _retransmit(self, interval: float, deadline: float) -> None:
+        if not self._stalled:
+            return
+        if self._network.can_send(self._local_id, self.peer_id):
+            while self._stalled:
+                self._deliver(self._stalled.popleft())
+            self._transmit_unsent()
+        elif self._scheduler.now >= deadline:
+            self.sever()
+        else:
+            interval = min(2 * interval, MAX_RETRANSMIT_SECONDS)
+            self._scheduler.call_later(interval, self._retransmit, interval, deadline)
+
+    def _deliver(self, frame: Frame) -> None:
+        remote = self.remote
+        if not remote.is_closed:
+            remote._interface.loop.call_soon(remote._receive, frame)
+        elif frame is not _RESET:
+            remote._propagate(_RESET)
+
+    def _receive(self, frame: Frame) -> None:
+        """Handle frame in the process that owns this end."""
+        if self.is_closed:
+            return
+        header, payload, size = frame
+        if size:
+            self._interface.handler.on_frame(self, header, bytearray(payload) if payload else b"")
+        elif frame is _RESET:
+            self.sever()
+        elif frame is _HELLO:
+            self.is_established = True
+            self._propagate(_ACCEPT)
+        elif self._handshake is not None and not self._handshake.done():
+            self.is_established = True
+            self._handshake.set_result(None)

@@ -1,0 +1,61 @@
+"""Tracks since when the conditions of the liveness promises P4 and P5 have held."""
+
+import math
+from collections.abc import Callable, Sequence
+
+from simulator.host import Host
+from simulator.network import VirtualNetwork
+
+
+class Connectivity:
+    """Two hosts are connected if a chain of healthy hosts joins them, each hop working in both directions."""
+
+    def __init__(self, hosts: Sequence[Host], network: VirtualNetwork, quorum_size: int) -> None:
+        self.connected_since = [math.inf] * len(hosts)
+        """For each peer id, when it joined the component that has a quorum of hosts, or infinity."""
+        self.majority_since = math.inf
+        """Since when one and the same quorum of intact hosts has been connected, or infinity."""
+        self.quorum_impossible_since = 0.0
+        """Since when no quorum of running hosts has been joined, even by paused hosts and one-way hops."""
+        self._hosts = hosts
+        self._network = network
+        self._quorum_size = quorum_size
+        self._intact_since = [0.0] * len(hosts)
+
+    def update(self) -> None:
+        now, blocked = self._network.scheduler.now, self._network.blocked
+        majority = self._find_majority(
+            [host.id for host in self._hosts if host.is_healthy],
+            lambda left, right: not (blocked[left] >> right | blocked[right] >> left) & 1,
+        )
+        is_quorum_possible = majority or self._find_majority(
+            [host.id for host in self._hosts if host.is_running],
+            lambda left, right: not blocked[left] >> right & blocked[right] >> left & 1,
+        )
+        self.quorum_impossible_since = (
+            math.inf if is_quorum_possible else min(self.quorum_impossible_since, now)
+        )
+        for host in self._hosts:
+            is_connected = host.id in majority
+            self.connected_since[host.id] = (
+                min(self.connected_since[host.id], now) if is_connected else math.inf
+            )
+            self._intact_since[host.id] = (
+                min(self._intact_since[host.id], now) if host.is_intact else math.inf
+            )
+        self.majority_since = sorted(map(max, self.connected_since, self._intact_since))[
+            self._quorum_size - 1
+        ]
+
+    def _find_majority(self, peer_ids: list[int], is_adjacent: Callable[[int, int], bool]) -> set[int]:
+        """Return the connected component of at least quorum_size of peer_ids, or an empty set."""
+        while len(peer_ids) >= self._quorum_size:
+            component = [peer_ids.pop()]
+            for member in component:
+                remaining: list[int] = []
+                for peer_id in peer_ids:
+                    (component if is_adjacent(member, peer_id) else remaining).append(peer_id)
+                peer_ids = remaining
+            if len(component) >= self._quorum_size:
+                return set(component)
+        return set()

@@ -1,0 +1,127 @@
+"""The Disk interface on a FileSystem, with latency, a full disk, and crashes inside a run function."""
+
+import asyncio
+import errno
+import random
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
+
+from hubfleet.runtime.buffers import Buffer
+from simulator.filesystem import FileSystem, make_os_error
+
+ResultT = TypeVar("ResultT")
+
+
+class _ProcessCrash(BaseException):
+    """Unwinds a run function. Every further file operation raises it too, so no cleanup takes effect."""
+
+
+class VirtualDisk:
+    """Implements hubfleet.storage.disk.Disk. Run functions finish in any order but do not interleave."""
+
+    def __init__(self, latency: float, rng: random.Random) -> None:
+        self.files = FileSystem()
+        self.latency = latency
+        """The mean time that one run call takes."""
+        self.extra_latency = 0.0
+        self.is_full = False
+        self._rng = rng
+        self._is_inside_run = False
+        self._remaining_operations = 0
+        self._crash_action: Callable[[], None] | None = None
+
+    async def run(self, function: Callable[[], ResultT]) -> ResultT:
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[ResultT] = loop.create_future()
+        delay = (self.latency + self.extra_latency) * self._rng.expovariate(1.0)
+        loop.call_later(delay, self._execute_function, function, future)
+        return await future
+
+    def run_now(self, function: Callable[[], ResultT]) -> ResultT:
+        """Run function without latency, as a tool does on the directory of a stopped peer."""
+        self._is_inside_run = True
+        try:
+            return function()
+        finally:
+            self._is_inside_run = False
+
+    def crash_after_operations(self, operation_count: int, action: Callable[[], None]) -> None:
+        """Let operation_count more modifying operations succeed, then abort the function and call action."""
+        self._remaining_operations = operation_count
+        self._crash_action = action
+
+    def cancel_crash(self) -> None:
+        self._crash_action = None
+
+    def make_directory(self, path: str) -> None:
+        self._begin_change()
+        if self.is_full and path != "." and self.files.find_inode(path) is None:
+            raise make_os_error(errno.ENOSPC, path)
+        self.files.make_directory(path)
+
+    def list_directory(self, path: str) -> list[str]:
+        self._begin_read()
+        return self.files.list_directory(path)
+
+    def create(self, path: str) -> str:
+        self._begin_change()
+        if self.is_full and self._rng.random() < 0.5:
+            raise make_os_error(errno.ENOSPC, path)
+        return self.files.create(path)
+
+    def get_identity(self, path: str) -> str:
+        self._begin_read()
+        return self.files.get_file(path).identity
+
+    def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
+        self._begin_change()
+        data = b"".join(buffers)
+        if self.is_full and data:
+            self.files.write(path, offset, data[: self._rng.randrange(len(data))])
+            raise make_os_error(errno.ENOSPC, path)
+        self.files.write(path, offset, data)
+
+    def read(self, path: str, offset: int = 0, size: int | None = None) -> bytes:
+        self._begin_read()
+        return self.files.get_file(path).data[offset : None if size is None else offset + size]
+
+    def sync_file(self, path: str) -> None:
+        self._begin_change()
+        self.files.sync_file(path)
+
+    def sync_directory(self, path: str) -> None:
+        self._begin_change()
+        self.files.sync_directory(path)
+
+    def rename(self, source: str, target: str) -> None:
+        self._begin_change()
+        self.files.rename(source, target)
+
+    def remove(self, path: str) -> None:
+        self._begin_change()
+        self.files.remove(path)
+
+    def _begin_read(self) -> None:
+        if not self._is_inside_run:
+            raise RuntimeError("a blocking Disk method was called on the event loop, outside Disk.run")
+
+    def _begin_change(self) -> None:
+        self._begin_read()
+        if self._crash_action is not None:
+            self._remaining_operations -= 1
+            if self._remaining_operations < 0:
+                raise _ProcessCrash
+
+    def _execute_function(self, function: Callable[[], Any], future: asyncio.Future[Any]) -> None:
+        try:
+            result = self.run_now(function)
+        except _ProcessCrash:
+            action, self._crash_action = self._crash_action, None
+            assert action is not None
+            action()
+        except Exception as error:
+            if not future.done():
+                future.set_exception(error)
+        else:
+            if not future.done():
+                future.set_result(result)

@@ -1,0 +1,98 @@
+"""Full, slow, wiped, restored and corrupted disks, within the budget that the design assumes."""
+
+from hubfleet.ledger.bitmap import has_bit
+from simulator import store
+from simulator.faults.context import FaultContext, Steps
+from simulator.fleet import Fleet
+from simulator.host import Host
+
+
+def can_destroy_disk(fleet: Fleet, host: Host) -> bool:
+    """Return whether a quorum of intact stores, and a copy of every saved round, survive without host.
+
+    A host that is still fenced, or that has a flipped bit on its disk, is not intact.
+    """
+    others = [other for other in fleet.hosts if other is not host and other.is_intact]
+    return len(others) >= fleet.roster.quorum_size and all(
+        any(store.has_durable_model(other.disk.files, number, report.model_hash) for other in others)
+        and any(store.has_durable_record(other.disk.files, number) for other in others)
+        for number, report in fleet.history.reports.items()
+        if number < fleet.history.latest_round
+    )
+
+
+def fill_disks(context: FaultContext) -> Steps:
+    targets = context.select_targets()
+    for host in targets:
+        host.set_disk_full(True)
+    yield context.draw_duration() + context.draw_duration()
+    for host in targets:
+        host.set_disk_full(False)
+
+
+def slow_disks(context: FaultContext) -> Steps:
+    targets = context.select_targets()
+    for host in targets:
+        host.set_extra_disk_latency(context.heartbeat * context.rng.choice((0.2, 1.0, 4.0)))
+    yield context.draw_duration() + context.draw_duration()
+    for host in targets:
+        host.set_extra_disk_latency(0.0)
+
+
+def wipe_disks(context: FaultContext) -> Steps:
+    wiped = []
+    for host in context.select_targets():
+        if can_destroy_disk(context.fleet, host):
+            host.wipe_disk()
+            wiped.append(host)
+    yield from _restart_damaged_hosts(context, wiped)
+
+
+def restore_old_copy(context: FaultContext) -> Steps:
+    host = context.select_targets()[0]
+    files = host.disk.files.copy_files()
+    yield context.draw_duration()
+    # A copy without a state file is an unused bundle, which has a stricter precondition.
+    if store.STATE_PATH in files and can_destroy_disk(context.fleet, host):
+        host.restore_disk(files)
+        yield from _restart_damaged_hosts(context, [host])
+
+
+def restore_unused_bundle(context: FaultContext) -> Steps:
+    """Only a peer that a committed record lists as started can be told from a first start."""
+    fleet, host = context.fleet, context.select_targets()[0]
+    bitmaps = (
+        store.read_started_bitmap(other.disk.files, fleet.history.latest_round) for other in fleet.hosts
+    )
+    if any(has_bit(bitmap, host.id) for bitmap in bitmaps) and can_destroy_disk(fleet, host):
+        host.restore_unused_bundle()
+        yield from _restart_damaged_hosts(context, [host])
+
+
+def flip_bit(context: FaultContext) -> Steps:
+    """Flip a bit in a random directory's file, so that the state file is hit as often as the archive."""
+    host = context.select_targets()[0]
+    directories: dict[str, list[str]] = {}
+    for path, inode in host.disk.files.get_files().items():
+        if inode.data and not inode.is_corrupt:
+            directories.setdefault(path.rpartition("/")[0], []).append(path)
+    if directories and can_destroy_disk(context.fleet, host):
+        host.flip_bit(context.rng.choice(context.rng.choice(list(directories.values()))))
+        if context.rng.random() < 0.7:
+            host.kill()
+            yield from _restart_damaged_hosts(context, [host])
+
+
+def _restart_damaged_hosts(context: FaultContext, hosts: list[Host]) -> Steps:
+    """Half of the time, power fails again during the recovery: the fence must survive that."""
+    yield context.rng.choice((0.0, context.draw_duration()))
+    for host in hosts:
+        host.start()
+    if context.rng.random() < 0.5:
+        yield (
+            context.rng.choice((5 * context.fleet.config.disk_latency, 3 * context.heartbeat))
+            * context.rng.random()
+        )
+        for host in hosts:
+            host.lose_power()
+            host.start()

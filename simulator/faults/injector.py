@@ -1,0 +1,63 @@
+"""Starts faults at random times, and advances them."""
+
+from simulator.faults import disks, links, processes
+from simulator.faults.context import Fault, FaultContext, Steps
+
+FAULT_WEIGHTS: dict[Fault, float] = {
+    processes.stop_targets: 6,
+    processes.stop_replacements: 2,
+    processes.stop_first_holders: 3,
+    processes.stop_fleet: 1,
+    processes.crash_repeatedly: 2,
+    links.isolate_targets: 2,
+    links.split_evenly: 1,
+    links.split_bare_majority: 1,
+    links.split_three_ways: 1,
+    links.cut_one_way: 1,
+    links.cut_two_sites: 1,
+    links.split_with_bridge: 1,
+    links.flap_targets: 1,
+    links.rotate_majority: 1,
+    links.reset_connections: 1,
+    links.lose_acknowledgements: 1,
+    links.deliver_frames_late: 1,
+    disks.fill_disks: 1,
+    disks.slow_disks: 1,
+    disks.wipe_disks: 2,
+    disks.restore_old_copy: 1,
+    disks.restore_unused_bundle: 1,
+    disks.flip_bit: 2,
+}
+
+
+class FaultInjector:
+    """Each run enables a random subset of the faults, so that rare combinations repeat within it."""
+
+    def __init__(self, context: FaultContext) -> None:
+        self.started_faults: list[str] = []
+        self._context = context
+        share = context.rng.choice((0.15, 0.4, 1.0))
+        faults = context.rng.sample(list(FAULT_WEIGHTS), max(2, round(share * len(FAULT_WEIGHTS))))
+        self._weights = {fault: FAULT_WEIGHTS[fault] for fault in faults}
+
+    def start(self, mean_interval: float) -> None:
+        """Start the hosts in a random order, and then a fault every mean_interval seconds on average."""
+        self._advance(processes.restart_hosts(self._context, self._context.fleet.hosts))
+        self._advance(self._start_faults(mean_interval))
+
+    def freeze(self) -> None:
+        """Start no more faults, and leave the current ones in effect."""
+        self._context.is_active = False
+
+    def _start_faults(self, mean_interval: float) -> Steps:
+        context = self._context
+        while True:
+            yield context.rng.expovariate(1 / mean_interval)
+            (fault,) = context.rng.choices(list(self._weights), list(self._weights.values()))
+            self.started_faults.append(fault.__name__)
+            context.fleet.record_event("fault", fault.__name__)
+            self._advance(fault(context))
+
+    def _advance(self, steps: Steps) -> None:
+        if self._context.is_active and (delay := next(steps, None)) is not None:
+            self._context.fleet.scheduler.call_later(delay, self._advance, steps)

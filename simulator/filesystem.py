@@ -1,0 +1,206 @@
+"""An in-memory file system that tracks what is durable, and loses the rest on power loss.
+
+It gives only the guarantees of hubfleet.storage.disk: content is durable after sync_file, and a name
+after sync_directory of its parent. A rename is atomic, and belongs to the directory of its target.
+"""
+
+import errno
+import itertools
+import os
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+
+TORN_BLOCK_BYTES = 64
+"""Far below a real sector, so that the small files of a simulation tear too."""
+
+
+@dataclass(slots=True, eq=False)
+class Inode:
+    identity: str
+    is_directory: bool = False
+    data: bytes = b""
+    durable_data: bytes = b""
+    is_corrupt: bool = False
+
+
+@dataclass(slots=True)
+class _NameChange:
+    """An unsynced create, rename (with source) or remove (with no inode) of path."""
+
+    sequence: int
+    path: str
+    inode: Inode | None
+    source: str | None = None
+
+
+def get_parent(path: str) -> str:
+    return path.rpartition("/")[0] or "."
+
+
+def make_os_error(code: int, path: str) -> OSError:
+    return OSError(code, os.strerror(code), path)
+
+
+class FileSystem:
+    def __init__(self) -> None:
+        self.on_durable: Callable[[str], None] = lambda path: None
+        """Called when a sync leaves both the name and the content of a file durable."""
+        self.on_remove: Callable[[str], None] = lambda path: None
+        self._sequence = itertools.count()
+        self._directories: dict[str, dict[str, Inode]] = {".": {}}
+        self._durable_inodes: dict[str, Inode] = {}
+        self._changes: dict[str, list[_NameChange]] = {}
+
+    def find_inode(self, path: str) -> Inode | None:
+        return self._directories.get(get_parent(path), {}).get(path)
+
+    def get_file(self, path: str) -> Inode:
+        inode = self.find_inode(path)
+        if inode is None or inode.is_directory:
+            raise make_os_error(errno.EISDIR if inode else errno.ENOENT, path)
+        return inode
+
+    def get_files(self) -> dict[str, Inode]:
+        entries = itertools.chain.from_iterable(entries.items() for entries in self._directories.values())
+        return {path: inode for path, inode in entries if not inode.is_directory}
+
+    def read_durable(self, path: str) -> bytes | None:
+        """Return the content of path if it survives any power loss now, under this name or its last one."""
+        inode = self.find_inode(path)
+        if inode is None or inode.data is not inode.durable_data:
+            return None
+        changes = self._changes.get(get_parent(path), ())
+        sources = [change.source for change in changes if change.path == path and change.source]
+        for name in (path, *sources):
+            parent = get_parent(name)
+            durable_inode = self._durable_inodes.get(name)
+            is_parent_durable = parent == "." or parent in self._durable_inodes
+            if is_parent_durable and durable_inode and durable_inode.durable_data == inode.data:
+                return inode.data
+        return None
+
+    def make_directory(self, path: str) -> None:
+        if path not in self._directories:
+            self._link(path, Inode("", is_directory=True))
+            self._directories[path] = {}
+
+    def list_directory(self, path: str) -> list[str]:
+        return sorted(name.rpartition("/")[2] for name in self._get_entries(path))
+
+    def create(self, path: str) -> str:
+        inode = Inode(f"inode-{next(self._sequence)}")
+        self._link(path, inode)
+        return inode.identity
+
+    def write(self, path: str, offset: int, data: bytes) -> None:
+        inode = self.get_file(path)
+        inode.data = inode.data[:offset].ljust(offset, b"\0") + data + inode.data[offset + len(data) :]
+
+    def sync_file(self, path: str) -> None:
+        inode = self.get_file(path)
+        inode.durable_data = inode.data
+        if self._durable_inodes.get(path) is inode:
+            self.on_durable(path)
+
+    def sync_directory(self, path: str) -> None:
+        self._get_entries(path)
+        changes = self._changes.pop(path, [])
+        for change in changes:
+            self._commit_change(change)
+        for change in changes:
+            if change.inode and not change.inode.is_directory and self.read_durable(change.path) is not None:
+                self.on_durable(change.path)
+
+    def rename(self, source: str, target: str) -> None:
+        inode = self.get_file(source)
+        if source != target:
+            self._link(target, inode, source)
+            del self._directories[get_parent(source)][source]
+
+    def remove(self, path: str) -> None:
+        if self.find_inode(path) is not None:
+            self.get_file(path)
+            del self._directories[get_parent(path)][path]
+            self._changes.setdefault(get_parent(path), []).append(
+                _NameChange(next(self._sequence), path, None)
+            )
+            self.on_remove(path)
+
+    def lose_power(self, rng: random.Random) -> None:
+        """Keep or drop each unsynced name change independently, and keep, drop or tear unsynced content."""
+        keep_probability = rng.choice((0.0, 0.5, 0.9))
+        changes = sorted(itertools.chain.from_iterable(self._changes.values()), key=lambda c: c.sequence)
+        self._changes = {}
+        for change in changes:
+            if rng.random() < keep_probability:
+                self._commit_change(change)
+        for inode in self._durable_inodes.values():
+            if inode.data is not inode.durable_data:
+                inode.data = inode.durable_data = _select_surviving_content(inode, rng)
+        self._mount(self._durable_inodes)
+
+    def copy_files(self) -> dict[str, bytes]:
+        return {path: inode.data for path, inode in self.get_files().items()}
+
+    def replace_files(self, files: dict[str, bytes]) -> None:
+        """Replace everything with durable copies of files, which get new identities."""
+        inodes = {get_parent(path): Inode("", is_directory=True) for path in files if "/" in path}
+        for path, data in files.items():
+            inodes[path] = Inode(f"inode-{next(self._sequence)}", data=data, durable_data=data)
+        self._changes = {}
+        self._mount(inodes)
+
+    def flip_bit(self, path: str, bit_index: int) -> None:
+        inode = self.get_file(path)
+        data = bytearray(inode.data)
+        data[bit_index // 8] ^= 1 << bit_index % 8
+        is_synced = inode.data is inode.durable_data
+        inode.data = bytes(data)
+        inode.is_corrupt = True
+        if is_synced:
+            inode.durable_data = inode.data
+
+    def _get_entries(self, path: str) -> dict[str, Inode]:
+        if path not in self._directories:
+            raise make_os_error(errno.ENOENT, path)
+        return self._directories[path]
+
+    def _link(self, path: str, inode: Inode, source: str | None = None) -> None:
+        parent = get_parent(path)
+        self._get_entries(parent)[path] = inode
+        self._changes.setdefault(parent, []).append(_NameChange(next(self._sequence), path, inode, source))
+
+    def _commit_change(self, change: _NameChange) -> None:
+        if change.source is not None:
+            # The changes that led to the source name cannot be applied after the rename.
+            source_changes = self._changes.get(get_parent(change.source), [])
+            for earlier in [c for c in source_changes if c.path == change.source]:
+                if earlier.sequence < change.sequence:
+                    source_changes.remove(earlier)
+                    self._commit_change(earlier)
+            if self._durable_inodes.get(change.source) is change.inode:
+                del self._durable_inodes[change.source]
+        if change.inode is None:
+            self._durable_inodes.pop(change.path, None)
+        else:
+            self._durable_inodes[change.path] = change.inode
+
+    def _mount(self, inodes: dict[str, Inode]) -> None:
+        self._directories = {".": {}}
+        self._durable_inodes = {}
+        for path, inode in sorted(inodes.items()):
+            if get_parent(path) in self._directories:
+                self._directories[get_parent(path)][path] = self._durable_inodes[path] = inode
+                if inode.is_directory:
+                    self._directories[path] = {}
+
+
+def _select_surviving_content(inode: Inode, rng: random.Random) -> bytes:
+    outcome = rng.choice(("dropped", "kept", "torn"))
+    if outcome != "torn":
+        return inode.data if outcome == "kept" else inode.durable_data
+    versions = (inode.data, inode.durable_data.ljust(len(inode.data), b"\0"))
+    offsets = range(0, len(inode.data), TORN_BLOCK_BYTES)
+    data = b"".join(rng.choice(versions)[offset : offset + TORN_BLOCK_BYTES] for offset in offsets)
+    return data[: rng.choice((len(data), rng.randint(len(inode.durable_data), len(data))))]

@@ -1,0 +1,138 @@
+"""The simulated world: the clock, the network, the hosts and the timeline of faults."""
+
+import hashlib
+import random
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import TextIO
+
+import numpy as np
+import safetensors.numpy
+
+from hubfleet.ledger.genesis import Genesis
+from simulator.config import FleetConfig
+from simulator.connectivity import Connectivity
+from simulator.history import History
+from simulator.host import Host
+from simulator.loop import Scheduler, VirtualLoop
+from simulator.network import VirtualNetwork
+
+TENSOR_NAME = "weights"
+
+
+class Fleet:
+    def __init__(self, config: FleetConfig, seed: int, timeline: TextIO | None) -> None:
+        self.config = config
+        self.settings = config.settings
+        self.scheduler = Scheduler()
+        self.history = History()
+        self.last_fault_time = 0.0
+        self.start_callbacks: list[Callable[[Host], None]] = []
+        self.durable_callbacks: list[Callable[[Host, str], None]] = []
+        """Called inside the disk operation that made a path durable, so they must not stop the host."""
+        self.remove_callbacks: list[Callable[[Host, str], None]] = []
+        self._seed = seed
+        self._timeline = timeline
+        self._timeline_hash = hashlib.sha256()
+        self._loops: list[VirtualLoop] = []
+
+        self.initial_model = safetensors.numpy.save(
+            {TENSOR_NAME: np.zeros(config.coordinate_count, np.float32)}
+        )
+        self.roster = config.create_roster()
+        chunk_size = 8 * -(-len(self.initial_model) // (8 * config.chunk_count))
+        fleet_id = self.create_rng("fleet id").randbytes(16)
+        self.genesis = Genesis.create(fleet_id, self.roster, self.initial_model, chunk_size)
+        self.network = VirtualNetwork(self.scheduler, config, self.create_rng("network"))
+        self.hosts = [Host(self, member, self.create_rng(member.name)) for member in self.roster.members]
+        self.hosts_by_name = {host.name: host for host in self.hosts}
+        self.connectivity = Connectivity(self.hosts, self.network, self.roster.quorum_size)
+        self.network.on_change = self._update_conditions
+        for host in self.hosts:
+            host.disk.files.on_durable = partial(self._notify_durable, host)
+            host.disk.files.on_remove = partial(self._notify_remove, host)
+
+    @property
+    def now(self) -> float:
+        return self.scheduler.now
+
+    def create_rng(self, purpose: str) -> random.Random:
+        """Return a generator that depends only on the seed and purpose."""
+        return random.Random(f"{self._seed}/{purpose}")
+
+    def create_loop(self, name: str, clock_offset: float, clock_rate: float) -> VirtualLoop:
+        self._loops.append(VirtualLoop(self.scheduler, name, clock_offset, clock_rate))
+        return self._loops[-1]
+
+    def partition(self, *sides: Iterable[Host], is_one_way: bool = False) -> int:
+        """Black-hole the traffic between sides, and return a cut id for heal_partition.
+
+        A host on no side reaches all. With is_one_way, only traffic to a later side is lost.
+        """
+        host_lists = [sorted(side, key=lambda host: host.id) for side in sides]
+        cut_id = self.network.partition(
+            *([host.id for host in hosts] for hosts in host_lists), is_one_way=is_one_way
+        )
+        separator = " -/-> " if is_one_way else " | "
+        self.record_fault("network", f"cut {cut_id}: {separator.join(map(str, host_lists))}")
+        return cut_id
+
+    def heal_partition(self, cut_id: int) -> None:
+        self.network.heal(cut_id)
+        self.record_fault("network", f"cut {cut_id} heals")
+
+    def heal_all(self) -> None:
+        """Undo every fault that can be undone, and start every host."""
+        for host in self.hosts:
+            host.cancel_pending_faults()
+            host.set_disk_full(False)
+            host.set_extra_disk_latency(0.0)
+            host.resume()
+            host.start()
+        for cut_id in self.network.get_cut_ids():
+            self.heal_partition(cut_id)
+
+    def find_hosts_with_role(self, role: str) -> list[Host]:
+        """Return the running hosts that report role: "coordinator", "hub" or "relay"."""
+        return [host for host in self.hosts if host.is_responsive and role in host.get_status().roles]
+
+    def list_other_hosts(self, hosts: Iterable[Host]) -> list[Host]:
+        excluded = set(hosts)
+        return [host for host in self.hosts if host not in excluded]
+
+    def record_fault(self, source: str, text: str) -> None:
+        """Add a fault, or its end, to the timeline."""
+        self._update_conditions()
+        self.record_event(source, text)
+
+    def record_event(self, source: str, text: str) -> None:
+        self._timeline_hash.update(f"{self.now!r} {source} {text}".encode())
+        self.write_line(source, f"* {text}")
+
+    def write_line(self, source: str, text: str) -> None:
+        if self._timeline is not None:
+            print(f"{self.now:10.3f} {source:<8} {text}", file=self._timeline)
+
+    def get_trace_digest(self) -> str:
+        """Return a digest of every frame header with its time, the timeline, and the callback count."""
+        digest = self._timeline_hash.copy()
+        digest.update(f"{self.network.trace_hash} {self.scheduler.step_count}".encode())
+        return digest.hexdigest()[:16]
+
+    def close(self) -> None:
+        self._timeline = None
+        for loop in self._loops:
+            loop.close()
+
+    def _update_conditions(self) -> None:
+        self.last_fault_time = self.now
+        self.connectivity.update()
+
+    def _notify_durable(self, host: Host, path: str) -> None:
+        host.synced_paths.add(path)
+        for callback in list(self.durable_callbacks):
+            callback(host, path)
+
+    def _notify_remove(self, host: Host, path: str) -> None:
+        for callback in self.remove_callbacks:
+            callback(host, path)

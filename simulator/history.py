@@ -1,0 +1,50 @@
+"""What the peers have reported and what the workload has submitted."""
+
+from dataclasses import dataclass, field
+
+from hubfleet.peer.views import RoundView
+
+
+@dataclass(frozen=True)
+class RoundReport:
+    """The first time that any peer reported a round."""
+
+    time: float
+    peer: str
+    model_hash: str
+
+
+@dataclass(eq=False)
+class Submission:
+    """An update whose delta is value at coordinate and zero elsewhere."""
+
+    peer: str
+    base_round: int
+    sample_count: int
+    coordinate: int
+    value: float
+    submit_time: float
+    update_id: str | None = None
+    """Set by the first acknowledgement."""
+
+
+@dataclass
+class History:
+    latest_round: int = 0
+    reports: dict[int, RoundReport] = field(default_factory=dict)
+    """Rounds from 1, in the order of their first report."""
+    views: dict[int, RoundView] = field(default_factory=dict)
+    submissions: dict[tuple[str, int], list[Submission]] = field(default_factory=dict)
+    """By peer name and base round. The submissions of one key have distinct sample counts."""
+
+    def find_submission(self, peer: str, base_round: int, sample_count: int) -> Submission | None:
+        candidates = self.submissions.get((peer, base_round), ())
+        return next(
+            (submission for submission in candidates if submission.sample_count == sample_count), None
+        )
+
+    def get_latest_round_at(self, time: float) -> int:
+        return max((number for number, report in self.reports.items() if report.time <= time), default=0)
+
+    def get_latest_commit_time(self) -> float:
+        return self.reports[self.latest_round].time if self.reports else 0.0

@@ -1,0 +1,200 @@
+"""One machine: its disk, the peer process that runs on it, and the faults that it can suffer."""
+
+import random
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from hubfleet.ledger.genesis import UNUSED_MARKER
+from hubfleet.ledger.roster import Member
+from hubfleet.peer.peer import Peer
+from hubfleet.peer.views import StatusView
+from simulator.disk import VirtualDisk
+from simulator.loop import VirtualLoop
+from simulator.network import NetworkInterface
+
+if TYPE_CHECKING:
+    from simulator.fleet import Fleet
+
+MAX_CLOCK_OFFSET_SECONDS = 12 * 3600.0
+
+
+class Host:
+    """A method that does not apply in the current state, such as kill on a stopped host, does nothing."""
+
+    peer: Peer
+    loop: VirtualLoop
+    _interface: NetworkInterface
+
+    def __init__(self, fleet: "Fleet", member: Member, rng: random.Random) -> None:
+        self.id = member.id
+        self.name = member.name
+        self.site = member.site
+        self.disk = VirtualDisk(fleet.config.disk_latency, rng)
+        self.disk.files.replace_files({UNUSED_MARKER: b""})
+        self.is_running = False
+        """True also while the process is paused."""
+        self.reported_round = -1
+        self.reported_round_since_start: int | None = None
+        self.is_intact = True
+        """False from a destructive disk fault until the peer has been a voter for a whole round again."""
+        self.damage_count = 0
+        self.erased_round = -1
+        """The latest saved round when the store was last wiped or restored."""
+        self.synced_paths: set[str] = set()
+        """Every path that was ever durable."""
+        self.destroyed_paths: set[str] = set()
+        """Every path that existed at the time of a destructive disk fault."""
+        self._fleet = fleet
+        self._rng = rng
+        self._power_cut_id: int | None = None
+        self._repaired_round: int | None = None
+
+    def __repr__(self) -> str:
+        return self.name
+
+    @property
+    def is_responsive(self) -> bool:
+        return self.is_running and not self.loop.is_paused
+
+    @property
+    def is_healthy(self) -> bool:
+        return self.is_responsive and not self.disk.is_full and not self.disk.extra_latency
+
+    def get_status(self) -> StatusView:
+        return self.loop.call_now(self.peer.get_status)
+
+    def start(self) -> None:
+        """Restore power if it was lost, and start a process with a new clock."""
+        if self.is_running:
+            return
+        fleet = self._fleet
+        if self._power_cut_id is not None:
+            fleet.network.heal(self._power_cut_id)
+            self._power_cut_id = None
+        clock_rate = 1.0 + fleet.config.max_clock_drift * self._rng.uniform(-1.0, 1.0)
+        self.loop = fleet.create_loop(self.name, self._rng.uniform(0.0, MAX_CLOCK_OFFSET_SECONDS), clock_rate)
+        self._interface = NetworkInterface(fleet.network, self.id, self.loop)
+        rng = random.Random(self._rng.getrandbits(64))
+        self.peer = self.loop.call_now(
+            lambda: Peer(self.id, fleet.genesis, lambda: fleet.initial_model, self._interface, self.disk, rng)
+        )
+        self.is_running = True
+        self.reported_round_since_start = None
+        self.loop.spawn_task(self._run_peer(self.peer), "exception in Peer.run")
+        for callback in fleet.start_callbacks:
+            callback(self)
+        fleet.record_fault(self.name, "starts")
+
+    def kill(self) -> None:
+        """Stop the process. The kernel resets its connections and keeps its unsynced writes."""
+        if self.is_running:
+            self._stop_process()
+            self._interface.close()
+            self._fleet.record_fault(self.name, "is killed")
+
+    def lose_power(self) -> None:
+        """Stop the machine. Its connections stay open and silent, and unsynced writes may be lost."""
+        if self._power_cut_id is not None:
+            return
+        if self.is_running:
+            self._stop_process()
+            self._interface.lose_power()
+        self.disk.files.lose_power(self._rng)
+        self._power_cut_id = self._fleet.network.partition(
+            range(len(self._fleet.hosts)), [self.id], is_one_way=True
+        )
+        self._fleet.record_fault(self.name, "loses power")
+
+    def pause(self) -> None:
+        if self.is_responsive:
+            self.loop.pause()
+            self._fleet.record_fault(self.name, "is paused")
+
+    def resume(self) -> None:
+        if self.is_running and self.loop.is_paused:
+            self.loop.resume()
+            self._fleet.record_fault(self.name, "resumes")
+
+    def crash_inside_disk_function(self, operation_count: int, stop: Callable[["Host"], None]) -> None:
+        """After operation_count more file changes, call stop: Host.kill or Host.lose_power."""
+
+        def crash_host() -> None:
+            self._fleet.record_event(self.name, "crashes inside a disk function")
+            stop(self)
+
+        if self.is_running:
+            self.disk.crash_after_operations(operation_count, crash_host)
+
+    def stop_after_steps(self, step_count: int, stop: Callable[["Host"], None]) -> None:
+        """After step_count more callbacks, call stop: Host.kill, Host.lose_power or Host.pause."""
+        if self.is_running:
+            self.loop.call_after_steps(step_count, lambda: stop(self))
+
+    def cancel_pending_faults(self) -> None:
+        """Cancel the faults armed with crash_inside_disk_function and stop_after_steps."""
+        self.disk.cancel_crash()
+        if self.is_running:
+            self.loop.cancel_step_action()
+
+    def set_disk_full(self, is_full: bool) -> None:
+        if is_full != self.disk.is_full:
+            self.disk.is_full = is_full
+            self._fleet.record_fault(self.name, f"has {'a full disk' if is_full else 'disk space'}")
+
+    def set_extra_disk_latency(self, seconds: float) -> None:
+        if seconds != self.disk.extra_latency:
+            self.disk.extra_latency = seconds
+            self._fleet.record_fault(self.name, f"has {seconds:.2f} s of extra disk latency")
+
+    def wipe_disk(self) -> None:
+        self._replace_store({}, "has its disk wiped")
+
+    def restore_disk(self, files: dict[str, bytes]) -> None:
+        """Replace the store with files, the result of an earlier disk.files.copy_files()."""
+        self._replace_store(files, "is restored from an old copy")
+
+    def restore_unused_bundle(self) -> None:
+        self._replace_store({UNUSED_MARKER: b""}, "is restored to its unused bundle")
+        # Until a quorum answers, the peer cannot tell this from its first start, and may report round 0.
+        self.reported_round = -1
+
+    def flip_bit(self, path: str) -> None:
+        self._mark_damaged()
+        bit_index = self._rng.randrange(8 * len(self.disk.files.get_file(path).data))
+        self.disk.files.flip_bit(path, bit_index)
+        self._fleet.record_fault(self.name, f"has bit {bit_index} of {path} flipped")
+
+    def track_repair(self, status: StatusView) -> None:
+        """Set is_intact once the damage is gone. The extra round lets the end of the fence reach the disk."""
+        if self.is_intact or status.round is None:
+            return
+        has_corrupt_file = any(inode.is_corrupt for inode in self.disk.files.get_files().values())
+        if has_corrupt_file or status.fence_reason or not status.is_voter or status.state != "active":
+            self._repaired_round = None
+        elif self._repaired_round is None:
+            self._repaired_round = status.round
+        elif status.round > self._repaired_round:
+            self.is_intact = True
+            self._fleet.record_fault(self.name, "counts as intact again")
+
+    async def _run_peer(self, peer: Peer) -> None:
+        await peer.run()
+        raise RuntimeError("Peer.run returned before it was cancelled")
+
+    def _stop_process(self) -> None:
+        self.cancel_pending_faults()
+        self.is_running = False
+        self.loop.stop()
+
+    def _mark_damaged(self) -> None:
+        self.is_intact = False
+        self.damage_count += 1
+        self.destroyed_paths.update(self.disk.files.get_files())
+        self._repaired_round = None
+
+    def _replace_store(self, files: dict[str, bytes], description: str) -> None:
+        self.kill()
+        self._mark_damaged()
+        self.erased_round = self._fleet.history.latest_round
+        self.disk.files.replace_files(files)
+        self._fleet.record_fault(self.name, description)

@@ -1,0 +1,198 @@
+"""The virtual network: latencies, link rates, partitions and traffic counters."""
+
+import asyncio
+import itertools
+import random
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.transport.network import FrameHandler
+from simulator.bandwidth import SharedLink
+from simulator.config import FleetConfig
+from simulator.connection import VirtualConnection
+from simulator.loop import Scheduler, VirtualLoop
+
+LAN_LATENCY_SECONDS = 0.0002
+SYN_RETRY_SECONDS = (1, 2, 4, 8, 16, 32, 64)
+
+Tap = Callable[[int, int, bytes, Buffer], None]
+"""Receives the source id, destination id, header and payload of each frame sent."""
+
+
+@dataclass(slots=True)
+class Counter:
+    byte_count: float = 0
+    message_count: int = 0
+
+
+@dataclass
+class Port:
+    """The attachment of a peer to its LAN, or of a site to the WAN. A link of None has no rate limit."""
+
+    uplink: SharedLink | None
+    downlink: SharedLink | None
+    sent: Counter = field(default_factory=Counter)
+    received: Counter = field(default_factory=Counter)
+
+
+class VirtualNetwork:
+    def __init__(self, scheduler: Scheduler, config: FleetConfig, rng: random.Random) -> None:
+        self.scheduler = scheduler
+        self.rng = rng
+        self.byte_scale = config.byte_scale
+        self.jitter = config.latency_jitter
+        self.connection_timeout = config.connection_timeout
+        self.trace_hash = 0
+        self.taps: list[Tap] = []
+        self.interfaces: dict[int, NetworkInterface] = {}
+        self.blocked = [0] * config.peer_count
+        """For each source id, the bitmap of the destinations that its packets do not reach."""
+        self.on_change: Callable[[], None] = lambda: None
+        self.peer_ports = [self._create_port(config.lan_mbit, config.lan_mbit) for _ in self.blocked]
+        self.site_ports = [self._create_port(site.uplink_mbit, site.downlink_mbit) for site in config.sites]
+        self._site_indexes = config.site_indexes
+        self._site_latencies = [config.wan_latency * rng.uniform(0.2, 0.8) for _ in config.sites]
+        self._cuts: dict[int, list[tuple[int, int]]] = {}
+        self._cut_ids = itertools.count()
+
+    def get_latency(self, source_id: int, destination_id: int) -> float:
+        source_site, destination_site = self._site_indexes[source_id], self._site_indexes[destination_id]
+        if source_site == destination_site:
+            return LAN_LATENCY_SECONDS
+        return self._site_latencies[source_site] + self._site_latencies[destination_site]
+
+    def get_links(self, source_id: int, destination_id: int) -> list[SharedLink]:
+        pairs = self._get_port_pairs(source_id, destination_id)
+        return [link for source, target in pairs for link in (source.uplink, target.downlink) if link]
+
+    def get_counters(self, source_id: int, destination_id: int) -> list[Counter]:
+        pairs = self._get_port_pairs(source_id, destination_id)
+        return [counter for source, target in pairs for counter in (source.sent, target.received)]
+
+    def can_send(self, source_id: int, destination_id: int) -> bool:
+        return not self.blocked[source_id] >> destination_id & 1
+
+    def partition(self, *sides: Iterable[int], is_one_way: bool = False) -> int:
+        """Black-hole the traffic between sides of peer ids, and return a cut id for heal.
+
+        A peer on no side reaches all. With is_one_way, only traffic to a later side is lost. Cuts add up.
+        """
+        bitmaps = [make_bitmap(side) for side in sides]
+        pairs = itertools.combinations(bitmaps, 2) if is_one_way else itertools.permutations(bitmaps, 2)
+        cut_id = next(self._cut_ids)
+        self._cuts[cut_id] = list(pairs)
+        self._update_blocked()
+        return cut_id
+
+    def heal(self, cut_id: int) -> None:
+        self._cuts.pop(cut_id, None)
+        self._update_blocked()
+
+    def get_cut_ids(self) -> list[int]:
+        return list(self._cuts)
+
+    def reset_connections(self, peer_id: int, probability: float = 1.0) -> None:
+        """Reset each connection of peer_id at both ends with probability, dropping the frames in flight."""
+        interface = self.interfaces.get(peer_id)
+        for connection in list(interface.connections) if interface else []:
+            if self.rng.random() < probability:
+                connection.sever()
+                connection.remote.sever()
+
+    def inject_frames(self, source_id: int, destination_id: int, frames: list[tuple[bytes, bytes]]) -> None:
+        """Deliver frames (header, payload) on a new connection from source_id, which then closes."""
+
+        async def send_frames() -> None:
+            try:
+                connection = await interface.connect(destination_id, "")
+            except OSError:
+                return
+            for header, payload in frames:
+                connection.send(header, payload)
+            await asyncio.sleep(1.0)
+            connection.close()
+
+        if source_id in self.interfaces:
+            interface = NetworkInterface(self, source_id, self.interfaces[source_id].loop)
+            interface.loop.spawn_task(send_frames(), "frame injection")
+
+    def _create_port(self, uplink_mbit: float | None, downlink_mbit: float | None) -> Port:
+        return Port(
+            *(SharedLink(self.scheduler, rate) if rate else None for rate in (uplink_mbit, downlink_mbit))
+        )
+
+    def _get_port_pairs(self, source_id: int, destination_id: int) -> list[tuple[Port, Port]]:
+        pairs = [(self.peer_ports[source_id], self.peer_ports[destination_id])]
+        source_site, destination_site = self._site_indexes[source_id], self._site_indexes[destination_id]
+        if source_site != destination_site:
+            pairs.append((self.site_ports[source_site], self.site_ports[destination_site]))
+        return pairs
+
+    def _update_blocked(self) -> None:
+        self.blocked = [0] * len(self.blocked)
+        for sources, destinations in itertools.chain.from_iterable(self._cuts.values()):
+            for source_id in range(len(self.blocked)):
+                if sources >> source_id & 1:
+                    self.blocked[source_id] |= destinations & ~(1 << source_id)
+        self.on_change()
+
+
+class _DiscardingHandler:
+    def on_frame(self, connection: object, header: Buffer, payload: Buffer) -> None:
+        """Discard the frame."""
+
+    def on_close(self, connection: object) -> None:
+        """Ignore the event."""
+
+
+class NetworkInterface:
+    """Implements hubfleet.transport.network.Network for one process. Peers are found by id, not address."""
+
+    def __init__(self, network: VirtualNetwork, peer_id: int, loop: VirtualLoop) -> None:
+        self.network = network
+        self.peer_id = peer_id
+        self.loop = loop
+        self.handler: FrameHandler = _DiscardingHandler()
+        self.connections: dict[VirtualConnection, None] = {}
+
+    async def listen(self, handler: FrameHandler) -> None:
+        self.handler = handler
+        self.network.interfaces[self.peer_id] = self
+
+    async def connect(self, peer_id: int, address: str) -> VirtualConnection:
+        network = self.network
+        for retry_delay in SYN_RETRY_SECONDS:
+            await asyncio.sleep(2 * network.get_latency(self.peer_id, peer_id))
+            if network.can_send(self.peer_id, peer_id) and network.can_send(peer_id, self.peer_id):
+                break
+            await asyncio.sleep(retry_delay)
+        else:
+            raise TimeoutError(f"connect to {address} timed out")
+        target = network.interfaces.get(peer_id)
+        if target is None:
+            raise ConnectionRefusedError(f"nothing listens on {address}")
+        connection = VirtualConnection(self, peer_id)
+        connection.remote = VirtualConnection(target, self.peer_id)
+        connection.remote.remote = connection
+        await connection.perform_handshake()
+        return connection
+
+    def close(self) -> None:
+        self._stop_listening()
+        for connection in list(self.connections):
+            connection.close()
+
+    def lose_power(self) -> None:
+        """Forget every connection without notifying the other ends."""
+        self._stop_listening()
+        for connection in list(self.connections):
+            if self.network.rng.random() < 0.25:
+                connection.sever()
+            else:
+                connection.abandon()
+
+    def _stop_listening(self) -> None:
+        if self.network.interfaces.get(self.peer_id) is self:
+            del self.network.interfaces[self.peer_id]

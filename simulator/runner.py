@@ -1,0 +1,92 @@
+"""One random run: a fleet, a load and a fault schedule, all derived from a seed."""
+
+import math
+import random
+import time
+import traceback
+from dataclasses import dataclass
+from typing import TextIO
+
+from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
+from simulator.config import generate_config
+from simulator.faults.context import FaultContext
+from simulator.faults.injector import FaultInjector
+from simulator.simulation import Simulation
+from simulator.violation import Violation
+
+
+@dataclass(frozen=True)
+class SeedResult:
+    seed: int
+    peer_count: int
+    round_count: int
+    acknowledged_update_count: int
+    included_update_count: int
+    """Of the acknowledged updates."""
+    faults: tuple[str, ...]
+    longest_commit_gap: float
+    virtual_seconds: float
+    cpu_seconds: float
+    trace_digest: str
+    violation: str | None
+    violation_traceback: str | None
+
+
+def run_seed(
+    seed: int,
+    peer_range: tuple[int, int] = (5, 50),
+    timeline: TextIO | None = None,
+    has_peer_logs: bool = False,
+) -> SeedResult:
+    start_time = time.process_time()
+    config = generate_config(random.Random(f"{seed}/config"), *peer_range)
+    violation: Exception | None = None
+    with Simulation(config, seed, timeline, has_peer_logs) as simulation:
+        simulation.write_line("scenario", str(config))
+        context = FaultContext(simulation)
+        injector = FaultInjector(context)
+        try:
+            _run_phases(simulation, context, injector)
+        except Exception as error:
+            violation = error
+        exactly_once = simulation.monitor.exactly_once
+        cause = violation.__cause__ if isinstance(violation, Violation) else violation
+        return SeedResult(
+            seed=seed,
+            peer_count=config.peer_count,
+            round_count=simulation.history.latest_round,
+            acknowledged_update_count=len(exactly_once.acknowledgements),
+            included_update_count=len(
+                exactly_once.acknowledgements.keys() & exactly_once.included_rounds.keys()
+            ),
+            faults=tuple(injector.started_faults),
+            longest_commit_gap=simulation.monitor.progress.longest_gap,
+            virtual_seconds=simulation.now,
+            cpu_seconds=time.process_time() - start_time,
+            trace_digest=simulation.get_trace_digest(),
+            violation=_describe_violation(violation) if violation else None,
+            violation_traceback="".join(traceback.format_exception(cause)) if cause else None,
+        )
+
+
+def _run_phases(simulation: Simulation, context: FaultContext, injector: FaultInjector) -> None:
+    """Inject faults; then leave the last ones in effect and require progress despite them; then heal."""
+    duration = max(5 * context.round_time, context.rng.uniform(40, 100) * context.heartbeat)
+    injector.start(mean_interval=duration / context.rng.choice((4, 8, 16)))
+    simulation.run_for(duration)
+    injector.freeze()
+    simulation.record_event("scenario", "the current faults stay in effect")
+    target_round = simulation.history.latest_round + 2
+    simulation.run_until(
+        lambda: (
+            simulation.history.latest_round >= target_round
+            or simulation.connectivity.majority_since == math.inf
+        ),
+        3 * MAX_COMMIT_GAP_SECONDS,
+        "two commits by the connected majority",
+    )
+    simulation.finish()
+
+
+def _describe_violation(error: Exception) -> str:
+    return str(error) if isinstance(error, Violation) else f"exception: {error!r}"

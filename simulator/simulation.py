@@ -1,0 +1,173 @@
+"""The library interface: a fleet under load and under the checkers, which a scenario drives."""
+
+import asyncio
+import gc
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import ExitStack
+from typing import Self, TextIO, TypeVar
+
+from hubfleet.errors import NotFoundError, UnavailableError
+from hubfleet.peer.peer import Peer
+from hubfleet.peer.views import RoundView
+from hubfleet.runtime.buffers import Buffer
+from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS
+from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
+from simulator.config import FleetConfig
+from simulator.fleet import Fleet
+from simulator.host import Host
+from simulator.logs import capture_logs
+from simulator.monitor import Monitor
+from simulator.violation import Violation
+from simulator.workload import Workload
+
+ResultT = TypeVar("ResultT")
+
+HEALED_ROUND_COUNT = 8
+"""The healed phase may take this many rounds, and at least MAX_COMMIT_GAP_SECONDS."""
+AUDITED_UPDATE_COUNT = 16
+"""How many included updates the audit looks up with get_update, besides all that are not included."""
+STEPS_PER_COLLECTION = 1_000_000
+
+
+class Simulation(Fleet):
+    """Use as a context manager. Every method that advances time raises Violation when a check fails."""
+
+    def __init__(
+        self, config: FleetConfig, seed: int = 0, timeline: TextIO | None = None, has_peer_logs: bool = False
+    ) -> None:
+        """timeline receives the faults and commits, and with has_peer_logs also the peers' log lines."""
+        super().__init__(config, seed, timeline)
+        self.monitor = Monitor(self)
+        self.workload = Workload(self, self.monitor.exactly_once)
+        self._audit_rng = self.create_rng("audit")
+        self._log_level = logging.DEBUG if has_peer_logs else logging.ERROR
+        self._exit_stack = ExitStack()
+        self._collection_step_count = 0
+
+    def __enter__(self) -> Self:
+        self._exit_stack.enter_context(capture_logs(self, self._log_level))
+        # A collection can report an unretrieved exception, so it must happen at reproducible points.
+        if gc.isenabled():
+            gc.disable()
+            self._exit_stack.callback(gc.enable)
+        self._exit_stack.callback(self.close)
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._exit_stack.close()
+
+    def start_all(self) -> None:
+        for host in self.hosts:
+            host.start()
+
+    def run_for(self, seconds: float) -> None:
+        deadline = self.now + seconds
+        while self.now < deadline:
+            self.scheduler.run_until(min(deadline, self.now + 10.0))
+            if self.scheduler.step_count >= self._collection_step_count + STEPS_PER_COLLECTION:
+                self._collection_step_count = self.scheduler.step_count
+                gc.collect()
+
+    def run_until(self, predicate: Callable[[], object], timeout: float, description: str) -> float:
+        """Run until predicate holds, polled 20 times per heartbeat, and return the time that this took."""
+        start_time = self.now
+        while not predicate():
+            if self.now - start_time > timeout:
+                raise Violation("timeout", f"waited {timeout:g} s for {description}", self.now)
+            self.run_for(self.settings.heartbeat_interval / 20)
+        return self.now - start_time
+
+    def wait_for_round(self, round_number: int, hosts: Iterable[Host] = ()) -> float:
+        """Run until round_number is saved and each of hosts reports it. Return the time that this took."""
+        waiting_hosts = list(hosts)
+        return self.run_until(
+            lambda: (
+                self.history.latest_round >= round_number
+                and all((host.get_status().round or 0) >= round_number for host in waiting_hosts)
+            ),
+            (MAX_COMMIT_GAP_SECONDS + CATCH_UP_TIMEOUT_SECONDS)
+            * max(1, round_number - self.history.latest_round),
+            f"round {round_number} on {waiting_hosts or 'any peer'}",
+        )
+
+    def call_peer(self, host: Host, request: Callable[[Peer], Awaitable[ResultT]]) -> ResultT:
+        """Run request(host.peer) in the process of host, and return its result or raise its exception."""
+
+        async def send_request() -> ResultT:
+            return await request(host.peer)
+
+        task = host.loop.create_task(send_request())
+        self.scheduler.run_until(self.now)
+        self.run_until(task.done, MAX_COMMIT_GAP_SECONDS, f"a request to {host} to return")
+        return task.result()
+
+    def finish(self) -> None:
+        """Heal every fault, require progress and convergence, and audit the whole history."""
+        self.record_event("scenario", "the healed phase begins")
+        self.heal_all()
+        self.wait_for_round(self.history.latest_round + 1)
+        self.workload.is_submitting = False
+        self.wait_for_round(self.history.latest_round, self.hosts)
+        self._wait_for_convergence()
+        self.record_event("scenario", "the audit begins")
+        self._audit_history()
+        self.scheduler.run_until(self.now)
+
+    def _wait_for_convergence(self) -> None:
+        timeout = max(MAX_COMMIT_GAP_SECONDS, HEALED_ROUND_COUNT * self.settings.round_period)
+        deadline = self.now + timeout
+        while True:
+            self._fetch_round_views(self.history.latest_round)
+            conditions = self.monitor.list_pending_conditions()
+            if not conditions:
+                return
+            if self.now > deadline:
+                checker, _, message = conditions[0].partition(": ")
+                raise Violation(checker, f"{timeout:g} s after the heal, {message}", self.now)
+            self.run_for(self.settings.heartbeat_interval)
+
+    def _audit_history(self) -> None:
+        exactly_once = self.monitor.exactly_once
+        last_round = max(self.history.views)
+        included_ids = [key for key in exactly_once.acknowledgements if key in exactly_once.included_rounds]
+        update_ids = [key for key in exactly_once.acknowledgements if key not in exactly_once.included_rounds]
+        update_ids += self._audit_rng.sample(included_ids, min(AUDITED_UPDATE_COUNT, len(included_ids)))
+        exactly_once.check_outcomes()
+
+        async def fetch_round(peer: Peer, round_number: int) -> tuple[RoundView, Buffer]:
+            return await peer.get_round(round_number), await peer.get_model(round_number)
+
+        for host, (view, model) in self._fetch_all("P2", fetch_round, range(last_round + 1)):
+            self.monitor.observe_round_view(host, view)
+            for checker in self.monitor.checkers:
+                checker.check_model(host, view, model)
+        results = self._fetch_all("P3", lambda peer, update_id: peer.get_update(update_id), update_ids)
+        for update_id, (host, view) in zip(update_ids, results, strict=True):
+            self._fetch_round_views(view.as_of_round)
+            exactly_once.check_update_view(host, update_id, view)
+
+    def _fetch_round_views(self, last_round: int) -> None:
+        missing_rounds = [number for number in range(last_round + 1) if number not in self.history.views]
+        for host, view in self._fetch_all("P2", lambda peer, number: peer.get_round(number), missing_rounds):
+            self.monitor.observe_round_view(host, view)
+
+    def _fetch_all(
+        self, checker: str, request: Callable[..., Awaitable[ResultT]], keys: Iterable[object]
+    ) -> list[tuple[Host, ResultT]]:
+        """Return (host, result) of request(peer, key) for each key, run concurrently on random hosts."""
+
+        async def fetch_with_retries(host: Host, key: object) -> ResultT:
+            deadline = self.now + CATCH_UP_TIMEOUT_SECONDS
+            while True:
+                try:
+                    return await request(host.peer, key)
+                except (NotFoundError, UnavailableError) as error:
+                    if self.now > deadline:
+                        self.scheduler.report_violation(checker, f"{host} cannot fetch {key}: {error!r}")
+                await asyncio.sleep(self.settings.heartbeat_interval)
+
+        requests = [(self._audit_rng.choice(self.hosts), key) for key in keys]
+        tasks = [(host, host.loop.create_task(fetch_with_retries(host, key))) for host, key in requests]
+        self.run_until(lambda: all(task.done() for _, task in tasks), MAX_COMMIT_GAP_SECONDS, "the audit")
+        return [(host, task.result()) for host, task in tasks]

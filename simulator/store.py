@@ -1,0 +1,56 @@
+"""Reads a peer's store from outside. The only module that knows the names and formats of its files."""
+
+import hashlib
+import re
+
+from hubfleet.ledger.bitmap import decode_bitmap
+from hubfleet.ledger.ledger import StoredCommit
+from hubfleet.storage.durable import unseal_value
+from simulator.filesystem import FileSystem
+
+STATE_PATH = "state"
+
+_ROUND_DIRECTORIES = ("rounds", "archive")
+_MODEL_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})-([0-9a-f]{64})\.safetensors")
+_RECORD_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})\.record")
+
+
+def get_model_paths(round_number: int, model_hash: str) -> list[str]:
+    return [f"{directory}/{round_number:010}-{model_hash}.safetensors" for directory in _ROUND_DIRECTORIES]
+
+
+def get_record_paths(round_number: int) -> list[str]:
+    return [f"{directory}/{round_number:010}.record" for directory in _ROUND_DIRECTORIES]
+
+
+def get_update_path(update_id: str) -> str:
+    return f"updates/{update_id}"
+
+
+def parse_model_path(path: str) -> tuple[int, str] | None:
+    """Return the round number and the model hash in path, or None if it is not a model file."""
+    match = _MODEL_PATH_PATTERN.fullmatch(path)
+    return (int(match[1]), match[2]) if match else None
+
+
+def parse_record_path(path: str) -> int | None:
+    match = _RECORD_PATH_PATTERN.fullmatch(path)
+    return int(match[1]) if match else None
+
+
+def has_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bool:
+    contents = (files.read_durable(path) for path in get_model_paths(round_number, model_hash))
+    return any(data is not None and hashlib.sha256(data).hexdigest() == model_hash for data in contents)
+
+
+def has_durable_record(files: FileSystem, round_number: int) -> bool:
+    paths = get_record_paths(round_number)
+    return any(files.read_durable(path) and not files.get_file(path).is_corrupt for path in paths)
+
+
+def read_started_bitmap(files: FileSystem, round_number: int) -> int:
+    """Return the peers that the record of round_number lists as started, or 0 without an intact copy."""
+    for path in get_record_paths(round_number):
+        if (data := files.read_durable(path)) and not files.get_file(path).is_corrupt:
+            return decode_bitmap(unseal_value(data, StoredCommit).to_commit().record.body.started)
+    return 0

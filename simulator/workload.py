@@ -1,0 +1,104 @@
+"""A trainer on each host. Each update changes a coordinate of its own, so a repeat shows in the weights."""
+
+import asyncio
+import itertools
+from functools import partial
+
+import numpy as np
+
+from hubfleet.errors import ConflictError, InvalidUpdateError, UnavailableError
+from simulator.checkers.p3_exactly_once import ExactlyOnceChecker
+from simulator.fleet import Fleet
+from simulator.history import Submission
+from simulator.host import Host
+
+MAX_SUBMIT_ATTEMPTS = 8
+
+
+class Workload:
+    def __init__(self, fleet: Fleet, checker: ExactlyOnceChecker) -> None:
+        self.is_submitting = True
+        """While False, every trainer skips every round."""
+        self._fleet = fleet
+        self._checker = checker
+        self._rng = fleet.create_rng("workload")
+        self._coordinates = itertools.cycle(range(fleet.config.coordinate_count))
+        self._training_times = [fleet.config.training_time * self._rng.uniform(0.3, 1.7) for _ in fleet.hosts]
+        self._sample_counts = [1 + int(self._rng.lognormvariate(5.0, 1.5)) for _ in fleet.hosts]
+        self._unacknowledged: dict[Host, Submission] = {}
+        fleet.start_callbacks.append(lambda host: host.loop.spawn_task(self._run_trainer(host), "trainer"))
+
+    async def _run_trainer(self, host: Host) -> None:
+        base_round = -1
+        while True:
+            base_round = await host.peer.wait_for_training(base_round)
+            if (interrupted := self._unacknowledged.pop(host, None)) and self._rng.random() < 0.7:
+                await self._submit_with_retries(host, interrupted)
+            await asyncio.sleep(self._draw_training_time(host))
+            is_skipped = not self.is_submitting or self._draw_irregularity()
+            is_stale = not is_skipped and base_round > 0 and self._draw_irregularity()
+            if not is_skipped:
+                update_base = max(0, base_round - self._rng.randint(1, 5)) if is_stale else base_round
+                submission = self._choose_submission(host, update_base)
+                await self._submit_with_retries(host, submission)
+                if self._draw_irregularity():
+                    repeat = partial(self._start_submit, host, submission)
+                    host.loop.call_later(
+                        self._rng.uniform(0, 4 * self._fleet.settings.collect_timeout), repeat
+                    )
+            if is_skipped or is_stale:
+                host.peer.skip_round(base_round)
+
+    def _draw_irregularity(self) -> bool:
+        return self.is_submitting and self._rng.random() < self._fleet.config.irregular_update_probability
+
+    def _draw_training_time(self, host: Host) -> float:
+        if self._draw_irregularity() and self._rng.random() < 0.3:
+            return self._fleet.settings.collect_timeout * self._rng.uniform(0.8, 2.5)
+        return self._training_times[host.id] * self._rng.uniform(0.7, 1.3)
+
+    def _choose_submission(self, host: Host, base_round: int) -> Submission:
+        """A trainer that trains on a base round again produces either the same update or another one."""
+        submissions = self._fleet.history.submissions.setdefault((host.name, base_round), [])
+        if submissions and self._rng.random() < 0.5:
+            return submissions[-1]
+        if submissions:
+            sample_count = submissions[-1].sample_count + 1
+        else:
+            sample_count = self._rng.randint(1, 2 * self._sample_counts[host.id])
+        value = self._rng.choice((-1, 1)) * self._rng.randint(8, 16) / 8
+        submissions.append(
+            Submission(host.name, base_round, sample_count, next(self._coordinates), value, self._fleet.now)
+        )
+        return submissions[-1]
+
+    def _start_submit(self, host: Host, submission: Submission) -> None:
+        if self.is_submitting:
+            host.loop.spawn_task(self._submit_once(host, submission), "repeated submit_update")
+
+    async def _submit_with_retries(self, host: Host, submission: Submission) -> None:
+        self._unacknowledged[host] = submission
+        for _ in range(MAX_SUBMIT_ATTEMPTS):
+            if await self._submit_once(host, submission):
+                del self._unacknowledged[host]
+                return
+            await asyncio.sleep(self._fleet.settings.heartbeat_interval * self._rng.uniform(0.2, 2.0))
+
+    async def _submit_once(self, host: Host, submission: Submission) -> bool:
+        """Return False if the outcome is unknown."""
+        vector = np.zeros(self._fleet.config.coordinate_count, np.float32)
+        vector[submission.coordinate] = submission.value
+        try:
+            update_id = await host.peer.submit_update(
+                submission.base_round,
+                submission.sample_count,
+                vector.tobytes(),
+                {"loss": abs(submission.value)},
+            )
+        except UnavailableError:
+            return False
+        except (ConflictError, InvalidUpdateError) as error:
+            self._checker.check_refusal(host, submission, error)
+        else:
+            self._checker.check_acknowledgement(submission, update_id)
+        return True
