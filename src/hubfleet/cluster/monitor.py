@@ -79,7 +79,7 @@ class FleetMonitor:
                 await self._changed.wait()
                 continue
             self._listener.on_round(await self._fetch_round(round_number))
-            self._model_hashes.pop(round_number, None)
+            self._model_hashes.pop(round_number - 1, None)
             round_number += 1
 
     async def _fetch_round(self, round_number: int) -> RoundView:
