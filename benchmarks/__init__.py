@@ -1,0 +1,1 @@
+"""Benchmarks on real peer processes. Each verifies the result that it times."""
