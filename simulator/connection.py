@@ -65,7 +65,7 @@ class VirtualConnection:
         network = self._network
         size = FRAME_OVERHEAD_BYTES + len(header) + len(payload) * network.byte_scale
         network.trace_hash = hash((network.trace_hash, self._scheduler.now, self.peer_id, crc32(header)))
-        for tap in network.taps:
+        for tap in network.taps if self._interface.is_listening else ():
             tap(self._local_id, self.peer_id, header, payload)
         if self._unsent or (self._links and size > UNSHAPED_FRAME_BYTES):
             self._unsent.append((header, payload, size))

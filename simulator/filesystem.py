@@ -151,12 +151,11 @@ class FileSystem:
         self._changes = {}
         self._mount(inodes)
 
-    def flip_bit(self, path: str, bit_index: int) -> None:
+    def corrupt_file(self, path: str, data: bytes) -> None:
+        """Change the content of a file in place, keeping its identity."""
         inode = self.get_file(path)
-        data = bytearray(inode.data)
-        data[bit_index // 8] ^= 1 << bit_index % 8
         is_synced = inode.data is inode.durable_data
-        inode.data = bytes(data)
+        inode.data = data
         inode.is_corrupt = True
         if is_synced:
             inode.durable_data = inode.data

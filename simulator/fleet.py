@@ -10,6 +10,7 @@ import numpy as np
 import safetensors.numpy
 
 from hubfleet.ledger.genesis import Genesis
+from simulator import store
 from simulator.config import FleetConfig
 from simulator.connectivity import Connectivity
 from simulator.history import History
@@ -95,6 +96,16 @@ class Fleet:
     def find_hosts_with_role(self, role: str) -> list[Host]:
         """Return the running hosts that report role: "coordinator", "hub" or "relay"."""
         return [host for host in self.hosts if host.is_responsive and role in host.get_status().roles]
+
+    def list_round_holders(self, round_number: int) -> list[Host]:
+        """Return the hosts with a durable, intact record and model of the saved round round_number."""
+        model_hash = self.history.reports[round_number].model_hash
+        return [
+            host
+            for host in self.hosts
+            if store.has_durable_model(host.disk.files, round_number, model_hash)
+            and store.has_durable_record(host.disk.files, round_number)
+        ]
 
     def list_other_hosts(self, hosts: Iterable[Host]) -> list[Host]:
         excluded = set(hosts)

@@ -159,10 +159,14 @@ class Host:
         self.reported_round = -1
 
     def flip_bit(self, path: str) -> None:
+        data = bytearray(self.disk.files.get_file(path).data)
+        data[self._rng.randrange(len(data))] ^= 1 << self._rng.randrange(8)
+        self.corrupt_file(path, bytes(data))
+
+    def corrupt_file(self, path: str, data: bytes) -> None:
         self._mark_damaged()
-        bit_index = self._rng.randrange(8 * len(self.disk.files.get_file(path).data))
-        self.disk.files.flip_bit(path, bit_index)
-        self._fleet.record_fault(self.name, f"has bit {bit_index} of {path} flipped")
+        self.disk.files.corrupt_file(path, data)
+        self._fleet.record_fault(self.name, f"has {path} corrupted")
 
     def track_repair(self, status: StatusView) -> None:
         """Set is_intact once the damage is gone. The extra round lets the end of the fence reach the disk."""

@@ -20,6 +20,7 @@ ResultT = TypeVar("ResultT")
 TIMER_LATENESS_SECONDS = 1e-6
 """Keeps time() at or above a timer's deadline despite rounding in the clock conversion."""
 MAX_CONSECUTIVE_STEPS = 1_000_000
+MAX_CANCEL_ATTEMPTS = 16
 
 _set_running_loop = asyncio._set_running_loop
 
@@ -202,9 +203,9 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         self.stop()
         self.cancel_step_action()
         self.is_paused = False
-        while pending_tasks := [task for task in self._tasks if not task.done()]:
-            for task in pending_tasks:
-                task.cancel()
+        for _ in range(MAX_CANCEL_ATTEMPTS):
+            if not [task.cancel() for task in self._tasks if not task.done()]:
+                break
             self.call_now(self.run_ready_callbacks)
 
     def run_ready_callbacks(self) -> None:

@@ -18,7 +18,7 @@ LAN_LATENCY_SECONDS = 0.0002
 SYN_RETRY_SECONDS = (1, 2, 4, 8, 16, 32, 64)
 
 Tap = Callable[[int, int, bytes, Buffer], None]
-"""Receives the source id, destination id, header and payload of each frame sent."""
+"""Receives the source id, destination id, header and payload of each frame that a peer sends."""
 
 
 @dataclass(slots=True)
@@ -157,6 +157,11 @@ class NetworkInterface:
         self.handler: FrameHandler = _DiscardingHandler()
         self.connections: dict[VirtualConnection, None] = {}
 
+    @property
+    def is_listening(self) -> bool:
+        """False for the interfaces of inject_frames."""
+        return self.network.interfaces.get(self.peer_id) is self
+
     async def listen(self, handler: FrameHandler) -> None:
         self.handler = handler
         self.network.interfaces[self.peer_id] = self
@@ -194,5 +199,5 @@ class NetworkInterface:
                 connection.abandon()
 
     def _stop_listening(self) -> None:
-        if self.network.interfaces.get(self.peer_id) is self:
+        if self.is_listening:
             del self.network.interfaces[self.peer_id]
