@@ -21,9 +21,7 @@ class Genesis(msgspec.Struct, frozen=True):
     """The safetensors length prefix and JSON header, which every round's model file starts with."""
 
     @classmethod
-    def create(
-        cls, fleet_id: bytes, roster: Roster, model: Buffer, chunk_size: int | None = None
-    ) -> Self:
+    def create(cls, fleet_id: bytes, roster: Roster, model: Buffer, chunk_size: int | None = None) -> Self:
         """Describe a fleet whose round 0 is model, a valid safetensors file."""
         record = Record(
             round=0,

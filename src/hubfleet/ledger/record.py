@@ -138,6 +138,14 @@ class EncodedRecord:
         return [update for batch in self.body.batches for update in batch.iterate_updates()]
 
     @cached_property
+    def outcomes(self) -> dict[UpdateKey, tuple[Update, str | None]]:
+        """For each key that this record settles, its update and the reason if it was rejected."""
+        outcomes: dict[UpdateKey, tuple[Update, str | None]] = {
+            item.key: (item, None) for item in self.updates
+        }
+        return outcomes | {item.update.key: (item.update, item.reason) for item in self.body.rejections}
+
+    @cached_property
     def present(self) -> int:
         return decode_bitmap(self.body.present)
 

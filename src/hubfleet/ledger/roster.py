@@ -77,6 +77,20 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         return make_bitmap(self.by_id)
 
     @cached_property
+    def well_connected(self) -> frozenset[int]:
+        """The peers whose link has at least half the rate of the hub_count-th best site."""
+        rates = {
+            member.site: min(member.uplink_bytes_per_second, member.downlink_bytes_per_second)
+            for member in self.members
+        }
+        threshold = sorted(rates.values(), reverse=True)[: self.hub_count][-1] / 2
+        return frozenset(member.id for member in self.members if rates[member.site] >= threshold)
+
+    @cached_property
+    def slowest_uplink_bytes_per_second(self) -> float:
+        return min(member.uplink_bytes_per_second for member in self.members)
+
+    @cached_property
     def encoded(self) -> bytes:
         return msgspec.msgpack.encode(self)
 

@@ -1,20 +1,40 @@
-"""One peer: wires the protocol together, and is the interface for the API, the trainer and the simulator."""
+"""One peer: runs its parts, and is the interface for the API, the trainer and the simulator."""
 
+import asyncio
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from typing import Literal
 
+from hubfleet.aggregation.inbox import Purpose
+from hubfleet.context import PeerContext
+from hubfleet.errors import NotFoundError, UnavailableError
+from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import Commit, compute_weight
 from hubfleet.model.layout import Layout
-from hubfleet.peer.views import OverlayView, RoundView, StatusView, TrafficView, UpdateView
+from hubfleet.peer.parts import Parts
+from hubfleet.peer.round_driver import RoundDriver
+from hubfleet.peer.startup import open_store
+from hubfleet.peer.updates import Updates
+from hubfleet.peer.views import (
+    HubFrequency,
+    IncludedUpdate,
+    OverlayView,
+    RejectedUpdate,
+    RoundView,
+    StatusView,
+    TrafficView,
+    UpdateView,
+)
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal
 from hubfleet.storage.disk import Disk
 from hubfleet.transport.network import Network
 
 
 class Peer:
     """Time comes from the running event loop's monotonic clock, and randomness from rng."""
-
-    layout: Layout
 
     def __init__(
         self,
@@ -24,28 +44,157 @@ class Peer:
         network: Network,
         disk: Disk,
         rng: random.Random,
-    ) -> None: ...
+    ) -> None:
+        self.layout = Layout(genesis.model_header)
+        self._read_initial_model = read_initial_model
+        self._network = network
+        self._context = context = PeerContext(peer_id, Ledger.from_genesis(genesis), network, disk, rng)
+        self._parts = parts = Parts(context, self.layout, genesis.fleet_id)
+        self._driver = RoundDriver(parts)
+        self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.history)
+        self._is_started = False
+        self._has_given_up_polling = False
+        self._skipped_round = -1
+        self._changed = Signal(parts.recovery.changed, parts.inbox.changed, context.ledger_changed)
+        parts.voter.is_contributing = self._is_contributing
 
     async def run(self) -> None:
         """Run until cancelled. Every other method may be called as soon as the peer is constructed."""
+        self._context.tasks.spawn(self._start())
+        try:
+            await self._context.tasks.run()
+        finally:
+            self._network.close()
 
-    def get_status(self) -> StatusView: ...
+    async def _start(self) -> None:
+        context, parts = self._context, self._parts
+        await open_store(parts, self._read_initial_model)
+        await context.messenger.start()
+        for part in (
+            parts.spread, parts.inbox, parts.links, parts.elevator, parts.records, parts.archive,
+            parts.follower, parts.recovery.poller, parts.voter, parts.courier, self._driver,
+        ):  # fmt: skip
+            context.tasks.spawn(part.run())
+        self._is_started = True
+        self._changed.notify()
+        await asyncio.sleep(2 * context.settings.failure_timeout)
+        self._has_given_up_polling = not parts.recovery.is_polled
+        self._changed.notify()
 
-    def get_overlay(self) -> OverlayView: ...
+    def _get_reported(self) -> Commit | None:
+        """Return the round that rules S7 and S8 let this peer report."""
+        parts = self._parts
+        if parts.recovery.is_caught_up or (self._has_given_up_polling and parts.state.fence is None):
+            return parts.spread.held
+        return None
 
-    def get_traffic(self) -> TrafficView: ...
+    def _is_contributing(self) -> bool:
+        is_skipping = self._skipped_round >= self._context.ledger.round and not self._updates.list_own()
+        return self._parts.recovery.is_caught_up and not is_skipping
+
+    def _get_names(self, peer_ids: Iterable[int]) -> list[str]:
+        return [self._context.roster.by_id[peer_id].name for peer_id in peer_ids]
+
+    def get_status(self) -> StatusView:
+        context, parts = self._context, self._parts
+        reported = self._get_reported()
+        state: Literal["recovering", "active", "isolated"] = "recovering"
+        if reported:
+            hears_quorum = parts.follower.hears_quorum() or parts.recovery.is_poll_recent()
+            state = "active" if hears_quorum and parts.recovery.is_caught_up else "isolated"
+        pulse = parts.follower.pulse if parts.follower.is_live else None
+        hubs = list(pulse.hubs if pulse else parts.elevator.current.hubs if self._is_started else ())
+        coordinator = pulse.coordinator if pulse else next(iter(hubs), None)
+        roles = {"coordinator": coordinator == context.peer_id, "hub": context.peer_id in hubs}
+        return StatusView(
+            peer=context.member.name,
+            site=context.member.site,
+            state=state,
+            is_voter=parts.recovery.is_voter,
+            round=reported.round if reported else None,
+            model_hash=reported.record.body.model.sha256.hex() if reported else None,
+            hubs=self._get_names(hubs),
+            coordinator=None if coordinator is None else context.roster.by_id[coordinator].name,
+            roles=[role for role, is_held in roles.items() if is_held],
+            held_update_count=len(
+                {key for entry in parts.inbox.list_complete(*Purpose) for key in entry.manifest.keys}
+            ),
+            fence_reason=parts.state.fence.reason if parts.state.fence else None,
+            storage_error=parts.state.storage_error,
+            peer_count=len(context.roster.members),
+            quorum_size=context.roster.quorum_size,
+            heard_peer_count=max(pulse.heard_peer_count if pulse else 0, 1 + len(parts.links.get_peer_ids())),
+        )
+
+    def get_overlay(self) -> OverlayView:
+        hubs = self._parts.elevator.current.hubs if self._is_started else {}
+        frequencies = [HubFrequency(*item) for item in zip(self._get_names(hubs), hubs.values(), strict=True)]
+        return OverlayView(self._get_names(self._parts.links.get_peer_ids()), frequencies)
+
+    def get_traffic(self) -> TrafficView:
+        counters = self._context.messenger.counters
+        served_bytes = self._parts.spread.catch_up_served_bytes
+        return TrafficView(
+            counters.sent_bytes, counters.received_bytes, counters.sent_message_count, served_bytes
+        )
 
     async def wait_for_round(self, round_number: int) -> int:
         """Wait until the status reports round_number or a later round, and return the reported round."""
+        while (reported := self._get_reported()) is None or reported.round < round_number:
+            await self._changed.wait()
+        return reported.round
+
+    async def _fetch_commit(self, round_number: int) -> Commit:
+        self._check_committed(round_number)
+        return await self._parts.history.fetch_commit(round_number)
+
+    def _check_committed(self, round_number: int) -> None:
+        latest_round = max(self._context.ledger.round, self._parts.spread.held_round)
+        if not self._is_started or not 0 <= round_number <= latest_round:
+            raise NotFoundError(f"this peer does not know round {round_number} to be committed")
 
     async def get_round(self, round_number: int) -> RoundView:
         """Raises NotFoundError or UnavailableError."""
+        commit = await self._fetch_commit(round_number)
+        body, by_id = commit.record.body, self._context.roster.by_id
+        return RoundView(
+            round=body.round,
+            record_hash=commit.record.hash.hex(),
+            parent_hash=body.parent_hash.hex(),
+            model_hash=body.model.sha256.hex(),
+            hubs=self._get_names(body.hubs),
+            voters=self._get_names(list_bits(commit.voters)),
+            metrics=body.metrics,
+            updates=[
+                IncludedUpdate(
+                    update.id,
+                    by_id[update.peer].name,
+                    update.base_round,
+                    update.sample_count,
+                    compute_weight(update.sample_count, update.base_round, body.round),
+                )
+                for update in commit.record.updates
+            ],
+            rejected=[RejectedUpdate(rejection.update.id, rejection.reason) for rejection in body.rejections],
+        )
 
     async def get_model(self, round_number: int) -> Buffer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
+        return await self._parts.history.fetch_model(await self._fetch_commit(round_number))
 
     async def get_holders(self, round_number: int) -> list[str]:
         """Raises NotFoundError."""
+        self._check_committed(round_number)
+        return self._get_names(await self._parts.history.find_holders(round_number))
+
+    async def _wait_for_ledger(self) -> None:
+        """After a start, the stored ledger may be far behind, and answers from it would mislead."""
+
+        def is_current() -> bool:
+            return self._parts.recovery.is_polled or self._has_given_up_polling
+
+        if not await self._changed.wait_until(is_current, self._context.settings.request_timeout):
+            raise UnavailableError(self._parts.state.storage_error or "the peer is recovering")
 
     async def submit_update(
         self, base_round: int, sample_count: int, vector: Buffer, metrics: Mapping[str, float] | None = None
@@ -54,12 +203,27 @@ class Peer:
 
         Raises InvalidUpdateError, ConflictError or UnavailableError.
         """
+        await self._wait_for_ledger()
+        if base_round > self._context.ledger.round and not self._parts.recovery.is_polled:
+            raise UnavailableError(f"the peer hears no quorum, and does not know round {base_round}")
+        return await self._updates.submit(base_round, sample_count, vector, metrics or {})
 
     async def get_update(self, update_id: str) -> UpdateView:
         """Raises NotFoundError or UnavailableError."""
+        await self._wait_for_ledger()
+        return await self._updates.get_state(update_id)
 
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on: above after_round, once no own update is unsettled."""
+        while True:
+            base_round = await self.wait_for_round(after_round + 1)
+            if not self._updates.list_own() and self._context.ledger.settled.is_open(
+                (self._context.peer_id, base_round)
+            ):
+                return base_round
+            await self._changed.wait()
 
     def skip_round(self, base_round: int) -> None:
         """Tell the fleet not to wait for an update of this peer for base_round."""
+        self._skipped_round = max(self._skipped_round, base_round)
+        self._parts.voter.report_changes()

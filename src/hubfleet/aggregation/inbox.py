@@ -1,0 +1,252 @@
+"""The vectors that this peer holds for the data path, each in a file with a digest per block.
+
+Originals are durable, in updates/. Everything else can be computed again from them, and lives in
+scratch/ without fsync.
+"""
+
+import asyncio
+import enum
+import logging
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+
+from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
+from hubfleet.context import PeerContext
+from hubfleet.model.layout import Layout
+from hubfleet.runtime.buffers import Buffer, compute_block_digests
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.storage.durable import CorruptionError, publish_file, seal_value, unseal_value
+
+logger = logging.getLogger(__name__)
+
+ORIGINAL_DIRECTORY = "updates"
+SCRATCH_DIRECTORY = "scratch"
+SWEEP_HEARTBEATS = 10
+
+
+class Purpose(enum.IntEnum):
+    ORIGINAL = 0  # One update, kept durably until it is settled.
+
+
+@dataclass(eq=False)
+class Entry:
+    manifest: Manifest
+    purpose: Purpose
+    blocks: range
+    path: str
+    digests: dict[int, bytes] = field(default_factory=dict)
+    """The digest of each block that is in the file."""
+    is_complete: bool = False
+    """All blocks are there and, for an original, durable."""
+    is_created: bool = False
+    used_time: float = field(default_factory=get_time)
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+    @property
+    def key(self) -> tuple[bytes, Purpose, range]:
+        return self.manifest.id, self.purpose, self.blocks
+
+
+class Inbox:
+    def __init__(self, context: PeerContext, layout: Layout, report_error: Callable[[OSError], None]) -> None:
+        """report_error is told when a write fails."""
+        self.geometry = Geometry(layout.vector_size)
+        self.entries: dict[tuple[bytes, Purpose, range], Entry] = {}
+        self.changed = Signal()
+        self._context = context
+        self._layout = layout
+        self._report_error = report_error
+        self._file_count = 0
+
+    def list_complete(self, *purposes: Purpose) -> list[Entry]:
+        return [entry for entry in self.entries.values() if entry.is_complete and entry.purpose in purposes]
+
+    def is_open(self, manifest: Manifest) -> bool:
+        """Return whether every update of manifest can still be included."""
+        return all(map(self._context.ledger.settled.is_open, manifest.keys))
+
+    def contains(self, entry: Entry) -> bool:
+        return self.entries.get(entry.key) is entry
+
+    async def load(self) -> None:
+        """Index the intact originals, and remove everything else."""
+        disk = self._context.disk
+
+        def prepare_directories() -> list[str]:
+            for directory in (ORIGINAL_DIRECTORY, SCRATCH_DIRECTORY):
+                disk.make_directory(directory)
+            for name in disk.list_directory(SCRATCH_DIRECTORY):
+                disk.remove(f"{SCRATCH_DIRECTORY}/{name}")
+            disk.sync_directory(ORIGINAL_DIRECTORY)
+            disk.sync_directory(".")
+            return disk.list_directory(ORIGINAL_DIRECTORY)
+
+        for name in await disk.run(prepare_directories):
+            await self._load_original(f"{ORIGINAL_DIRECTORY}/{name}")
+
+    async def _load_original(self, path: str) -> None:
+        disk, geometry = self._context.disk, self.geometry
+
+        def read_original() -> tuple[Manifest, list[bytes]] | None:
+            try:
+                manifest = unseal_value(disk.read(path, geometry.vector_size), Manifest)
+                digests = compute_block_digests(disk.read(path, 0, geometry.vector_size), geometry.block_size)
+                _check_original(manifest, digests)
+            except OSError as error:
+                logger.warning(
+                    "removing the damaged file %s, whose update has a second copy: %s", path, error
+                )
+                disk.remove(path)
+                return None
+            return manifest, digests
+
+        if original := await disk.run(read_original):
+            entry = Entry(
+                original[0], Purpose.ORIGINAL, geometry.blocks, path, dict(enumerate(original[1])), True, True
+            )
+            self.entries[entry.key] = entry
+
+    def open_entry(self, manifest: Manifest, purpose: Purpose, blocks: range) -> Entry:
+        """Return the entry for these blocks of manifest, empty if it is new."""
+        entry = self.entries.get((manifest.id, purpose, blocks))
+        if entry is None:
+            self._file_count += 1
+            entry = Entry(manifest, purpose, blocks, f"{SCRATCH_DIRECTORY}/{self._file_count}")
+            self.entries[entry.key] = entry
+        entry.used_time = get_time()
+        return entry
+
+    async def write(
+        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None = None
+    ) -> None:
+        """Add blocks to entry. Raises OSError. A cancelled caller does not interrupt the write."""
+        if error := await asyncio.shield(
+            self._context.tasks.spawn(self._write(entry, blocks, data, digests))
+        ):
+            raise error
+
+    async def _write(
+        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None
+    ) -> OSError | None:
+        disk, geometry = self._context.disk, self.geometry
+
+        def write_blocks() -> None:
+            if not entry.is_created:
+                disk.create(entry.path)
+                entry.is_created = True
+            disk.write(entry.path, geometry.get_offset(blocks) - geometry.get_offset(entry.blocks), [data])
+            entry.digests.update(
+                zip(blocks, digests or compute_block_digests(data, geometry.block_size), strict=True)
+            )
+            if entry.purpose == Purpose.ORIGINAL and len(entry.digests) == len(entry.blocks):
+                _check_original(entry.manifest, [entry.digests[index] for index in entry.blocks])
+                disk.write(entry.path, geometry.vector_size, [seal_value(entry.manifest)])
+                path = f"{ORIGINAL_DIRECTORY}/{entry.manifest.updates[0].id}"
+                publish_file(disk, entry.path, path)
+                entry.path = path
+
+        async with entry.lock:
+            if not self.contains(entry):
+                return FileNotFoundError("the vector is no longer needed here")
+            if not entry.is_complete:
+                try:
+                    await disk.run(write_blocks)
+                except OSError as error:
+                    if not isinstance(error, CorruptionError):
+                        self._report_error(error)
+                    self.remove([entry])
+                    return error
+                entry.used_time = get_time()
+                if len(entry.digests) == len(entry.blocks):
+                    entry.is_complete = True
+                    self.changed.notify()
+        return None
+
+    def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
+        geometry = self.geometry
+        offset = geometry.get_offset(blocks) - geometry.get_offset(entry.blocks)
+        data = self._context.disk.read(entry.path, offset, geometry.get_size(blocks))
+        if compute_block_digests(data, geometry.block_size) != [entry.digests[index] for index in blocks]:
+            raise CorruptionError(f"{entry.path} is damaged")
+        return data
+
+    async def sum_blocks(self, terms: Sequence[tuple[float, Entry]], blocks: range) -> Buffer:
+        """Return the weighted sum of blocks of complete entries. Raises OSError, and drops a damaged entry."""
+        current: list[Entry] = []
+
+        def read_terms() -> Iterable[tuple[float, Buffer]]:
+            for coefficient, entry in terms:
+                current[:] = [entry]
+                yield coefficient, self._read_blocks(entry, blocks)
+
+        def compute_sum() -> Buffer:
+            if len(terms) == 1 and terms[0][0] == 1.0:
+                return next(iter(read_terms()))[1]
+            return self._layout.sum_weighted(self.geometry.get_offset(blocks), read_terms())
+
+        try:
+            return await self._context.disk.run(compute_sum)
+        except OSError as error:
+            if self.contains(current[0]):
+                logger.warning("dropping a vector that cannot be read: %s", error)
+                self.remove(current)
+            raise
+
+    def remove(self, entries: Sequence[Entry]) -> None:
+        entries = [entry for entry in entries if self.contains(entry)]
+        for entry in entries:
+            del self.entries[entry.key]
+        if entries:
+            self._context.tasks.spawn(self._remove_files(entries))
+            self.changed.notify()
+
+    async def _remove_files(self, entries: Sequence[Entry]) -> None:
+        for entry in entries:
+            async with entry.lock:  # Waits for a write in progress.
+                pass
+        # The name of an unsettled original may be taken by a new copy at any moment, so that file stays.
+        paths = [
+            entry.path
+            for entry in entries
+            if entry.path.startswith(SCRATCH_DIRECTORY) or not self.is_open(entry.manifest)
+        ]
+
+        def remove_files() -> None:
+            for path in paths:
+                self._context.disk.remove(path)
+
+        try:
+            await self._context.disk.run(remove_files)
+        except OSError as error:
+            logger.warning("cannot remove a vector: %s", error)
+
+    async def run(self) -> None:
+        """Remove what is settled, and what its sender has abandoned."""
+        context = self._context
+        context.ledger_changed.subscribe(self._remove_settled)
+        self._remove_settled()
+        while True:
+            await asyncio.sleep(SWEEP_HEARTBEATS * context.heartbeat_interval)
+            settings = context.settings
+            oldest_time = (
+                get_time() - settings.round_period - settings.collect_timeout - 10 * settings.failure_timeout
+            )
+            self.remove(
+                [
+                    item
+                    for item in self.entries.values()
+                    if not item.is_complete and item.used_time < oldest_time
+                ]
+            )
+
+    def _remove_settled(self) -> None:
+        self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
+
+
+def _check_original(manifest: Manifest, block_digests: Sequence[bytes]) -> None:
+    update = manifest.updates[0]
+    if (
+        len(manifest.updates) != 1
+        or compute_update_digest(block_digests, update.sample_count) != update.digest
+    ):
+        raise CorruptionError(f"the content of update {update.id} does not match its digest")

@@ -1,0 +1,93 @@
+"""Describes a vector in transit: which updates it is the mean of, and how it divides into blocks."""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Self
+
+import msgspec
+
+from hubfleet.ledger.record import Batch, Update, UpdateKey
+from hubfleet.runtime.buffers import compute_digest
+
+MAX_BLOCK_BYTES = 32 * 2**10
+MIN_BLOCK_COUNT = 8
+MAX_METRIC_COUNT = 64
+
+
+class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
+    batch: Batch
+    metrics: dict[str, tuple[float, int]]
+    """For each metric, its mean and the number of samples behind it."""
+
+    def __post_init__(self) -> None:
+        if len({update.base_round for update in self.updates}) != 1 or len(self.keys) != len(self.updates):
+            raise ValueError("a batch needs at least one update, one base round and distinct keys")
+
+    @classmethod
+    def from_update(cls, update: Update, metrics: Mapping[str, float]) -> Self:
+        return cls(
+            Batch((update,)), {name: (float(value), update.sample_count) for name, value in metrics.items()}
+        )
+
+    @cached_property
+    def id(self) -> bytes:
+        return compute_digest(msgspec.msgpack.encode(self.batch))
+
+    @cached_property
+    def updates(self) -> list[Update]:
+        return list(self.batch.iterate_updates())
+
+    @cached_property
+    def keys(self) -> frozenset[UpdateKey]:
+        return frozenset(update.key for update in self.updates)
+
+    @cached_property
+    def sample_count(self) -> int:
+        return sum(update.sample_count for update in self.updates)
+
+    @property
+    def base_round(self) -> int:
+        return self.updates[0].base_round
+
+
+def merge_metrics(manifests: Sequence[Manifest]) -> dict[str, tuple[float, int]]:
+    """Return the sample-weighted mean of each metric."""
+    merged: dict[str, tuple[float, int]] = {}
+    for manifest in manifests:
+        for name, (value, sample_count) in manifest.metrics.items():
+            if name in merged or len(merged) < MAX_METRIC_COUNT:
+                mean, known_count = merged.get(name, (0.0, 0))
+                share = sample_count / max(1, known_count + sample_count)
+                merged[name] = mean * (1 - share) + value * share, known_count + sample_count
+    return merged
+
+
+def compute_update_digest(block_digests: Sequence[bytes], sample_count: int) -> bytes:
+    return compute_digest(b"".join(block_digests) + sample_count.to_bytes(8, "little"))
+
+
+@dataclass(frozen=True)
+class Geometry:
+    """A block is the unit of hashing, resuming and slicing. Block sizes are part of the update id."""
+
+    vector_size: int
+
+    @cached_property
+    def block_size(self) -> int:
+        return min(MAX_BLOCK_BYTES, 8 * max(1, math.ceil(self.vector_size / MIN_BLOCK_COUNT / 8)))
+
+    @cached_property
+    def blocks(self) -> range:
+        return range(math.ceil(self.vector_size / self.block_size))
+
+    def get_offset(self, blocks: range) -> int:
+        return blocks.start * self.block_size
+
+    def get_size(self, blocks: range) -> int:
+        return min(blocks.stop * self.block_size, self.vector_size) - self.get_offset(blocks)
+
+    def split_blocks(self, blocks: range, piece_bytes: int) -> list[range]:
+        step = max(1, piece_bytes // self.block_size)
+        return [blocks[start : start + step] for start in range(0, len(blocks), step)]

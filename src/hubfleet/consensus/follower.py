@@ -1,0 +1,184 @@
+"""Follows one coordinator: passes its pulses on, and merges reports back towards it (rules S4 and S5)."""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Pulse, Report, Votes, merge_reports
+from hubfleet.consensus.paxos import Vote, VoteTally
+from hubfleet.context import PeerContext
+from hubfleet.distribution.records import RecordExchange
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
+from hubfleet.overlay.links import Links
+from hubfleet.overlay.wave import EchoPath
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import Channel
+
+URGENT_REPORT_DELAY = 0.004
+ROUTINE_REPORT_HEARTBEATS = 0.03
+MAX_KNOWN_BALLOT_COUNT = 256
+TIMEOUT_GROWTH = 1.25
+MAX_TIMEOUT_FACTOR = 4.0
+
+
+class Follower:
+    def __init__(self, context: PeerContext, links: Links, records: RecordExchange) -> None:
+        self.pulse: Pulse | None = None
+        """The latest pulse of the coordinator followed in the open round. See is_live."""
+        self.heard_time = -math.inf
+        self.quorum_time = -math.inf
+        """When a quorum was last known to exist."""
+        self.open_time: float | None = None
+        """When the open round first opened, or will open."""
+        self.highest_ballot_number = 0
+        self.pulsed = Signal()
+        self.deliver_report: Callable[[Report], None] = lambda report: None
+        """Receives the reports while this peer is the coordinator."""
+        self._context = context
+        self._links = links
+        self._records = records
+        self._round = context.ledger.round + 1
+        self._failure_count = 0
+        self._sequences: dict[object, int] = {}
+        self._early_pulse: tuple[Channel, Pulse] | None = None
+        self._votes = VoteTally()
+        self._routes: dict[int, int] = {}
+        self._echo_path = EchoPath(merge_reports, lambda report: self.deliver_report(report))
+        context.messenger.subscribe(Pulse, self._on_pulse)
+        context.messenger.subscribe(Report, self._on_report)
+        context.messenger.subscribe(Votes, self._on_votes)
+        context.messenger.find_next_hop = self._find_next_hop
+        context.ledger_changed.subscribe(self._on_ledger_changed)
+        links.up_callbacks.append(self._on_link_up)
+        records.changed.subscribe(self._commit_if_decided)
+
+    @property
+    def timeout(self) -> float:
+        """The failure timeout. It grows with each coordinator lost in one round, in case the fleet is just slow."""
+        factor = min(MAX_TIMEOUT_FACTOR, TIMEOUT_GROWTH ** min(max(0, self._failure_count - 1), 16))
+        return self._context.settings.failure_timeout * factor
+
+    @property
+    def is_live(self) -> bool:
+        return (
+            self.pulse is not None
+            and not self.pulse.is_resigning
+            and get_time() - self.heard_time < self.timeout
+        )
+
+    def hears_quorum(self) -> bool:
+        return get_time() - self.quorum_time < 2 * self._context.settings.failure_timeout
+
+    def send_pulse(self, pulse: Pulse) -> None:
+        """Flood a pulse of this peer's own ballot, unless it follows a stronger coordinator."""
+        self._consider(None, pulse)
+
+    def send_report(self, report: Report, is_urgent: bool) -> None:
+        pulse = self.pulse
+        if pulse is None or (report.round, report.ballot) != (pulse.round, pulse.ballot):
+            return
+        delay = (
+            URGENT_REPORT_DELAY if is_urgent else ROUTINE_REPORT_HEARTBEATS * self._context.heartbeat_interval
+        )
+        self._echo_path.add(report, delay)
+        if pulse.proposal and pulse is self.pulse:
+            voters = make_bitmap(entry >> FLAG_BIT_COUNT for entry in report.entries if entry & Flag.VOTED)
+            self._add_votes(Vote(pulse.ballot, pulse.proposal), voters)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(self._context.heartbeat_interval)
+            if self._votes.voters:
+                vote = max(self._votes.voters, key=lambda item: item.ballot)
+                self._links.broadcast(Votes(self._round, vote, encode_bitmap(self._votes.voters[vote])))
+
+    def _on_link_up(self, channel: Channel) -> None:
+        if self.pulse and get_time() - self.heard_time < self._context.heartbeat_interval:
+            channel.send(self.pulse)
+
+    def _on_pulse(self, channel: Channel, pulse: Pulse) -> None:
+        if channel not in self._links.channels:
+            return
+        if pulse.round == self._round:
+            self._consider(channel, pulse)
+        elif pulse.round > self._round:
+            early = self._early_pulse[1] if self._early_pulse else None
+            if early is None or (pulse.round, pulse.ballot, pulse.sequence) > (
+                early.round,
+                early.ballot,
+                early.sequence,
+            ):
+                self._early_pulse = channel, pulse
+
+    def _consider(self, channel: Channel | None, pulse: Pulse) -> None:
+        if pulse.sequence <= self._sequences.get(pulse.ballot, 0):
+            return
+        by_id, followed = self._context.roster.by_id, self.pulse
+        if pulse.round != self._round or not all(
+            peer_id in by_id for peer_id in (pulse.coordinator, *pulse.hubs)
+        ):
+            return
+        self.highest_ballot_number = max(self.highest_ballot_number, pulse.ballot[0])
+        if followed is None or followed.ballot != pulse.ballot:
+            # A coordinator with a quorum outranks any challenger without one, whatever its ballot.
+            is_weaker = followed and (pulse.has_quorum, pulse.ballot) < (followed.has_quorum, followed.ballot)
+            if pulse.is_resigning or (self.is_live and is_weaker):
+                return
+            self._failure_count += followed is not None and followed.has_quorum and not self.is_live
+            self._echo_path.clear()
+            self._routes.clear()
+        self._sequences[pulse.ballot] = pulse.sequence
+        if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
+            del self._sequences[next(iter(self._sequences))]
+        self.pulse, self.heard_time, self._echo_path.parent = pulse, get_time(), channel
+        if pulse.has_quorum:
+            self.quorum_time = self.heard_time
+            open_time = self.heard_time - pulse.open_milliseconds / 1000
+            self.open_time = open_time if self.open_time is None else min(self.open_time, open_time)
+        self._links.broadcast(pulse, skipped=channel)
+        self.pulsed.notify()
+
+    def _on_report(self, channel: Channel, report: Report) -> None:
+        pulse = self.pulse
+        if pulse and (report.round, report.ballot) == (pulse.round, pulse.ballot):
+            for entry in report.entries:
+                self._routes[entry >> FLAG_BIT_COUNT] = channel.peer_id
+            self.send_report(report, is_urgent=pulse.proposal is not None or pulse.sequence <= 2)
+
+    def _find_next_hop(self, target: int) -> int | None:
+        """Route down the branch from which target reported, or else up towards the coordinator."""
+        parent = self._echo_path.parent
+        return self._routes.get(target, parent.peer_id if parent else None)
+
+    def _on_votes(self, channel: Channel, message: Votes) -> None:
+        if message.round == self._round:
+            self._add_votes(message.vote, decode_bitmap(message.voters) & self._context.roster.bitmap)
+
+    def _add_votes(self, vote: Vote, voters: int) -> None:
+        if voters and self._context.roster.is_quorum(self._votes.add(vote, voters)):
+            self._records.request_candidate(vote.record_hash)
+            self._commit_if_decided()
+
+    def _commit_if_decided(self) -> None:
+        for vote, voters in list(self._votes.voters.items()):
+            self._records.commit(vote.record_hash, voters)
+
+    def _on_ledger_changed(self) -> None:
+        context, now = self._context, get_time()
+        # A peer that skipped rounds does not know when the last one opened, and learns it from others.
+        if self.open_time is not None and context.ledger.round == self._round:
+            self.open_time = max(now, self.open_time + context.settings.round_period)
+            self.quorum_time = now
+        else:
+            self.open_time = None
+        self._round = context.ledger.round + 1
+        self.pulse, self.highest_ballot_number, self._failure_count = None, 0, 0
+        self._sequences.clear()
+        self._votes = VoteTally()
+        self._echo_path.clear()
+        asyncio.get_running_loop().call_soon(self._retry_early_pulse)
+
+    def _retry_early_pulse(self) -> None:
+        if self._early_pulse and self._early_pulse[1].round <= self._round:
+            (channel, pulse), self._early_pulse = self._early_pulse, None
+            self._on_pulse(channel, pulse)

@@ -1,0 +1,81 @@
+"""The messages of a ballot: a pulse floods out from the coordinator, and reports merge on the way back."""
+
+import enum
+from typing import Annotated
+
+import msgspec
+
+from hubfleet.consensus.paxos import Ballot, Vote, choose_later_vote
+from hubfleet.ledger.record import Digest, RoundNumber
+from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
+from hubfleet.transport.channel import Message
+
+FLAG_BIT_COUNT = 4
+
+
+class Flag(enum.IntEnum):
+    """What a peer says of itself in a report."""
+
+    HEALTHY = 1  # It has finished its poll and can write to its disk.
+    CONTRIBUTING = 2  # The round should wait for its update.
+    PROMISED = 4
+    VOTED = 8
+
+
+class Pulse(Message, frozen=True):
+    """Phase 1 request, roll call, lease renewal and plan; with proposal, also the phase 2 request."""
+
+    round: RoundNumber
+    ballot: Ballot
+    sequence: int
+    has_quorum: bool
+    """The coordinator has fresh promises from a quorum for this ballot (rule S5)."""
+    heard_peer_count: int
+    hubs: tuple[PeerId, ...]
+    plan_id: int
+    open_milliseconds: int
+    """Time since the round first opened, negative before it opens."""
+    left_milliseconds: int
+    proposal: Digest | None = None
+    is_resigning: bool = False
+
+    @property
+    def coordinator(self) -> int:
+        return self.ballot[2]
+
+
+class Report(Message, frozen=True):
+    round: RoundNumber
+    ballot: Ballot
+    entries: tuple[Annotated[int, msgspec.Meta(ge=0, lt=MAX_PEER_ID + 1 << FLAG_BIT_COUNT)], ...]
+    """For each peer, its id shifted left by FLAG_BIT_COUNT, with its flags."""
+    latest_vote: Vote | None = None
+    """The vote with the highest ballot among the peers that have promised."""
+    higher_ballot: Ballot | None = None
+    """The highest ballot that keeps any of these peers from promising."""
+    open_milliseconds: int | None = None
+    """The longest that any of these peers has known the round to be open."""
+    archived_rounds: tuple[RoundNumber, ...] = ()
+
+
+def merge_reports(first: Report, second: Report) -> Report:
+    if (first.round, first.ballot) != (second.round, second.ballot):
+        return second
+    open_times = [time for time in (first.open_milliseconds, second.open_milliseconds) if time is not None]
+    return Report(
+        first.round,
+        first.ballot,
+        first.entries + second.entries,
+        choose_later_vote(first.latest_vote, second.latest_vote),
+        max(filter(None, (first.higher_ballot, second.higher_ballot)), default=None),
+        max(open_times, default=None),
+        first.archived_rounds + second.archived_rounds,
+    )
+
+
+class Votes(Message, frozen=True):
+    """Gossip of a vote tally, so that a quorum is noticed even if the coordinator dies (rule S4)."""
+
+    round: RoundNumber
+    vote: Vote
+    voters: bytes

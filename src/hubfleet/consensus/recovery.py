@@ -1,0 +1,104 @@
+"""What a peer may report and do after a start (rules S6 to S8)."""
+
+import logging
+import math
+
+import msgspec
+
+from hubfleet.consensus.poll import Answer, Poller
+from hubfleet.consensus.state import DurableState
+from hubfleet.context import PeerContext
+from hubfleet.distribution.spread import ModelSpread
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.record import EncodedRecord
+from hubfleet.overlay.links import Links
+from hubfleet.runtime.tasks import Signal, get_time
+
+logger = logging.getLogger(__name__)
+
+VOTE_DELAY_HEARTBEATS = 0.5
+
+
+class Recovery:
+    def __init__(self, context: PeerContext, links: Links, state: DurableState, spread: ModelSpread) -> None:
+        self.poller = Poller(context, links, self._get_answer)
+        self.is_polled = False
+        """The poll has a result, and this peer has the ledger that it showed and has acted on it."""
+        self.changed = Signal(state.changed, spread.held_changed)
+        self._context = context
+        self._polled_time = -math.inf
+        self._state = state
+        self._spread = spread
+        for source in (self.poller.changed, context.ledger_changed, spread.held_changed):
+            source.subscribe(self._advance)
+
+    @property
+    def is_voter(self) -> bool:
+        return self.is_polled and self._state.fence is None and self._state.storage_error is None
+
+    @property
+    def is_caught_up(self) -> bool:
+        """Whether the peer holds the round that it must hold before it reports any."""
+        result, fence = self.poller.result, self._state.fence
+        if result is None or not self.is_polled:
+            return False
+        return self._spread.held_round >= max(result.committed_round, (fence and fence.highest_round) or 0)
+
+    @property
+    def vote_delay(self) -> float:
+        """Rule S8: let the others form the quorum in any round that a traceless rollback may have hidden."""
+        result = self.poller.result
+        if result and self._spread.held_round > result.highest_round:
+            return 0.0
+        return VOTE_DELAY_HEARTBEATS * self._context.heartbeat_interval
+
+    def is_poll_recent(self) -> bool:
+        return get_time() - self._polled_time < 2 * self._context.settings.failure_timeout
+
+    def set_fence(self, reason: str) -> None:
+        self.is_polled = False
+        self.poller.ask_again()
+        self._state.set_fence(reason)
+
+    def on_model_lost(self, round_number: int, sha256: bytes) -> None:
+        """Rule S3: a vote stands for a copy of the model, so losing that copy is losing the vote."""
+        record = self._state.acceptor.voted_record
+        if (
+            record
+            and (body := EncodedRecord.decode(record).body).round == round_number
+            and body.model.sha256 == sha256
+        ):
+            self.set_fence(f"the model voted for in round {round_number} is damaged")
+
+    def _get_answer(self) -> Answer | None:
+        state = self._state
+        if state.fence:
+            return None
+        return Answer(state.is_unused, self._context.ledger.round + (state.acceptor.vote is not None))
+
+    def _advance(self) -> None:
+        state, ledger, result = self._state, self._context.ledger, self.poller.result
+        state.held_round = max(state.held_round, self._spread.held_round)
+        if result is None or ledger.round < result.committed_round:
+            return
+        if not self.is_polled:
+            self.is_polled, self._polled_time = True, get_time()
+            if state.is_unused and has_bit(ledger.started, self._context.peer_id):
+                state.set_fence(
+                    "the provisioning bundle is unused, but the ledger shows this peer as started"
+                )
+            state.is_unused = False
+            # A stored H stands: the peer has not acted since, and a new H at each restart could keep it fenced.
+            if state.fence and state.fence.highest_round is None:
+                state.fence = msgspec.structs.replace(state.fence, highest_round=result.highest_round)
+            state.request_save()
+            self.changed.notify()
+        if (
+            state.fence
+            and state.fence.highest_round is not None
+            and self._spread.held_round > state.fence.highest_round
+        ):
+            logger.info("the fence ends with round %d", self._spread.held_round)
+            state.fence = None
+            state.request_save()
+            self.changed.notify()

@@ -1,0 +1,76 @@
+"""The coordinator's view of who is alive, built from reports. No I/O: time is an argument."""
+
+from collections import deque
+
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
+
+_HEALTHY, _CONTRIBUTING, _PROMISED, _VOTED = (int(flag) for flag in Flag)
+
+
+def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int, int]:
+    """Return bitmaps of the peers in entries: all, healthy, contributing, promised and voted."""
+    heard = healthy = contributing = promised = voted = 0
+    for entry in entries:
+        bit = 1 << (entry >> FLAG_BIT_COUNT)
+        heard |= bit
+        healthy = healthy | bit if entry & _HEALTHY else healthy & ~bit
+        contributing = contributing | bit if entry & _CONTRIBUTING else contributing & ~bit
+        if entry & _PROMISED:
+            promised |= bit
+        if entry & _VOTED:
+            voted |= bit
+    return heard, healthy, contributing, promised, voted
+
+
+class FreshSet:
+    """The peers that were added within the last timeout seconds, to the resolution of an eighth of it."""
+
+    def __init__(self, timeout: float) -> None:
+        self._timeout = timeout
+        self._buckets: deque[tuple[float, int]] = deque()
+
+    def add(self, bitmap: int, now: float) -> None:
+        if self._buckets and now - self._buckets[-1][0] < self._timeout / 8:
+            start_time, known = self._buckets.pop()
+            self._buckets.append((start_time, known | bitmap))
+        else:
+            self._buckets.append((now, bitmap))
+
+    def get_bitmap(self, now: float) -> int:
+        while self._buckets and now - self._buckets[0][0] > self._timeout:
+            self._buckets.popleft()
+        bitmap = 0
+        for _, bucket in self._buckets:
+            bitmap |= bucket
+        return bitmap
+
+
+class RollCall:
+    def __init__(self, timeout: float) -> None:
+        self.ever_heard = 0
+        self._heard = FreshSet(timeout)
+        self._promised = FreshSet(timeout)
+        self._healthy = 0
+        self._contributing = 0
+
+    def add(self, entries: tuple[int, ...], now: float) -> int:
+        """Take in a report's entries, and return the bitmap of those that promised."""
+        heard, healthy, contributing, promised, _ = split_entries(entries)
+        self.ever_heard |= heard
+        self._heard.add(heard, now)
+        self._promised.add(promised, now)
+        self._healthy = self._healthy & ~heard | healthy
+        self._contributing = self._contributing & ~heard | contributing
+        return promised
+
+    def get_heard(self, now: float) -> int:
+        return self._heard.get_bitmap(now)
+
+    def get_healthy(self, now: float) -> int:
+        return self.get_heard(now) & self._healthy
+
+    def get_contributing(self, now: float) -> int:
+        return self.get_heard(now) & self._contributing
+
+    def get_promised(self, now: float) -> int:
+        return self._promised.get_bitmap(now)

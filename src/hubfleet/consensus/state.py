@@ -1,0 +1,178 @@
+"""The state file: this peer's promise, vote, fence and ledger, replaced atomically as one value."""
+
+import asyncio
+import logging
+
+import msgspec
+
+from hubfleet.consensus.paxos import Acceptor
+from hubfleet.context import PeerContext
+from hubfleet.distribution.round_store import RoundStore
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.genesis import UNUSED_MARKER
+from hubfleet.ledger.ledger import Ledger, Snapshot
+from hubfleet.ledger.record import Commit
+from hubfleet.runtime.tasks import Signal
+from hubfleet.storage.disk import Disk
+from hubfleet.storage.durable import replace_file, seal_value, unseal_value
+
+logger = logging.getLogger(__name__)
+
+STATE_PATH = "state"
+MAX_UNSAVED_COMMIT_COUNT = 4
+
+
+class Fence(msgspec.Struct, frozen=True):
+    """Rule S7: this peer may have forgotten a promise or a vote."""
+
+    reason: str
+    highest_round: int | None = None
+    """H, once a poll has shown it. The fence ends when the peer holds round H + 1."""
+
+
+class State(msgspec.Struct, frozen=True):
+    fleet_id: bytes
+    peer_id: int
+    identity: str | None
+    """The identity of the file itself, which a restored copy does not share. None allows one move."""
+    is_unused: bool
+    """The directory is as it was provisioned, and no poll has shown yet that the peer never started."""
+    fence: Fence | None
+    snapshot: Snapshot
+    acceptor: Acceptor
+    held_round: int
+
+
+def mark_portable(disk: Disk) -> None:
+    """Let the directory of a stopped peer be copied elsewhere, and started there once, without a fence."""
+    try:
+        state = unseal_value(disk.read(STATE_PATH), State)
+        if state.identity not in (None, disk.get_identity(STATE_PATH)):
+            raise ConfigurationError("the store is already a copy, so it will be fenced when it starts")
+        replace_file(disk, STATE_PATH, lambda _: [seal_value(msgspec.structs.replace(state, identity=None))])
+    except OSError as error:
+        raise ConfigurationError(f"cannot prepare the store for a move: {error}") from error
+
+
+class DurableState:
+    """The attributes change in memory first; save returns when all changes so far are durable."""
+
+    def __init__(self, context: PeerContext, store: RoundStore, fleet_id: bytes) -> None:
+        self.acceptor = Acceptor(context.ledger.round + 1)
+        self.fence: Fence | None = None
+        self.is_unused = False
+        self.held_round = -1
+        self.storage_error: str | None = None
+        self.changed = Signal()
+        self._context = context
+        self._store = store
+        self._fleet_id = fleet_id
+        self._unsaved_commits: list[Commit] = []
+        self._requested_generation = 0
+        self._saved_generation = 0
+        self._is_fence_saved = False
+        self._requested = Signal()
+        context.ledger_changed.subscribe(self._on_ledger_changed)
+
+    async def load(self) -> bool:
+        """Read the state, or set a fence. Return whether the state must be saved before anything else."""
+        context, disk = self._context, self._context.disk
+        try:
+            data, identity = await disk.run(lambda: (disk.read(STATE_PATH), disk.get_identity(STATE_PATH)))
+            state = unseal_value(data, State)
+            if (state.fleet_id, state.peer_id) != (self._fleet_id, context.peer_id):
+                raise ConfigurationError("the data directory belongs to another peer or another fleet")
+            ledger = Ledger.from_snapshot(state.snapshot, context.roster)
+        except FileNotFoundError:
+            self.is_unused = await disk.run(lambda: disk.list_directory(".")) in (
+                [UNUSED_MARKER],
+                [f"{STATE_PATH}.tmp", UNUSED_MARKER],
+            )
+            if not self.is_unused:
+                self.set_fence("the store is missing")
+            return True
+        except (OSError, ValueError) as error:
+            self.set_fence(f"the state file is damaged: {error}")
+            return True
+        context.adopt(ledger)
+        self.acceptor, self.fence, self.is_unused = state.acceptor, state.fence, state.is_unused
+        self.held_round = state.held_round
+        if state.identity not in (None, identity):
+            self.set_fence("the store is a restored copy")
+        return state.identity != identity
+
+    def set_fence(self, reason: str) -> None:
+        logger.warning("fenced: %s", reason)
+        self.fence, self.is_unused, self._is_fence_saved = Fence(reason), False, False
+        self.request_save()
+        self.changed.notify()
+
+    def report_error(self, error: OSError) -> None:
+        if self.storage_error is None:
+            logger.error("cannot write to the data directory: %s", error)
+        self.storage_error = str(error)
+        self.request_save()  # The next success clears the error.
+        self.changed.notify()
+
+    def request_save(self) -> int:
+        self._requested_generation += 1
+        self._requested.notify()
+        return self._requested_generation
+
+    async def save(self) -> None:
+        """Wait, for as long as the disk fails, until the present state is durable."""
+        generation = self.request_save()
+        await self.changed.wait_until(lambda: self._saved_generation >= generation)
+
+    def add_commit(self, commit: Commit) -> None:
+        self._unsaved_commits = [*self._unsaved_commits[-MAX_UNSAVED_COMMIT_COUNT:], commit]
+        self.request_save()
+
+    def _on_ledger_changed(self) -> None:
+        self.acceptor = Acceptor(self._context.ledger.round + 1)
+        self.add_commit(self._context.ledger.commit)
+
+    async def run(self) -> None:
+        while True:
+            await self._requested.wait_until(lambda: self._saved_generation < self._requested_generation)
+            if self.storage_error:
+                await asyncio.sleep(self._context.heartbeat_interval)
+            try:
+                await self._write()
+            except OSError as error:
+                self.report_error(error)
+
+    async def _write(self) -> None:
+        context, disk = self._context, self._context.disk
+        # A fence is durable before anything else is written. Otherwise records come first: the state
+        # that forgets a vote is written only after the commit that makes the vote obsolete.
+        is_first_write = self._saved_generation == 0 and (self.fence is not None or self.is_unused)
+        if not is_first_write and (self.fence is None or self._is_fence_saved):
+            while self._unsaved_commits:
+                commit = self._unsaved_commits[0]
+                await self._store.save_commit(commit)
+                self._unsaved_commits = [item for item in self._unsaved_commits if item is not commit]
+        generation, fence = self._requested_generation, self.fence
+        snapshot = context.ledger.to_snapshot()
+        state = State(
+            self._fleet_id,
+            context.peer_id,
+            None,
+            self.is_unused,
+            fence,
+            snapshot,
+            self.acceptor,
+            self.held_round,
+        )
+
+        def build_content(identity: str) -> list[bytes]:
+            return [seal_value(msgspec.structs.replace(state, identity=identity))]
+
+        await disk.run(lambda: replace_file(disk, STATE_PATH, build_content))
+        self._saved_generation, self.storage_error = generation, None
+        self._is_fence_saved = (
+            fence is not None and self.fence is not None and fence.reason == self.fence.reason
+        )
+        if self._unsaved_commits:
+            self.request_save()
+        self.changed.notify()

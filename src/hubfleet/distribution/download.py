@@ -1,0 +1,95 @@
+"""Pulls the chunks of one model from the overlay neighbours that advertise them."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable
+
+from hubfleet.context import PeerContext
+from hubfleet.distribution.model_buffer import ModelBuffer
+from hubfleet.ledger.record import EncodedRecord, RoundNumber
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import BusyError, Message
+from hubfleet.transport.pacer import Pacer
+
+MAX_REQUESTS_PER_SOURCE = 2
+BUSY_RETRY_DELAY = 0.05
+
+
+class VerifyRound(Message, frozen=True):
+    """Asks a peer to verify its models of a round on disk. Answered with whether it holds the committed one."""
+
+    round: RoundNumber
+
+
+class Download:
+    def __init__(
+        self, context: PeerContext, record: EncodedRecord, buffer: ModelBuffer, pacer: Pacer, changed: Signal
+    ) -> None:
+        """changed is notified whenever a request ends."""
+        self.record = record
+        self.buffer = buffer
+        self.is_catch_up = False
+        self.on_progress: Callable[[], None] = lambda: None
+        self._context = context
+        self._pacer = pacer
+        self._changed = changed
+        self._requested = 0
+        self._request_counts: Counter[int] = Counter()
+        self._retry_times: dict[int, float] = {}
+        # Peers start at different chunks, so that they have something to give each other.
+        self._first_chunk = context.rng.randrange(len(buffer.manifest.chunk_digests))
+
+    def request_chunks(self, sources: dict[int, int]) -> None:
+        """Start as many requests as flow control allows. sources maps peers to bitmaps of their chunks."""
+        now = get_time()
+        while self._pacer.has_room():
+            needed = self.buffer.all_chunks & ~self.buffer.chunks & ~self._requested
+            candidates = [
+                peer_id
+                for peer_id, chunks in sources.items()
+                if chunks & needed
+                and self._request_counts[peer_id] < MAX_REQUESTS_PER_SOURCE
+                and self._retry_times.get(peer_id, now) <= now
+            ]
+            if not candidates:
+                return
+            self._context.rng.shuffle(candidates)
+            source = min(candidates, key=self._request_counts.__getitem__)
+            self._start_request(source, sources[source] & needed, self._pacer)
+
+    def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
+        preferred = available >> self._first_chunk << self._first_chunk or available
+        first = (preferred & -preferred).bit_length() - 1
+        max_count = max(1, pacer.piece_bytes // self.buffer.manifest.chunk_size)
+        count = 1
+        while count < max_count and available >> first + count & 1:
+            count += 1
+        request = self.buffer.build_request(self.record.round, first, count, self.is_catch_up)
+        chunks = (1 << count) - 1 << first
+        self._requested |= chunks
+        self._request_counts[source] += 1
+        start_time = pacer.start(request.size)
+
+        async def fetch_chunks() -> None:
+            messenger, error = self._context.messenger, None
+            try:
+                _, data = await messenger.call(source, request, bool, extra_timeout=pacer.get_extra_timeout())
+                if self.buffer.write(request, data):
+                    self.on_progress()
+                else:
+                    await messenger.call(source, VerifyRound(request.round), bool)
+                    self._delay_source(source, self._context.settings.failure_timeout)
+            except OSError as failure:
+                error = failure
+                is_busy = isinstance(failure, BusyError)
+                self._delay_source(source, BUSY_RETRY_DELAY if is_busy else self._context.heartbeat_interval)
+            pacer.finish(request.size, start_time, error)
+            self._requested &= ~chunks
+            self._request_counts[source] -= 1
+            self._changed.notify()
+
+        self._context.tasks.spawn(fetch_chunks())
+
+    def _delay_source(self, source: int, delay: float) -> None:
+        self._retry_times[source] = get_time() + delay
+        asyncio.get_running_loop().call_later(delay + 0.002, self._changed.notify)

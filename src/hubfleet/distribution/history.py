@@ -1,0 +1,163 @@
+"""Reads any saved round: from this peer's disk, or else from whichever peer holds it."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from itertools import chain, islice
+from typing import TypeVar
+
+from hubfleet.context import PeerContext
+from hubfleet.distribution.download import BUSY_RETRY_DELAY, VerifyRound
+from hubfleet.distribution.model_buffer import ModelBuffer
+from hubfleet.distribution.placement import Placement
+from hubfleet.distribution.round_store import RoundStore
+from hubfleet.distribution.spread import ModelSpread
+from hubfleet.errors import UnavailableError
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.ledger import StoredCommit
+from hubfleet.ledger.record import Commit, RoundNumber
+from hubfleet.overlay.links import Links
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import get_time, run_concurrently
+from hubfleet.transport.channel import BusyError, Message, RefusedError, ResponseT
+from hubfleet.transport.messenger import Reply
+from hubfleet.transport.pacer import MAX_PIECE_BYTES
+
+ResultT = TypeVar("ResultT")
+
+SEARCH_TIMEOUT_FACTOR = 4  # A search ends after this many request timeouts.
+SEARCH_WIDTH = 8
+VERIFY_SLOT_COUNT = 16
+
+
+class GetCommit(Message, frozen=True):
+    round: RoundNumber
+
+
+class History:
+    def __init__(
+        self, context: PeerContext, links: Links, store: RoundStore, spread: ModelSpread, placement: Placement
+    ) -> None:
+        self._context = context
+        self._links = links
+        self._store = store
+        self._spread = spread
+        self._placement = placement
+        context.messenger.serve(GetCommit, self._serve_commit)
+        context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
+
+    async def call(
+        self, peer_id: int, request: Message, response_type: type[ResponseT]
+    ) -> tuple[ResponseT, Buffer]:
+        """Call a holder, waiting while it is busy. Only a peer in the latest roll call is worth a detour."""
+        context = self._context
+        deadline = get_time() + context.settings.request_timeout
+        while True:
+            try:
+                may_detour = has_bit(context.ledger.record.present, peer_id)
+                return await context.messenger.call(peer_id, request, response_type, may_detour=may_detour)
+            except BusyError:
+                if get_time() > deadline:
+                    raise
+                await asyncio.sleep(BUSY_RETRY_DELAY)
+
+    async def fetch_commit(self, round_number: int, hints: Sequence[int] = ()) -> Commit:
+        """Return a round that is known to be committed. Raises UnavailableError."""
+        if round_number == self._context.ledger.round:
+            return self._context.ledger.commit
+        if commit := await self._store.read_commit(round_number):
+            return commit
+
+        async def ask_for_commit(peer_id: int) -> Commit | None:
+            stored, _ = await self.call(peer_id, GetCommit(round_number), StoredCommit)
+            commit = stored.to_commit()
+            return commit if commit.round == round_number else None
+
+        if commits := await self._search(round_number, hints, ask_for_commit, 1):
+            return commits[0]
+        raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
+
+    async def fetch_model(self, commit: Commit, hints: Sequence[int] = ()) -> Buffer:
+        """Return the verified model of commit. Raises UnavailableError."""
+        manifest = commit.record.body.model
+        if (model := await self._spread.read_model(commit.round, manifest)) is not None:
+            return model
+        buffer = ModelBuffer(manifest)
+        chunk_count = max(1, MAX_PIECE_BYTES // 4 // manifest.chunk_size)
+
+        async def copy_missing_chunks(peer_id: int) -> bool | None:
+            while not buffer.is_complete:
+                request = buffer.build_request(commit.round, buffer.chunks.bit_length(), chunk_count)
+                _, data = await self.call(peer_id, request, bool)
+                if not buffer.write(request, data):
+                    await self.call(peer_id, VerifyRound(commit.round), bool)
+                    return None
+            return True
+
+        if await self._search(commit.round, hints, copy_missing_chunks, 1, max_width=1):
+            return buffer.data
+        raise UnavailableError(f"no holder of the model of round {commit.round} can be reached")
+
+    async def find_holders(self, round_number: int) -> list[int]:
+        """Return peers that verify their copy of round_number now."""
+
+        async def ask_to_verify(peer_id: int) -> int | None:
+            return peer_id if (await self.call(peer_id, VerifyRound(round_number), bool))[0] else None
+
+        return await self._search(round_number, (), ask_to_verify, self._placement.copy_count)
+
+    async def verify_round(self, round_number: int) -> Commit | None:
+        """Return the commit if its record and model on this disk are intact."""
+        commit = await self._store.read_commit(round_number, use_cache=False)
+        if commit and await self._store.read_model(round_number, commit.record.body.model) is not None:
+            return commit
+        return None
+
+    def _iterate_peers(self, round_number: int, hints: Sequence[int]) -> Iterator[int]:
+        """Yield each peer once, the likely holders first."""
+        present, placement = self._context.ledger.record.present, self._placement
+        seen: set[int] = set()
+        for peer_id in chain(
+            hints,
+            placement.select_holders(round_number, lambda peer_id: has_bit(present, peer_id)),
+            [self._context.peer_id, *self._links.get_peer_ids()],
+            (peer_id for peer_id in placement.iterate_peers(round_number) if has_bit(present, peer_id)),
+            placement.iterate_peers(round_number),
+        ):
+            if peer_id not in seen:
+                seen.add(peer_id)
+                yield peer_id
+
+    async def _search(
+        self,
+        round_number: int,
+        hints: Sequence[int],
+        ask: Callable[[int], Awaitable[ResultT | None]],
+        result_count: int,
+        max_width: int = SEARCH_WIDTH,
+    ) -> list[ResultT]:
+        """Ask peers, in ever wider groups, until result_count of them have answered or time is up."""
+
+        async def ask_safely(peer_id: int) -> ResultT | None:
+            try:
+                return await ask(peer_id)
+            except (OSError, ValueError):
+                return None
+
+        deadline = get_time() + SEARCH_TIMEOUT_FACTOR * self._context.settings.request_timeout
+        peers, width = self._iterate_peers(round_number, hints), result_count
+        results: list[ResultT] = []
+        while len(results) < result_count and get_time() < deadline and (group := list(islice(peers, width))):
+            results += [
+                result for result in await run_concurrently(map(ask_safely, group)) if result is not None
+            ]
+            width = min(2 * width, max_width)
+        return results
+
+    async def _serve_commit(self, sender: int, request: GetCommit, payload: Buffer) -> Reply:
+        commit = await self._store.read_commit(request.round)
+        if commit is None:
+            raise RefusedError(f"the record of round {request.round} is not here")
+        return StoredCommit.from_commit(commit), b""
+
+    async def _serve_verification(self, sender: int, request: VerifyRound, payload: Buffer) -> Reply:
+        return await self.verify_round(request.round) is not None, b""

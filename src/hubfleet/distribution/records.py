@@ -1,0 +1,189 @@
+"""Spreads commits and proposed records: a peer announces what it has, and its neighbours pull it."""
+
+import asyncio
+import logging
+
+import msgspec
+
+from hubfleet.context import PeerContext
+from hubfleet.distribution.round_store import RoundStore
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
+from hubfleet.ledger.ledger import Ledger, Snapshot, StoredCommit
+from hubfleet.ledger.record import Commit, Digest, EncodedRecord, RoundNumber
+from hubfleet.ledger.settled import SettledKeys
+from hubfleet.overlay.links import Links
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal
+from hubfleet.transport.channel import Channel, Message, RefusedError
+from hubfleet.transport.messenger import Reply
+
+logger = logging.getLogger(__name__)
+
+MAX_CANDIDATE_COUNT = 4
+
+
+class Committed(Message, frozen=True):
+    """The sender's latest commit."""
+
+    round: RoundNumber
+    record_hash: Digest
+    voters: bytes
+
+
+class HasRecord(Message, frozen=True):
+    record_hash: Digest
+
+
+class GetRecord(Message, frozen=True):
+    """Answered with the bytes of a proposed record."""
+
+    record_hash: Digest
+
+
+class GetLedger(Message, frozen=True):
+    known_round: RoundNumber
+
+
+class LedgerUpdate(Message, frozen=True):
+    """The next commit after known_round, or else a snapshot that skips to the latest."""
+
+    commit: StoredCommit | None = None
+    snapshot: Snapshot | None = None
+
+
+class RecordExchange:
+    def __init__(self, context: PeerContext, links: Links, store: RoundStore) -> None:
+        self.changed = Signal(context.ledger_changed)
+        self._context = context
+        self._links = links
+        self._store = store
+        self._candidates: dict[bytes, tuple[EncodedRecord, SettledKeys]] = {}
+        self._requested_hash: bytes | None = None
+        self._latest_rounds: dict[Channel, int] = {}
+        self._offered_hashes: dict[Channel, list[bytes]] = {}
+        context.messenger.subscribe(Committed, self._on_committed)
+        context.messenger.subscribe(HasRecord, self._on_has_record)
+        context.messenger.serve(GetRecord, self._serve_record)
+        context.messenger.serve(GetLedger, self._serve_ledger)
+        context.ledger_changed.subscribe(self._on_ledger_changed)
+        links.up_callbacks.append(self._on_link_up)
+        links.down_callbacks.append(self._on_link_down)
+
+    def find_candidate(self, record_hash: bytes | None) -> EncodedRecord | None:
+        """Return the record with this hash if it is known and valid as the next record."""
+        entry = self._candidates.get(record_hash) if record_hash else None
+        return entry[0] if entry else None
+
+    def request_candidate(self, record_hash: bytes | None) -> None:
+        if record_hash != self._requested_hash:
+            self._requested_hash = record_hash
+            self.changed.notify()
+
+    def add_candidate(self, record: EncodedRecord) -> None:
+        """Raises ValueError if record cannot be the next record. Every voter checks the ledger here."""
+        settled = self._context.ledger.validate(record)
+        self._candidates.pop(record.hash, None)
+        self._candidates[record.hash] = record, settled
+        if len(self._candidates) > MAX_CANDIDATE_COUNT:
+            del self._candidates[next(iter(self._candidates))]
+        self._links.broadcast(HasRecord(record.hash))
+        self.changed.notify()
+
+    def commit(self, record_hash: bytes, voters: int) -> None:
+        """Adopt a known candidate if voters are a quorum."""
+        roster = self._context.roster
+        if (entry := self._candidates.get(record_hash)) and roster.is_quorum(voters):
+            self._context.adopt(Ledger(Commit(entry[0], voters & roster.bitmap), entry[1], roster))
+
+    async def run(self) -> None:
+        context = self._context
+        while True:
+            try:
+                if sources := [
+                    item for item, number in self._latest_rounds.items() if number > context.ledger.round
+                ]:
+                    await self._fetch_ledger(self._choose_source(sources))
+                elif (record_hash := self._requested_hash) and (sources := self._list_sources(record_hash)):
+                    await self._fetch_candidate(self._choose_source(sources), record_hash)
+                else:
+                    await self.changed.wait()
+            except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
+                logger.debug("fetching a record failed: %s", error)
+                await asyncio.sleep(context.heartbeat_interval / 100)
+
+    def _list_sources(self, record_hash: bytes) -> list[Channel]:
+        if record_hash in self._candidates:
+            return []
+        return [channel for channel, hashes in self._offered_hashes.items() if record_hash in hashes]
+
+    def _choose_source(self, sources: list[Channel]) -> Channel:
+        in_site = [channel for channel in sources if self._context.is_in_site(channel.peer_id)]
+        return self._context.rng.choice(in_site or sources)
+
+    async def _fetch_candidate(self, source: Channel, record_hash: bytes) -> None:
+        self._offered_hashes[source].remove(record_hash)
+        data, _ = await source.call(GetRecord(record_hash), bytes, self._context.settings.request_timeout)
+        self.add_candidate(EncodedRecord.decode(data))
+
+    async def _fetch_ledger(self, source: Channel) -> None:
+        context, ledger = self._context, self._context.ledger
+        try:
+            update, _ = await source.call(
+                GetLedger(ledger.round), LedgerUpdate, context.settings.request_timeout
+            )
+            if update.snapshot:
+                context.adopt(Ledger.from_snapshot(update.snapshot, ledger.roster))
+            elif update.commit:
+                commit = update.commit.to_commit()
+                context.adopt(Ledger(commit, ledger.validate(commit.record), ledger.roster))
+        finally:
+            if context.ledger is ledger:
+                source.close()  # It announced a later round and did not deliver it.
+
+    async def _serve_record(self, sender: int, request: GetRecord, payload: Buffer) -> Reply:
+        record = self.find_candidate(request.record_hash)
+        if record is None:
+            raise RefusedError("the record is not a candidate here")
+        return record.data, b""
+
+    async def _serve_ledger(self, sender: int, request: GetLedger, payload: Buffer) -> Reply:
+        ledger = self._context.ledger
+        if ledger.round - request.known_round <= 2 and (
+            commit := self._store.find_cached_commit(request.known_round + 1)
+        ):
+            return LedgerUpdate(commit=StoredCommit.from_commit(commit)), b""
+        return LedgerUpdate(snapshot=ledger.to_snapshot()), b""
+
+    def _build_announcement(self) -> Committed:
+        commit = self._context.ledger.commit
+        return Committed(commit.round, commit.record.hash, encode_bitmap(commit.voters))
+
+    def _on_ledger_changed(self) -> None:
+        self._candidates.clear()
+        self._requested_hash = None
+        self._store.remember_commit(self._context.ledger.commit)
+        self._links.broadcast(self._build_announcement())
+
+    def _on_committed(self, channel: Channel, message: Committed) -> None:
+        if channel in self._latest_rounds:
+            self._latest_rounds[channel] = message.round
+            self._offered_hashes[channel] = []
+            self.commit(message.record_hash, decode_bitmap(message.voters))
+            if message.round > self._context.ledger.round:
+                self.changed.notify()
+
+    def _on_has_record(self, channel: Channel, message: HasRecord) -> None:
+        if (hashes := self._offered_hashes.get(channel)) is not None:
+            self._offered_hashes[channel] = [*hashes[-MAX_CANDIDATE_COUNT:], message.record_hash]
+            if message.record_hash == self._requested_hash and message.record_hash not in self._candidates:
+                self.changed.notify()
+
+    def _on_link_up(self, channel: Channel) -> None:
+        self._latest_rounds[channel] = 0
+        self._offered_hashes[channel] = []
+        channel.send(self._build_announcement())
+        for record_hash in self._candidates:
+            channel.send(HasRecord(record_hash))
+
+    def _on_link_down(self, channel: Channel) -> None:
+        del self._latest_rounds[channel], self._offered_hashes[channel]

@@ -1,0 +1,257 @@
+"""Records and models on this peer's disk.
+
+rounds/ holds recent rounds and candidates. A round moves to archive/ before this peer confirms it as
+an archive copy, so that the duty to keep it survives a restart.
+"""
+
+import asyncio
+import hashlib
+import logging
+import re
+from collections.abc import Callable
+
+from hubfleet.ledger.ledger import StoredCommit
+from hubfleet.ledger.record import Commit, ModelManifest
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal
+from hubfleet.storage.disk import Disk
+from hubfleet.storage.durable import CorruptionError, replace_file, seal_value, unseal_value
+
+logger = logging.getLogger(__name__)
+
+RECENT_DIRECTORY = "rounds"
+ARCHIVE_DIRECTORY = "archive"
+CACHED_COMMIT_COUNT = 8
+_NAME_PATTERN = re.compile(r"(\d{10,15})(?:\.record|-([0-9a-f]{64})\.safetensors)")
+
+
+def _name_record(round_number: int) -> str:
+    return f"{round_number:010d}.record"
+
+
+def _name_model(round_number: int, sha256: bytes) -> str:
+    return f"{round_number:010d}-{sha256.hex()}.safetensors"
+
+
+class RoundStore:
+    def __init__(self, disk: Disk) -> None:
+        self.changed = Signal()
+        self.recent_rounds: dict[int, None] = {}
+        """The rounds with any file in rounds/."""
+        self.archived_rounds: dict[int, None] = {}
+        self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
+        self._disk = disk
+        self._records: set[int] = set()
+        self._models: dict[int, list[bytes]] = {}
+        self._commits: dict[int, Commit] = {}
+        self._record_lock = asyncio.Lock()
+        self._model_lock = asyncio.Lock()
+
+    async def load(self) -> None:
+        """Index the files. Writes nothing."""
+
+        def list_names(directory: str) -> list[str]:
+            try:
+                return self._disk.list_directory(directory)
+            except FileNotFoundError:
+                return []
+
+        recent, archived = await self._disk.run(
+            lambda: (list_names(RECENT_DIRECTORY), list_names(ARCHIVE_DIRECTORY))
+        )
+        for names, rounds in ((recent, self.recent_rounds), (archived, self.archived_rounds)):
+            for match in filter(None, map(_NAME_PATTERN.fullmatch, names)):
+                round_number = int(match[1])
+                rounds[round_number] = None
+                if not match[2]:
+                    self._records.add(round_number)
+                elif not self.has_model(round_number, sha256 := bytes.fromhex(match[2])):
+                    self._models.setdefault(round_number, []).append(sha256)
+
+    def remove_partial_files(self) -> None:
+        """Create the directories and remove what an interrupted write left. Blocks."""
+        for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
+            self._disk.make_directory(directory)
+            for name in self._disk.list_directory(directory):
+                if name.endswith(".tmp"):
+                    self._disk.remove(f"{directory}/{name}")
+            # A killed process may have left names that are visible but not yet durable.
+            self._disk.sync_directory(directory)
+
+    def has_record(self, round_number: int) -> bool:
+        return round_number in self._records
+
+    def has_model(self, round_number: int, sha256: bytes) -> bool:
+        return sha256 in self._models.get(round_number, ())
+
+    def has_round(self, commit: Commit) -> bool:
+        return self.has_record(commit.round) and self.has_model(commit.round, commit.record.body.model.sha256)
+
+    def list_models(self, round_number: int) -> list[bytes]:
+        return list(self._models.get(round_number, ()))
+
+    def is_archived(self, round_number: int) -> bool:
+        return (
+            round_number in self.archived_rounds
+            and round_number not in self.recent_rounds
+            and round_number in self._records
+            and bool(self._models.get(round_number))
+        )
+
+    def list_complete_rounds(self) -> list[int]:
+        """Return the rounds that have a record and some model, newest first."""
+        return sorted((number for number in self._records if self._models.get(number)), reverse=True)
+
+    def remember_commit(self, commit: Commit) -> None:
+        self._commits.pop(commit.round, None)
+        self._commits[commit.round] = commit
+        if len(self._commits) > CACHED_COMMIT_COUNT:
+            del self._commits[next(iter(self._commits))]
+
+    def find_cached_commit(self, round_number: int) -> Commit | None:
+        return self._commits.get(round_number)
+
+    def _read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        try:
+            return self._disk.read(f"{RECENT_DIRECTORY}/{name}", offset, size)
+        except FileNotFoundError:
+            return self._disk.read(f"{ARCHIVE_DIRECTORY}/{name}", offset, size)
+
+    async def read_commit(self, round_number: int, *, use_cache: bool = True) -> Commit | None:
+        """Return the stored commit. A damaged one is forgotten, so that it is fetched again."""
+        if use_cache and round_number in self._commits:
+            return self._commits[round_number]
+        if round_number not in self._records:
+            return None
+        try:
+            data = await self._disk.run(lambda: self._read(_name_record(round_number)))
+            commit = unseal_value(data, StoredCommit).to_commit()
+            if commit.round != round_number:
+                raise CorruptionError(f"the file holds round {commit.round}")
+        except (OSError, ValueError) as error:
+            if round_number in self._records:
+                logger.warning("the record of round %d is damaged: %s", round_number, error)
+                self._records.discard(round_number)
+            return None
+        return commit
+
+    async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> bytes:
+        """Return bytes that the caller must verify. Raises OSError."""
+        return await self._disk.run(lambda: self._read(_name_model(round_number, sha256), offset, size))
+
+    async def verify_model(self, round_number: int, sha256: bytes) -> bool:
+        """Check a model against the hash in its name, as read_model does against a manifest."""
+        return (
+            await self._read_checked(
+                round_number, sha256, lambda model: hashlib.sha256(model).digest() == sha256
+            )
+            is not None
+        )
+
+    async def read_model(self, round_number: int, manifest: ModelManifest) -> bytes | None:
+        """Return the verified model. A damaged one is forgotten and reported to on_model_lost."""
+        return await self._read_checked(round_number, manifest.sha256, manifest.matches)
+
+    async def _read_checked(
+        self, round_number: int, sha256: bytes, is_intact: Callable[[bytes], bool]
+    ) -> bytes | None:
+        if not self.has_model(round_number, sha256):
+            return None
+
+        def read_verified() -> bytes:
+            model = self._read(_name_model(round_number, sha256))
+            if not is_intact(model):
+                raise CorruptionError("hash mismatch")
+            return model
+
+        try:
+            return await self._disk.run(read_verified)
+        except OSError as error:
+            if self.has_model(round_number, sha256):
+                logger.warning("the model of round %d is damaged: %s", round_number, error)
+                self._models[round_number].remove(sha256)
+                self.on_model_lost(round_number, sha256)
+                self.changed.notify()
+            return None
+
+    async def _write(
+        self, lock: asyncio.Lock, function: Callable[[], None], on_success: Callable[[], None]
+    ) -> None:
+        """Run one change. The callers are long-lived tasks, so none is cancelled while function runs."""
+        async with lock:
+            await self._disk.run(function)
+            on_success()
+        self.changed.notify()
+
+    async def save_commit(self, commit: Commit) -> None:
+        if commit.round in self._records:
+            return
+        path = f"{RECENT_DIRECTORY}/{_name_record(commit.round)}"
+        content = [seal_value(StoredCommit.from_commit(commit))]
+
+        def add_to_index() -> None:
+            self._records.add(commit.round)
+            self.recent_rounds[commit.round] = None
+
+        await self._write(
+            self._record_lock, lambda: replace_file(self._disk, path, lambda _: content), add_to_index
+        )
+
+    async def save_model(self, round_number: int, sha256: bytes, model: Buffer) -> None:
+        """Store a verified model durably."""
+        if self.has_model(round_number, sha256):
+            return
+        path = f"{RECENT_DIRECTORY}/{_name_model(round_number, sha256)}"
+
+        def add_to_index() -> None:
+            if not self.has_model(round_number, sha256):
+                self._models.setdefault(round_number, []).append(sha256)
+            self.recent_rounds[round_number] = None
+
+        await self._write(
+            self._model_lock, lambda: replace_file(self._disk, path, lambda _: [model]), add_to_index
+        )
+
+    async def move_to_archive(self, commit: Commit) -> None:
+        """Make the stored round an archive copy, and remove the candidates that lost."""
+        sha256 = commit.record.body.model.sha256
+        losers = [other for other in self.list_models(commit.round) if other != sha256]
+
+        def move_files() -> None:
+            for name in (_name_record(commit.round), _name_model(commit.round, sha256)):
+                try:
+                    self._disk.rename(f"{RECENT_DIRECTORY}/{name}", f"{ARCHIVE_DIRECTORY}/{name}")
+                except FileNotFoundError:
+                    self._disk.get_identity(f"{ARCHIVE_DIRECTORY}/{name}")  # Raises unless already moved.
+            for other in losers:
+                self._disk.remove(f"{RECENT_DIRECTORY}/{_name_model(commit.round, other)}")
+            self._disk.sync_directory(ARCHIVE_DIRECTORY)
+            self._disk.sync_directory(RECENT_DIRECTORY)
+
+        def update_index() -> None:
+            self.recent_rounds.pop(commit.round, None)
+            self.archived_rounds[commit.round] = None
+            self._models[commit.round] = [sha256]
+
+        await self._write(self._model_lock, move_files, update_index)
+
+    async def remove_round(self, round_number: int) -> None:
+        names = [_name_model(round_number, sha256) for sha256 in self._models.pop(round_number, ())]
+        names.append(_name_record(round_number))
+        self._records.discard(round_number)
+        directories = [RECENT_DIRECTORY] + [ARCHIVE_DIRECTORY] * (round_number in self.archived_rounds)
+        self.recent_rounds.pop(round_number, None)
+        self.archived_rounds.pop(round_number, None)
+        await self._remove([f"{directory}/{name}" for directory in directories for name in names])
+
+    async def remove_model(self, round_number: int, sha256: bytes) -> None:
+        if self.has_model(round_number, sha256):
+            self._models[round_number].remove(sha256)
+            await self._remove([f"{RECENT_DIRECTORY}/{_name_model(round_number, sha256)}"])
+
+    async def _remove(self, paths: list[str]) -> None:
+        def remove_files() -> None:
+            for path in paths:
+                self._disk.remove(path)
+
+        await self._write(self._model_lock, remove_files, lambda: None)

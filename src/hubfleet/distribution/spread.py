@@ -1,0 +1,220 @@
+"""Epidemic spread of models. Catch-up is the same mechanism, aimed at the latest commit."""
+
+import asyncio
+from collections.abc import Callable
+
+from hubfleet.context import PeerContext
+from hubfleet.distribution.download import Download
+from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
+from hubfleet.distribution.round_store import RoundStore
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
+from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest, RoundNumber
+from hubfleet.overlay.links import Links
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Debouncer, Signal, get_time
+from hubfleet.transport.channel import Channel, Message, RefusedError
+from hubfleet.transport.messenger import Reply
+from hubfleet.transport.pacer import Pacer
+
+UPLOAD_SLOT_COUNT = 8
+ADVERTISED_ROUND_COUNT = 3
+PARTIAL_ADVERT_DELAY = 0.02
+MODEL_KEY_SIZE = 8
+ALL_CHUNKS = -1
+
+
+class Advert(Message, frozen=True):
+    """The models that the sender can serve: round, SHA-256 prefix, and a chunk bitmap or None for all."""
+
+    models: tuple[tuple[RoundNumber, bytes, bytes | None], ...]
+
+
+class ModelSpread:
+    def __init__(
+        self, context: PeerContext, links: Links, store: RoundStore, report_error: Callable[[OSError], None]
+    ) -> None:
+        """report_error is told when a model cannot be written."""
+        self.held: Commit | None = None
+        """The latest committed round whose record and model are durable here."""
+        self.held_changed = Signal()
+        self.catch_up_served_bytes = 0
+        self._context = context
+        self._links = links
+        self._store = store
+        self._report_error = report_error
+        self._changed = Signal(context.ledger_changed, store.changed)
+        self._candidate: EncodedRecord | None = None
+        self._download: Download | None = None
+        self._cached: ModelBuffer | None = None
+        self._adverts: dict[Channel, dict[tuple[int, bytes], int]] = {}
+        self._advert = Advert(())
+        self._advert_timer = Debouncer(self._advertise)
+        self._served_times: dict[int, float] = {}
+        self._pacer = Pacer()
+        context.messenger.subscribe(Advert, self._on_advert)
+        context.messenger.serve(ReadModel, self._serve_model, UPLOAD_SLOT_COUNT)
+        store.changed.subscribe(self._on_store_changed)
+        links.up_callbacks.append(self._on_link_up)
+        links.down_callbacks.append(self._on_link_down)
+
+    @property
+    def held_round(self) -> int:
+        return self.held.round if self.held else -1
+
+    def set_candidate(self, record: EncodedRecord | None, model: Buffer | None = None) -> None:
+        """Store the model of a proposed record. model is given by the peer that computed it."""
+        if record and model is not None:
+            self._cached = ModelBuffer(record.body.model, model)
+        if record is not self._candidate:
+            self._candidate = record
+            self._changed.notify()
+
+    def is_being_served(self, round_number: int) -> bool:
+        """Return whether a slow neighbour is still reading this round."""
+        oldest_time = get_time() - 2 * self._context.settings.failure_timeout
+        self._served_times = {
+            number: time for number, time in self._served_times.items() if time > oldest_time
+        }
+        return round_number in self._served_times
+
+    async def read_model(self, round_number: int, manifest: ModelManifest) -> Buffer | None:
+        """Return the verified model if it is in memory or on disk."""
+        if self._cached and self._cached.manifest.sha256 == manifest.sha256:
+            return self._cached.data.toreadonly()
+        return await self._store.read_model(round_number, manifest)
+
+    async def run(self) -> None:
+        self._on_store_changed()
+        while True:
+            record = self._choose_record()
+            if record is None:
+                self._download = None
+                await self._changed.wait()
+                continue
+            if self._download is None or self._download.record.hash != record.hash:
+                self._download = await self._start_download(record)
+            if self._download.buffer.is_complete:
+                await self._finish_download(self._download)
+            else:
+                self._download.request_chunks(self._list_sources(record))
+                await self._changed.wait(self._context.heartbeat_interval / 4)
+
+    def _list_sources(self, record: EncodedRecord) -> dict[int, int]:
+        key = record.round, record.body.model.sha256[:MODEL_KEY_SIZE]
+        return {channel.peer_id: models[key] for channel, models in self._adverts.items() if key in models}
+
+    def _choose_record(self) -> EncodedRecord | None:
+        """Finish the download in progress, so that a slow peer gets anywhere at all; else take the newest."""
+        ledger, download = self._context.ledger, self._download
+        candidate = self._candidate if self._candidate and self._candidate.round == ledger.round + 1 else None
+        records = [
+            record
+            for record in (candidate, ledger.record)
+            if record and not self._store.has_model(record.round, record.body.model.sha256)
+        ]
+        if download and download.buffer.chunks:
+            commit = self._store.find_cached_commit(download.record.round)
+            is_useful = (
+                commit and commit.record.hash == download.record.hash and commit.round > self.held_round
+            )
+            if is_useful or download.record in records:
+                records.insert(0, download.record)
+        for record in records:
+            chunks = download.buffer.chunks if download and download.record.hash == record.hash else 0
+            missing = (1 << len(record.body.model.chunk_digests)) - 1 & ~chunks
+            if not missing or self._has_local_copy(record):
+                return record
+            sources = self._list_sources(record).values()
+            if any(sources) and (chunks or any(available & missing for available in sources)):
+                return record
+        return records[0] if records else None
+
+    def _has_local_copy(self, record: EncodedRecord) -> bool:
+        sha256 = record.body.model.sha256
+        is_cached = self._cached is not None and self._cached.manifest.sha256 == sha256
+        return is_cached or self._store.has_model(self.held_round, sha256)
+
+    async def _start_download(self, record: EncodedRecord) -> Download:
+        self._download = None  # Frees the buffer of an abandoned download first.
+        manifest = record.body.model
+        model = await self.read_model(self.held_round, manifest) if self._has_local_copy(record) else None
+        download = Download(self._context, record, ModelBuffer(manifest, model), self._pacer, self._changed)
+        download.is_catch_up = (
+            self.held_round < record.round - 1 and record.round <= self._context.ledger.round
+        )
+        download.on_progress = lambda: self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
+        return download
+
+    async def _finish_download(self, download: Download) -> None:
+        self._cached = download.buffer
+        self._advertise()
+        try:
+            await self._store.save_model(
+                download.record.round, download.buffer.manifest.sha256, download.buffer.data
+            )
+        except OSError as error:
+            self._report_error(error)
+            await asyncio.sleep(self._context.heartbeat_interval)
+        else:
+            self._download = None
+
+    def _on_store_changed(self) -> None:
+        for round_number in sorted(self._store.recent_rounds, reverse=True):
+            if round_number <= self.held_round:
+                break
+            commit = self._store.find_cached_commit(round_number)
+            if commit and self._store.has_round(commit):
+                self.held = commit
+                self.held_changed.notify()
+        self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
+
+    def _advertise(self) -> None:
+        latest_round = self._context.ledger.round
+        rounds = {self.held_round, *range(latest_round + 1 - ADVERTISED_ROUND_COUNT, latest_round + 2)}
+        rounds.update(number for number in list(self._served_times) if self.is_being_served(number))
+        models: dict[tuple[int, bytes], bytes | None] = {}
+        if (download := self._download) and (buffer := download.buffer).chunks:
+            key = download.record.round, buffer.manifest.sha256[:MODEL_KEY_SIZE]
+            models[key] = None if buffer.is_complete else encode_bitmap(buffer.chunks)
+        for round_number in sorted(rounds):
+            for sha256 in self._store.list_models(round_number):
+                models[round_number, sha256[:MODEL_KEY_SIZE]] = None
+        advert = Advert(tuple((*key, models[key]) for key in sorted(models)))
+        # A model that is no longer offered needs no message of its own: a request for it is refused.
+        if not set(advert.models) <= set(self._advert.models):
+            self._links.broadcast(advert)
+        self._advert = advert
+
+    def _on_advert(self, channel: Channel, advert: Advert) -> None:
+        if channel in self._adverts:
+            self._adverts[channel] = {
+                (round_number, key): ALL_CHUNKS if chunks is None else decode_bitmap(chunks)
+                for round_number, key, chunks in advert.models
+            }
+            if self._download:
+                self._changed.notify()
+
+    async def _serve_model(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:
+        data = None
+        for buffer in (self._cached, self._download and self._download.buffer):
+            if data is None and buffer and buffer.manifest.sha256 == request.sha256:
+                data = buffer.read(request)
+        if data is None:
+            if not self._store.has_model(request.round, request.sha256):
+                self._advertise()
+                self._links.broadcast(self._advert)
+                raise RefusedError(f"the model of round {request.round} is not here")
+            data = await self._store.read_model_range(
+                request.round, request.sha256, request.offset, request.size
+            )
+        if request.round < self.held_round:
+            self._served_times[request.round] = get_time()
+        self.catch_up_served_bytes += len(data) * request.is_catch_up
+        return True, data
+
+    def _on_link_up(self, channel: Channel) -> None:
+        self._adverts[channel] = {}
+        channel.send(self._advert)
+
+    def _on_link_down(self, channel: Channel) -> None:
+        del self._adverts[channel]

@@ -1,0 +1,120 @@
+"""One peer's part in one Elevator election. No I/O: time is an argument.
+
+A peer's cache holds its hubs (preferential attachment) and its links (random attachment). In each
+cycle it counts how many of its neighbours' caches hold each peer, and keeps the most frequent as its
+hubs. A peer that is slightly ahead appears in more caches in the next cycle, so the caches converge.
+The seed breaks ties, and starting again with a new seed each round rotates the hubs.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+
+from hubfleet.ledger.ranking import mix_seed
+from hubfleet.ledger.record import RoundNumber
+from hubfleet.ledger.roster import PeerId, Roster
+from hubfleet.transport.channel import Message
+
+
+class Cache(Message, frozen=True):
+    round: RoundNumber
+    attempt: RoundNumber
+    hubs: tuple[PeerId, ...]
+    hub_beats: tuple[int, ...]
+    """The latest beat heard of each hub. Only the hub itself increases it, which proves that it is alive."""
+    links: tuple[PeerId, ...]
+    beat: int
+
+
+def select_hubs(ranked: Iterable[int], roster: Roster, chosen: Sequence[int] = ()) -> list[int]:
+    """Extend chosen to roster.hub_count peers from ranked, one per site while there are enough sites."""
+    hubs, hub_count = list(chosen), roster.hub_count
+    sites = {roster.by_id[peer_id].site for peer_id in hubs}
+    repeats: list[int] = []
+    for peer_id in ranked:
+        if len(hubs) >= hub_count:
+            break
+        site = roster.by_id[peer_id].site
+        if site not in sites:
+            sites.add(site)
+            hubs.append(peer_id)
+        elif peer_id not in hubs and peer_id not in repeats:
+            repeats.append(peer_id)
+    return (hubs + repeats)[:hub_count]
+
+
+class Election:
+    def __init__(
+        self,
+        peer_id: int,
+        roster: Roster,
+        round_number: int,
+        attempt: int,
+        seed: bytes,
+        evidence_timeout: float,
+    ) -> None:
+        self.round = round_number
+        self.attempt = attempt
+        self.ineligible: Collection[int] = ()
+        """The hubs of the round before. They are chosen only if there is nobody else."""
+        self.hubs: dict[int, int] = {}
+        """The frequency of each hub, in rank order."""
+        self.cycle_count = 0
+        self.beat = 0
+        self._peer_id = peer_id
+        self._roster = roster
+        self._seed = mix_seed(int.from_bytes(seed[:8], "little"), attempt)
+        self._evidence_timeout = evidence_timeout
+        self._beats: dict[int, int] = {}
+        self._evidence_times: dict[int, float] = {}
+        self._tie_breaks: dict[int, int] = {}
+
+    def note_evidence(self, sender: int, cache: Cache, now: float) -> None:
+        """Record which peers cache shows to be alive."""
+        for peer_id, beat in (*zip(cache.hubs, cache.hub_beats, strict=False), (sender, cache.beat)):
+            if beat > self._beats.get(peer_id, -1):
+                self._beats[peer_id] = beat
+                self._evidence_times[peer_id] = now
+        self._evidence_times.update(dict.fromkeys(cache.links, now))
+
+    def run_cycle(self, caches: Iterable[tuple[int, Cache]], now: float) -> bool:
+        """Choose hubs from the neighbours' caches. Return whether the set of hubs changed."""
+        frequencies = Counter({self._peer_id: 0})
+        for sender, cache in caches:
+            is_current = (cache.round, cache.attempt) == (self.round, self.attempt)
+            frequencies.update({sender, *cache.links, *(cache.hubs if is_current else ())})
+        self._evidence_times[self._peer_id] = now
+        oldest_time = now - self._evidence_timeout
+        candidates = [
+            peer_id
+            for peer_id in frequencies
+            if peer_id in self._roster.by_id and self._evidence_times.get(peer_id, now) >= oldest_time
+        ]
+        ranked = self.rank_peers(candidates, frequencies)
+        hubs = select_hubs((peer_id for peer_id in ranked if peer_id not in self.ineligible), self._roster)
+        hubs = select_hubs(ranked, self._roster, hubs)
+        has_changed = self.hubs.keys() != set(hubs)
+        # Frequencies differ with a peer's neighbourhood, so only the seed can give all peers the same order.
+        self.hubs = {peer_id: frequencies[peer_id] for peer_id in self.rank_peers(hubs, Counter())}
+        self.cycle_count += 1
+        return has_changed
+
+    def rank_peers(self, peer_ids: Iterable[int], frequencies: Counter[int]) -> list[int]:
+        """Sort by eligibility, then link capacity, then frequency, then the seeded tie-break."""
+        well_connected, ineligible = self._roster.well_connected, self.ineligible
+
+        def get_rank(peer_id: int) -> tuple[bool, bool, int, int]:
+            tie_break = self._tie_breaks.get(peer_id)
+            if tie_break is None:
+                tie_break = self._tie_breaks[peer_id] = mix_seed(self._seed, peer_id)
+            return (
+                peer_id in ineligible,
+                peer_id not in well_connected,
+                -frequencies.get(peer_id, 0),
+                tie_break,
+            )
+
+        return sorted(peer_ids, key=get_rank)
+
+    def build_cache(self, links: Iterable[int]) -> Cache:
+        hub_beats = tuple(self._beats.get(peer_id, 0) for peer_id in self.hubs)
+        return Cache(self.round, self.attempt, tuple(self.hubs), hub_beats, tuple(links), self.beat)

@@ -1,0 +1,160 @@
+"""Long-lived, bidirectional links: some in the peer's site, the rest random, slowly redrawn.
+
+Links are drawn from the roster, never from neighbours, so that the sides of a healed partition meet again.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from hubfleet.context import PeerContext
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import Channel, Kind, Message, encode_header
+
+DIALLED_LINK_COUNT = 5  # With as many inbound links, the mean degree is 10.
+DIALLED_SITE_LINK_COUNT = 2
+MAX_LINK_COUNT = 64
+REDRAW_HEARTBEATS = 60
+RANDOM_DRAW_ATTEMPTS = 16
+
+
+class Link(Message, frozen=True):
+    """The sender dialled this connection as an overlay link."""
+
+
+class Unlink(Message, frozen=True):
+    """The link is retired. The connection stays open until it is idle, for replies that are under way."""
+
+
+class Links:
+    def __init__(self, context: PeerContext) -> None:
+        self.channels: dict[Channel, bool] = {}
+        """The links, oldest first, and whether this peer dialled each."""
+        self.up_callbacks: list[Callable[[Channel], None]] = []
+        self.down_callbacks: list[Callable[[Channel], None]] = []
+        self.hears_quorum: Callable[[], bool] = lambda: True
+        self._context = context
+        self._dialling: dict[int, None] = {}
+        self._retry_times: dict[int, float] = {}
+        self._changed = Signal()
+        context.messenger.subscribe(Link, self._on_link)
+        context.messenger.subscribe(Unlink, lambda channel, _: self._remove(channel))
+        context.messenger.close_callbacks.append(self._remove)
+
+    def get_peer_ids(self) -> list[int]:
+        return list(dict.fromkeys(channel.peer_id for channel in self.channels))
+
+    def broadcast(self, message: Message, skipped: Channel | None = None) -> None:
+        header = encode_header(Kind.NOTIFICATION, 0, message)
+        for channel in self.channels:
+            if channel is not skipped:
+                channel.send_frame(header)
+
+    async def run(self) -> None:
+        context = self._context
+        redraw_time = get_time()
+        redraw_jitter = context.rng.uniform(0.5, 1.5)
+        while True:
+            self._check_links()
+            for is_in_site, target_count in self._get_target_counts():
+                while len(self._list_dialled(is_in_site)) + self._count_dialling(is_in_site) < target_count:
+                    if not self._start_dial(is_in_site):
+                        break
+            # Without a quorum this peer may be cut off, so it looks for the other side much more often.
+            heartbeat_count = REDRAW_HEARTBEATS if self.hears_quorum() else 1
+            if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
+                redraw_time = get_time()
+                self._start_dial(is_in_site=context.rng.random() < 0.25 or len(context.roster.by_site) == 1)
+            await self._changed.wait(context.heartbeat_interval / 2)
+
+    def _get_target_counts(self) -> list[tuple[bool, int]]:
+        roster = self._context.roster
+        site_size = len(roster.by_site[self._context.member.site])
+        site_count = min(DIALLED_SITE_LINK_COUNT, site_size - 1)
+        remote_count = min(DIALLED_LINK_COUNT - site_count, len(roster.members) - site_size)
+        return [(True, DIALLED_LINK_COUNT - remote_count), (False, remote_count)]
+
+    def _list_dialled(self, is_in_site: bool) -> list[Channel]:
+        return [
+            channel
+            for channel, is_dialled in self.channels.items()
+            if is_dialled and self._context.is_in_site(channel.peer_id) == is_in_site
+        ]
+
+    def _count_dialling(self, is_in_site: bool) -> int:
+        return sum(self._context.is_in_site(peer_id) == is_in_site for peer_id in self._dialling)
+
+    def _check_links(self) -> None:
+        """Close silent links, keep the others alive, and retire duplicate and surplus ones."""
+        context, now = self._context, get_time()
+        inbound = {channel.peer_id for channel, is_dialled in self.channels.items() if not is_dialled}
+        for channel, is_dialled in list(self.channels.items()):
+            if now - channel.received_time > context.settings.failure_timeout:
+                channel.close()
+            elif is_dialled and channel.peer_id in inbound and channel.peer_id < context.peer_id:
+                self._retire(channel)
+            elif now - channel.sent_time > 1.2 * context.heartbeat_interval:
+                channel.send_keepalive()
+        for is_in_site, target_count in self._get_target_counts():
+            dialled = self._list_dialled(is_in_site)
+            for channel in dialled[: max(0, len(dialled) - target_count)]:
+                self._retire(channel)
+
+    def _start_dial(self, is_in_site: bool) -> bool:
+        """Dial a random peer that is not yet a neighbour. Return False if none was found."""
+        context, now = self._context, get_time()
+        excluded = {context.peer_id, *self._dialling, *self.get_peer_ids()}
+        site = context.roster.by_site[context.member.site]
+        if is_in_site:
+            candidates = site
+        elif 2 * len(site) > len(context.roster.members):
+            candidates = list(context.roster.by_id)
+        else:
+            members = context.rng.choices(context.roster.members, k=RANDOM_DRAW_ATTEMPTS)
+            candidates = [member.id for member in members]
+        candidates = [
+            peer_id
+            for peer_id in candidates
+            if peer_id not in excluded
+            and self._retry_times.get(peer_id, now) <= now
+            and context.is_in_site(peer_id) == is_in_site
+        ]
+        if candidates:
+            peer_id = context.rng.choice(candidates)
+            self._dialling[peer_id] = None
+            context.tasks.spawn(self._dial(peer_id))
+        return bool(candidates)
+
+    async def _dial(self, peer_id: int) -> None:
+        context = self._context
+        try:
+            channel = await context.messenger.open_channel(peer_id)
+        except OSError:
+            await asyncio.sleep(context.heartbeat_interval / 10)  # Bounds the rate of refused dials.
+        else:
+            channel.send(Link())
+            self._add(channel, is_dialled=True)
+        self._retry_times[peer_id] = get_time() + context.heartbeat_interval
+        del self._dialling[peer_id]
+        self._changed.notify()
+
+    def _on_link(self, channel: Channel, _: Link) -> None:
+        if len(self.channels) >= MAX_LINK_COUNT:
+            channel.close()
+        elif not channel.is_link:
+            self._add(channel, is_dialled=False)
+
+    def _add(self, channel: Channel, is_dialled: bool) -> None:
+        channel.is_link = True
+        self.channels[channel] = is_dialled
+        for callback in self.up_callbacks:
+            callback(channel)
+
+    def _retire(self, channel: Channel) -> None:
+        channel.send(Unlink())
+        self._remove(channel)
+
+    def _remove(self, channel: Channel) -> None:
+        if self.channels.pop(channel, None) is not None:
+            for callback in self.down_callbacks:
+                callback(channel)
+            self._changed.notify()

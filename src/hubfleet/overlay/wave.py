@@ -1,0 +1,41 @@
+"""The return path of a message that is flooded over the overlay links."""
+
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+from hubfleet.runtime.tasks import Debouncer
+from hubfleet.transport.channel import Channel, Message
+
+EchoT = TypeVar("EchoT", bound=Message)
+
+
+class EchoPath(Generic[EchoT]):
+    """Merges answers on their way to the origin of a flood, so that no peer hears from more than its links.
+
+    The parent is the link on which the latest flood arrived first. An answer that is lost with a link
+    is not sent again: the origin floods again, and every peer answers again.
+    """
+
+    def __init__(self, merge: Callable[[EchoT, EchoT], EchoT], deliver: Callable[[EchoT], None]) -> None:
+        """deliver receives the answers at the origin, where parent is None."""
+        self.parent: Channel | None = None
+        self._merge = merge
+        self._deliver = deliver
+        self._pending: EchoT | None = None
+        self._timer = Debouncer(self._flush)
+
+    def add(self, echo: EchoT, delay: float) -> None:
+        """Pass echo on within delay seconds."""
+        if self.parent is None:
+            self._deliver(echo)
+            return
+        self._pending = self._merge(self._pending, echo) if self._pending else echo
+        self._timer.schedule(delay)
+
+    def clear(self) -> None:
+        self._pending = None
+
+    def _flush(self) -> None:
+        if self._pending and self.parent:
+            self.parent.send(self._pending)
+        self._pending = None

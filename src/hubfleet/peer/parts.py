@@ -1,0 +1,50 @@
+"""Constructs the parts of one peer and connects them."""
+
+from hubfleet.aggregation.courier import Courier
+from hubfleet.aggregation.inbox import Inbox
+from hubfleet.aggregation.reduction import Reduction
+from hubfleet.aggregation.transfer import Transfers
+from hubfleet.consensus.follower import Follower
+from hubfleet.consensus.recovery import Recovery
+from hubfleet.consensus.state import DurableState
+from hubfleet.consensus.voter import Voter
+from hubfleet.context import PeerContext
+from hubfleet.distribution.archive import Archive
+from hubfleet.distribution.history import History
+from hubfleet.distribution.placement import Placement
+from hubfleet.distribution.records import RecordExchange
+from hubfleet.distribution.round_store import RoundStore
+from hubfleet.distribution.spread import ModelSpread
+from hubfleet.model.layout import Layout
+from hubfleet.overlay.elevator import Elevator
+from hubfleet.overlay.links import Links
+from hubfleet.overlay.plan import PlanBoard
+
+
+class Parts:
+    def __init__(self, context: PeerContext, layout: Layout, fleet_id: bytes) -> None:
+        self.context = context
+        self.layout = layout
+        self.store = store = RoundStore(context.disk)
+        self.state = state = DurableState(context, store, fleet_id)
+        self.links = links = Links(context)
+        self.board = PlanBoard()
+
+        # A commit is announced first, so that neighbours have it before anything about the next round.
+        self.records = RecordExchange(context, links, store)
+        self.elevator = Elevator(context, links)
+        self.spread = spread = ModelSpread(context, links, store, state.report_error)
+        placement = Placement(context.roster)
+        self.history = History(context, links, store, spread, placement)
+        self.archive = Archive(context, store, spread, self.history, placement)
+
+        self.follower = Follower(context, links, self.records)
+        self.recovery = Recovery(context, links, state, spread)
+        self.voter = Voter(
+            context, self.follower, state, self.recovery, self.records, store, spread, self.archive
+        )
+        links.hears_quorum = self.follower.hears_quorum
+
+        self.inbox = Inbox(context, layout, state.report_error)
+        self.courier = Courier(context, links, self.board, self.inbox, Transfers(context, self.inbox))
+        self.reduction = Reduction(context, self.inbox, layout)

@@ -1,0 +1,127 @@
+"""Decides when this peer stands as coordinator, and passes each plan on to the data path."""
+
+import logging
+import math
+
+from hubfleet.aggregation.collector import Submit
+from hubfleet.consensus.messages import Pulse, Report
+from hubfleet.overlay.plan import Plan
+from hubfleet.peer.coordinator import Coordinator, Outcome
+from hubfleet.peer.parts import Parts
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import RefusedError
+from hubfleet.transport.messenger import Reply
+
+logger = logging.getLogger(__name__)
+
+STAGGER_HEARTBEATS = 0.25  # Each hub waits this much longer than the one ranked before it.
+SUCCESSOR_COUNT = 3  # Hubs of a lost coordinator's plan that may take over before a new election counts.
+
+
+class RoundDriver:
+    def __init__(self, parts: Parts) -> None:
+        self._parts = parts
+        self._context = context = parts.context
+        self._coordinator: Coordinator | None = None
+        self._resigned_time = -math.inf
+        self._changed = Signal(context.ledger_changed, parts.follower.pulsed, parts.elevator.changed)
+        parts.follower.deliver_report = self._on_report
+        parts.follower.pulsed.subscribe(self._on_pulse)
+        context.ledger_changed.subscribe(self._on_ledger_changed)
+        context.messenger.serve(Submit, self._serve_submit)
+
+    async def run(self) -> None:
+        parts, context = self._parts, self._context
+        while True:
+            if not self._may_lead():
+                await parts.recovery.changed.wait_until(self._may_lead)
+                await self._changed.wait(STAGGER_HEARTBEATS * context.heartbeat_interval)
+            if (rank := await self._wait_for_turn()) is not None:
+                await self._lead(rank)
+
+    def _may_lead(self) -> bool:
+        return self._parts.recovery.is_voter and self._parts.recovery.is_caught_up
+
+    async def _wait_for_turn(self) -> int | None:
+        """Follow the open round. Return this peer's rank if it is its turn to coordinate, or None at a commit."""
+        context, follower, elevator = self._context, self._parts.follower, self._parts.elevator
+        ledger = context.ledger
+        vacant_time, attempt, was_led = get_time(), elevator.current.attempt, follower.pulse is not None
+        has_lost_coordinator = False
+        while context.ledger is ledger and self._may_lead():
+            now = get_time()
+            if follower.is_live:
+                attempt, was_led = elevator.current.attempt, True
+                await self._changed.wait(follower.heard_time + follower.timeout - now)
+                continue
+            if was_led or now - vacant_time > context.settings.request_timeout:
+                if elevator.current.attempt == attempt:
+                    elevator.elect_again()
+                has_lost_coordinator = was_led
+                vacant_time, attempt, was_led = now, elevator.current.attempt, False
+            rank = self._get_rank(follower.pulse if has_lost_coordinator else None)
+            turn_time = math.inf
+            if rank is not None:
+                turn_time = vacant_time + rank * STAGGER_HEARTBEATS * context.heartbeat_interval
+                turn_time = max(turn_time, self._resigned_time + context.settings.request_timeout)
+                if now >= turn_time:
+                    return rank
+            await self._changed.wait(min(turn_time, vacant_time + context.settings.request_timeout) - now)
+        return None
+
+    def _get_rank(self, lost: Pulse | None) -> int | None:
+        own_id, election = self._context.peer_id, self._parts.elevator.current
+        successors = [hub for hub in lost.hubs if hub != lost.coordinator][:SUCCESSOR_COUNT] if lost else []
+        if own_id in successors:
+            return successors.index(own_id)
+        if own_id not in election.hubs:
+            return None
+        # A new attempt needs a few cycles before its top rank means anything.
+        return max(len(successors), election.attempt > 0) + list(election.hubs).index(own_id)
+
+    async def _lead(self, rank: int) -> None:
+        parts, context = self._parts, self._context
+        outcome, previous = Outcome.OUTBID, parts.follower.pulse
+        promised = parts.state.acceptor.promised
+        number = max(parts.follower.highest_ballot_number, promised[0] if promised else 0)
+        while outcome == Outcome.OUTBID:
+            ballot = number + 1, -rank, context.peer_id, context.rng.getrandbits(63)
+            logger.debug("coordinating round %d with ballot %s", context.ledger.round + 1, ballot)
+            self._coordinator = coordinator = Coordinator(parts, ballot, previous)
+            try:
+                outcome = await coordinator.run()
+            finally:
+                self._coordinator = None
+            number = coordinator.highest_ballot_number
+        if outcome == Outcome.RESIGNED:
+            self._resigned_time = get_time()
+
+    def _on_pulse(self) -> None:
+        follower = self._parts.follower
+        pulse = follower.pulse
+        assert pulse is not None
+        if pulse.proposal:
+            self._parts.board.publish(None)
+        elif pulse.plan_id:
+            plan = Plan(pulse.round, pulse.coordinator, pulse.hubs, pulse.plan_id)
+            self._parts.board.publish(plan, follower.heard_time + pulse.left_milliseconds / 1000)
+        if pulse.has_quorum:
+            self._parts.elevator.elect_next(pulse.hubs)
+        if self._coordinator:
+            self._coordinator.wake()
+
+    def _on_ledger_changed(self) -> None:
+        self._parts.board.publish(None)
+        if self._coordinator:
+            self._coordinator.wake()
+
+    def _on_report(self, report: Report) -> None:
+        if self._coordinator:
+            self._coordinator.on_report(report)
+
+    async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
+        if self._coordinator is None:
+            raise RefusedError("this peer is not the coordinator")
+        self._coordinator.on_submit(sender, request)
+        return True, b""

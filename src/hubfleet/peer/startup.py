@@ -1,0 +1,83 @@
+"""Opens the store, and fences it if it is missing, damaged or restored (rule S7)."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from hubfleet.ledger.genesis import UNUSED_MARKER
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import EncodedRecord
+from hubfleet.peer.parts import Parts
+
+logger = logging.getLogger(__name__)
+
+
+async def open_store(parts: Parts, read_initial_model: Callable[[], bytes]) -> None:
+    """Return once the store is usable. While the disk fails, the status says why and this waits."""
+    context, state = parts.context, parts.state
+    await parts.store.load()
+    must_save = await state.load()
+    if (damage := await _find_damage(parts)) and state.fence is None:
+        state.set_fence(damage)
+        must_save = True
+    parts.store.on_model_lost = parts.recovery.on_model_lost
+    context.tasks.spawn(state.run())
+    if must_save:
+        await state.save()
+    while True:
+        try:
+            await _prepare_files(parts, read_initial_model)
+            break
+        except OSError as error:
+            state.report_error(error)
+            await asyncio.sleep(context.heartbeat_interval)
+    parts.store.remember_commit(context.ledger.commit)
+    state.add_commit(context.ledger.commit)
+    await _replay_records(parts)
+
+
+async def _find_damage(parts: Parts) -> str | None:
+    """Verify every file that this peer may vote on or report, and find the round that it holds."""
+    store, state = parts.store, parts.state
+    damage = None
+    for round_number in list(store.recent_rounds):
+        for sha256 in store.list_models(round_number):
+            if not await store.verify_model(round_number, sha256):
+                damage = f"the model of round {round_number} is damaged"
+    for round_number in store.list_complete_rounds():
+        if parts.spread.held is None and (commit := await parts.history.verify_round(round_number)):
+            parts.spread.held = commit
+    if parts.spread.held_round < state.held_round:
+        damage = damage or f"round {state.held_round} is missing or damaged"
+    if state.acceptor.voted_record:
+        record = EncodedRecord.decode(state.acceptor.voted_record)
+        if not store.has_model(record.round, record.body.model.sha256):
+            damage = damage or f"the model voted for in round {record.round} is missing"
+    return damage
+
+
+async def _prepare_files(parts: Parts, read_initial_model: Callable[[], bytes]) -> None:
+    disk, ledger = parts.context.disk, parts.context.ledger
+
+    def prepare_directories() -> None:
+        disk.remove(UNUSED_MARKER)
+        parts.store.remove_partial_files()
+
+    await disk.run(prepare_directories)
+    await parts.inbox.load()
+    manifest = ledger.record.body.model
+    if ledger.round == 0 and not parts.store.has_model(0, manifest.sha256):
+        model = await disk.run(read_initial_model)
+        if manifest.matches(model):
+            await parts.store.save_model(0, manifest.sha256, model)
+        else:
+            logger.warning("the provisioned initial model is damaged, so it will be fetched from other peers")
+
+
+async def _replay_records(parts: Parts) -> None:
+    """Adopt the commits that were stored just before the stop, ahead of the state file."""
+    context = parts.context
+    while commit := await parts.store.read_commit(context.ledger.round + 1):
+        context.adopt(Ledger(commit, context.ledger.validate(commit.record), context.roster))
+    if voted_record := parts.state.acceptor.voted_record:
+        parts.records.add_candidate(EncodedRecord.decode(voted_record))

@@ -1,0 +1,182 @@
+"""Accepts this peer's updates, and derives the state of any update from the records."""
+
+import math
+from collections.abc import Mapping
+
+from hubfleet.aggregation.courier import Courier
+from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, compute_update_digest
+from hubfleet.context import PeerContext
+from hubfleet.distribution.history import History
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.ledger.record import MAX_SAMPLE_COUNT, Update, UpdateKey, parse_update_key
+from hubfleet.model.layout import Layout
+from hubfleet.peer.views import UpdateView
+from hubfleet.runtime.buffers import Buffer, compute_block_digests
+from hubfleet.runtime.tasks import get_time, run_concurrently
+from hubfleet.transport.channel import Message
+from hubfleet.transport.messenger import Reply
+
+MAX_METRIC_NAME_LENGTH = 64
+MAX_SCAN_WIDTH = 16
+ACKNOWLEDGE_TIMEOUT_FACTOR = 3  # In request timeouts, plus the time to copy one update over the uplink.
+
+
+class FindCopies(Message, frozen=True):
+    """Answered with whether the update is on this peer's disk, and with the peer that it copied it to."""
+
+    update_id: str
+
+
+class Updates:
+    def __init__(
+        self, context: PeerContext, layout: Layout, inbox: Inbox, courier: Courier, history: History
+    ) -> None:
+        self._context = context
+        self._layout = layout
+        self._inbox = inbox
+        self._courier = courier
+        self._history = history
+        context.messenger.serve(FindCopies, self._serve_copies)
+
+    def list_own(self) -> list[Entry]:
+        """Return this peer's unsettled updates, including those that are still being written."""
+        return [
+            entry
+            for entry in self._inbox.entries.values()
+            if entry.purpose == Purpose.ORIGINAL and entry.manifest.updates[0].peer == self._context.peer_id
+        ]
+
+    async def submit(
+        self, base_round: int, sample_count: int, vector: Buffer, metrics: Mapping[str, float]
+    ) -> str:
+        context, geometry = self._context, self._inbox.geometry
+        _check_numbers(base_round, sample_count, metrics)
+
+        def inspect_vector() -> list[bytes]:
+            self._layout.measure_norm(vector)
+            return compute_block_digests(vector, geometry.block_size)
+
+        digests = await context.disk.run(inspect_vector)
+        await self._check_base_round(base_round)
+        update = Update(
+            context.peer_id, base_round, sample_count, compute_update_digest(digests, sample_count)
+        )
+        if context.ledger.settled.is_open(update.key):
+            if any(
+                entry.manifest.base_round == base_round and entry.manifest.updates != [update]
+                for entry in self.list_own()
+            ):
+                raise ConflictError(f"another update for base round {base_round} is already pending")
+            entry = self._inbox.open_entry(
+                Manifest.from_update(update, metrics), Purpose.ORIGINAL, geometry.blocks
+            )
+            try:
+                await self._inbox.write(entry, entry.blocks, vector, digests)
+            except OSError as error:
+                if context.ledger.settled.is_open(update.key):
+                    raise UnavailableError(f"cannot write the update to disk: {error}") from error
+            del vector
+            if await self._wait_for_replica(entry):
+                return update.id
+        outcome = await self._find_outcome(update.id, update.key)
+        if outcome.reason == "superseded":
+            raise ConflictError(f"another update for base round {base_round} is already settled")
+        if outcome.reason == "expired":
+            raise InvalidUpdateError(f"base_round {base_round} has expired")
+        return update.id
+
+    async def _check_base_round(self, base_round: int) -> None:
+        context = self._context
+        # The client may have learnt of the latest round from a peer that heard of it first.
+        timeout = context.heartbeat_interval if base_round == context.ledger.round + 1 else 0.0
+        if not await context.ledger_changed.wait_until(lambda: base_round <= context.ledger.round, timeout):
+            raise InvalidUpdateError(
+                f"base_round {base_round} is in the future: the latest is {context.ledger.round}"
+            )
+
+    async def _wait_for_replica(self, entry: Entry) -> bool:
+        """Return True once a second peer has entry on disk, or False once its key is settled."""
+        context, courier = self._context, self._courier
+        copy_seconds = self._inbox.geometry.vector_size / context.member.uplink_bytes_per_second
+        deadline = (
+            get_time() + ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout + 2 * copy_seconds
+        )
+        await courier.changed.wait_until(
+            lambda: entry in courier.replicas or not self._inbox.contains(entry), deadline - get_time()
+        )
+        if not self._inbox.is_open(entry.manifest):
+            return False
+        if entry not in courier.replicas:
+            raise UnavailableError("no second peer has stored the update yet; a retry is safe")
+        return True
+
+    async def get_state(self, update_id: str) -> UpdateView:
+        ledger, key = self._context.ledger, parse_update_key(update_id)
+        if key is None or key[0] not in ledger.roster.by_id:
+            raise NotFoundError("no update can have this id")
+        if ledger.settled.is_open(key):
+            holders = [
+                ledger.roster.by_id[peer_id].name for peer_id in await self._find_holders(update_id, key)
+            ]
+            if self._context.ledger.settled.is_open(key):
+                return UpdateView(self._context.ledger.round, "deferred", holders=holders)
+        return await self._find_outcome(update_id, key)
+
+    async def _find_outcome(self, update_id: str, key: UpdateKey) -> UpdateView:
+        """Scan the records of the staleness window for a key that is no longer open."""
+        as_of_round = self._context.ledger.round
+        first_round, width = key[1] + 1, 1
+        stop_round = min(as_of_round, first_round + self._context.settings.max_staleness) + 1
+        while first_round < stop_round:
+            rounds = range(first_round, min(first_round + width, stop_round))
+            for commit in await run_concurrently(map(self._history.fetch_commit, rounds)):
+                if outcome := commit.record.outcomes.get(key):
+                    update, reason = outcome
+                    reason = reason if update.id == update_id else "superseded"
+                    if reason:
+                        return UpdateView(as_of_round, "rejected", reason=reason)
+                    return UpdateView(as_of_round, "committed", round=commit.round)
+            first_round, width = rounds.stop, min(2 * width, MAX_SCAN_WIDTH)
+        return UpdateView(as_of_round, "rejected", reason="expired")
+
+    async def _find_holders(self, update_id: str, key: UpdateKey) -> list[int]:
+        answers: dict[int, tuple[bool, int | None]] = {}
+
+        async def ask_peer(peer_id: int) -> None:
+            answers[peer_id] = False, None
+            try:
+                answer, _ = await self._history.call(peer_id, FindCopies(update_id), tuple[bool, int | None])
+            except OSError:
+                return
+            answers[peer_id] = answer
+            if answer[1] is not None and answer[1] not in answers and answer[1] in self._context.roster.by_id:
+                await ask_peer(answer[1])
+
+        await ask_peer(key[0])
+        if sum(has_copy for has_copy, _ in answers.values()) < 2:
+            peers = dict.fromkeys([self._context.peer_id, *self._courier.list_likely_holders(*key)])
+            await run_concurrently([ask_peer(peer_id) for peer_id in peers if peer_id not in answers])
+        return [peer_id for peer_id, (has_copy, _) in answers.items() if has_copy]
+
+    async def _serve_copies(self, sender: int, request: FindCopies, payload: Buffer) -> Reply:
+        for entry in self._inbox.list_complete(Purpose.ORIGINAL):
+            if entry.manifest.updates[0].id == request.update_id:
+                return (True, self._courier.replicas.get(entry)), b""
+        return (False, None), b""
+
+
+def _check_numbers(base_round: int, sample_count: int, metrics: Mapping[str, float]) -> None:
+    if not 1 <= sample_count <= MAX_SAMPLE_COUNT:
+        raise InvalidUpdateError(f"sample_count must be from 1 to {MAX_SAMPLE_COUNT}, not {sample_count}")
+    if base_round < 0:
+        raise InvalidUpdateError(f"base_round must not be negative, not {base_round}")
+    if len(metrics) > MAX_METRIC_COUNT:
+        raise InvalidUpdateError(f"an update can have {MAX_METRIC_COUNT} metrics, not {len(metrics)}")
+    for name, value in metrics.items():
+        if len(name) > MAX_METRIC_NAME_LENGTH or not name.isprintable():
+            raise InvalidUpdateError(
+                f"a metric name must be at most {MAX_METRIC_NAME_LENGTH} printable characters"
+            )
+        if not math.isfinite(value):
+            raise InvalidUpdateError(f"metric {name!r} must be finite, not {value}")

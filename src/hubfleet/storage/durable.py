@@ -1,0 +1,61 @@
+"""Checksummed values and crash-safe file replacement. The functions block, so call them in Disk.run."""
+
+import posixpath
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_digest
+from hubfleet.storage.disk import Disk
+
+ValueT = TypeVar("ValueT")
+
+STORE_VERSION = 1
+TEMPORARY_SUFFIX = ".tmp"
+
+
+class CorruptionError(OSError):
+    """Stored bytes are not those that were written."""
+
+
+def seal_value(value: object) -> bytes:
+    """Return the digest of what follows, one byte with STORE_VERSION, and value as MessagePack."""
+    body = bytes([STORE_VERSION]) + msgspec.msgpack.encode(value)
+    return compute_digest(body) + body
+
+
+def unseal_value(data: bytes, value_type: type[ValueT]) -> ValueT:
+    body = memoryview(data)[DIGEST_SIZE:]
+    if not body or compute_digest(body) != data[:DIGEST_SIZE]:
+        raise CorruptionError("checksum mismatch")
+    if body[0] != STORE_VERSION:
+        raise ConfigurationError(
+            f"the store has version {body[0]}, and this release reads version {STORE_VERSION}"
+        )
+    try:
+        return msgspec.msgpack.decode(body[1:], type=value_type)
+    except msgspec.DecodeError as error:
+        raise CorruptionError(str(error)) from error
+
+
+def publish_file(disk: Disk, temporary_path: str, path: str) -> None:
+    """Give a written file its final name. Content and name are durable on return."""
+    disk.sync_file(temporary_path)
+    disk.rename(temporary_path, path)
+    disk.sync_directory(posixpath.dirname(path) or ".")
+
+
+def replace_file(disk: Disk, path: str, build_content: Callable[[str], Sequence[Buffer]]) -> None:
+    """Replace path atomically and durably. build_content receives the identity of the new file.
+
+    The caller must not run two replacements of one path at the same time.
+    """
+    temporary_path = path + TEMPORARY_SUFFIX
+    try:
+        disk.write(temporary_path, 0, build_content(disk.create(temporary_path)))
+        publish_file(disk, temporary_path, path)
+    except OSError:
+        disk.remove(temporary_path)
+        raise

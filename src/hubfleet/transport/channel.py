@@ -1,0 +1,147 @@
+"""Typed messages and requests on one connection.
+
+A frame's header is the MessagePack array [kind, request id, message type name, message].
+"""
+
+import asyncio
+import enum
+from typing import TypeVar
+
+import msgspec
+
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import get_time
+from hubfleet.transport.network import Connection
+
+ResponseT = TypeVar("ResponseT")
+
+# A request fails after this many timeouts even if the other end keeps saying that it is working on it.
+HARD_TIMEOUT_FACTOR = 12
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True):
+    """Base of everything that is sent. The class name identifies the type on the wire."""
+
+
+class Kind(enum.IntEnum):
+    KEEPALIVE = 0
+    NOTIFICATION = 1
+    REQUEST = 2
+    RESPONSE = 3
+    REFUSAL = 4
+
+
+class Envelope(msgspec.Struct, array_like=True):
+    kind: Kind
+    request_id: int
+    type_name: str
+    body: msgspec.Raw
+
+
+class RefusedError(OSError):
+    """The other peer is alive and declined the request. Request handlers raise it to decline."""
+
+
+class BusyError(RefusedError):
+    """The other peer has no free slot for this type of request."""
+
+
+BUSY_REASON = "busy"
+_encoder = msgspec.msgpack.Encoder()
+
+
+def encode_header(kind: Kind, request_id: int, message: object) -> bytes:
+    type_name = type(message).__name__ if kind in (Kind.NOTIFICATION, Kind.REQUEST) else ""
+    return _encoder.encode((kind, request_id, type_name, message))
+
+
+class TrafficCounters:
+    sent_bytes = 0
+    received_bytes = 0
+    sent_message_count = 0
+
+
+class Channel:
+    def __init__(self, connection: Connection, counters: TrafficCounters) -> None:
+        self.connection = connection
+        self.peer_id = connection.peer_id
+        self.is_open = True
+        self.is_link = False
+        """An overlay link carries control traffic only, so that it never queues behind bulk traffic."""
+        self.sent_time = self.received_time = get_time()
+        self.served_request_count = 0
+        """Requests of the other end that are still being handled."""
+        self._counters = counters
+        self._pending: dict[int, asyncio.Future[tuple[bytes, Buffer]]] = {}
+        self._last_request_id = 0
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._pending or self.served_request_count)
+
+    def send_frame(self, header: bytes, payload: Buffer = b"") -> None:
+        if self.is_open:
+            self.sent_time = get_time()
+            self._counters.sent_bytes += len(header) + len(payload)
+            self._counters.sent_message_count += 1
+            self.connection.send(header, payload)
+
+    def send(self, message: Message) -> None:
+        self.send_frame(encode_header(Kind.NOTIFICATION, 0, message))
+
+    def send_keepalive(self) -> None:
+        self.send_frame(encode_header(Kind.KEEPALIVE, 0, None))
+
+    async def call(
+        self, request: Message, response_type: type[ResponseT], timeout: float, payload: Buffer = b""
+    ) -> tuple[ResponseT, Buffer]:
+        """Return the response and its payload. Raises OSError; timeout counts from the last frame received."""
+        if not self.is_open:
+            raise ConnectionError(f"the connection to peer {self.peer_id} is closed")
+        loop = asyncio.get_running_loop()
+        self._last_request_id = request_id = self._last_request_id + 1
+        self._pending[request_id] = future = loop.create_future()
+        hard_deadline = loop.time() + HARD_TIMEOUT_FACTOR * timeout
+
+        def check_timeout() -> None:
+            nonlocal timer
+            remaining = min(self.received_time + timeout, hard_deadline) - loop.time()
+            if remaining > 0.001:
+                timer = loop.call_later(remaining, check_timeout)
+            elif not future.done():
+                future.set_exception(TimeoutError(f"peer {self.peer_id} did not answer in {timeout:.1f} s"))
+                self.close()
+
+        timer = loop.call_later(timeout, check_timeout)
+        try:
+            self.send_frame(encode_header(Kind.REQUEST, request_id, request), payload)
+            body, response_payload = await future
+        finally:
+            timer.cancel()
+            del self._pending[request_id]
+        return decode_response(body, response_type), response_payload
+
+    def resolve(self, envelope: Envelope, payload: Buffer) -> None:
+        """Complete the request that a response or a refusal belongs to."""
+        future = self._pending.get(envelope.request_id)
+        if future is None or future.done():
+            return
+        if envelope.kind == Kind.RESPONSE:
+            future.set_result((bytes(envelope.body), payload))
+        else:
+            reason = msgspec.msgpack.decode(envelope.body, type=str)
+            future.set_exception(BusyError(reason) if reason == BUSY_REASON else RefusedError(reason))
+
+    def close(self) -> None:
+        self.is_open = False
+        self.connection.close()
+        for future in self._pending.values():
+            if not future.done():
+                future.set_exception(ConnectionError(f"the connection to peer {self.peer_id} closed"))
+
+
+def decode_response(body: bytes, response_type: type[ResponseT]) -> ResponseT:
+    try:
+        return msgspec.msgpack.decode(body, type=response_type)
+    except (ValueError, RecursionError, msgspec.DecodeError) as error:
+        raise ConnectionError(f"malformed {response_type.__name__} response: {error}") from error

@@ -1,0 +1,293 @@
+"""Dispatches messages to handlers, pools connections for requests, and detours around cut links."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Annotated, Any, TypeAlias, TypeVar
+
+import msgspec
+
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import TaskOwner, get_time
+from hubfleet.transport.channel import (
+    BUSY_REASON,
+    BusyError,
+    Channel,
+    Envelope,
+    Kind,
+    Message,
+    RefusedError,
+    ResponseT,
+    TrafficCounters,
+    decode_response,
+    encode_header,
+)
+from hubfleet.transport.network import Connection, Network
+
+logger = logging.getLogger(__name__)
+
+MessageT = TypeVar("MessageT", bound=Message)
+Reply: TypeAlias = tuple[Any, Buffer]
+"""A response and its payload."""
+
+MAX_DETOUR_HOPS = 16
+IDLE_TIMEOUT_FACTOR = 6  # An unused connection closes after this many request timeouts.
+_DECODE_ERRORS = (msgspec.DecodeError, ValueError, RecursionError)
+
+
+class Forward(Message, frozen=True):
+    """A request that passes from peer to peer until one of them can reach target."""
+
+    origin: int
+    target: int
+    hops_left: Annotated[int, msgspec.Meta(le=MAX_DETOUR_HOPS)]
+    type_name: str
+    request: bytes
+
+
+@dataclass
+class _Service:
+    decoder: msgspec.msgpack.Decoder[Any]
+    handler: Callable[[int, Any, Buffer], Awaitable[Reply]]
+    free_slot_count: int
+
+
+class Messenger:
+    def __init__(
+        self,
+        peer_id: int,
+        network: Network,
+        tasks: TaskOwner,
+        get_address: Callable[[int], str | None],
+        request_timeout: float,
+    ) -> None:
+        """get_address returns None for a peer that is not enrolled."""
+        self.counters = TrafficCounters()
+        self.request_timeout = request_timeout
+        self.find_next_hop: Callable[[int], int | None] = lambda target: None
+        self.close_callbacks: list[Callable[[Channel], None]] = []
+        self._peer_id = peer_id
+        self._network = network
+        self._tasks = tasks
+        self._get_address = get_address
+        self._channels: dict[Connection, Channel] = {}
+        self._pool: dict[int, Channel] = {}
+        self._dials: dict[int, tuple[asyncio.Task[Channel | None], float]] = {}
+        self._unreachable: set[int] = set()
+        self._subscriptions: dict[
+            str, tuple[msgspec.msgpack.Decoder[Any], Callable[[Channel, Any], None]]
+        ] = {}
+        self._services: dict[str, _Service] = {}
+        self._envelope_decoder = msgspec.msgpack.Decoder(Envelope)
+        self.serve(Forward, self._serve_forward)
+
+    def subscribe(self, message_type: type[MessageT], handler: Callable[[Channel, MessageT], None]) -> None:
+        self._subscriptions[message_type.__name__] = msgspec.msgpack.Decoder(message_type), handler
+
+    def serve(
+        self,
+        request_type: type[MessageT],
+        handler: Callable[[int, MessageT, Buffer], Awaitable[Reply]],
+        slot_count: int = 1024,
+    ) -> None:
+        """Answer request_type with handler(sender, request, payload), which declines by raising OSError.
+
+        A slot is taken until the reply has left. Without a free slot, the answer is "busy".
+        """
+        self._services[request_type.__name__] = _Service(
+            msgspec.msgpack.Decoder(request_type), handler, slot_count
+        )
+
+    async def start(self) -> None:
+        await self._network.listen(self)
+        self._tasks.spawn(self._sweep_channels())
+
+    async def _sweep_channels(self) -> None:
+        while True:
+            await asyncio.sleep(self.request_timeout / 4)
+            now = get_time()
+            for channel in list(self._channels.values()):
+                if channel.served_request_count and now - channel.sent_time > self.request_timeout / 4:
+                    channel.send_keepalive()
+                elif (
+                    not channel.is_busy
+                    and now - channel.received_time > IDLE_TIMEOUT_FACTOR * self.request_timeout
+                ):
+                    channel.close()
+
+    # Receiving
+
+    def on_frame(self, connection: Connection, header: Buffer, payload: Buffer) -> None:
+        channel = self._get_channel(connection)
+        if not channel.is_open or self._get_address(channel.peer_id) is None:
+            channel.close()
+            return
+        channel.received_time = get_time()
+        self.counters.received_bytes += len(header) + len(payload)
+        try:
+            envelope = self._envelope_decoder.decode(header)
+            if envelope.kind == Kind.NOTIFICATION:
+                decoder, handler = self._subscriptions[envelope.type_name]
+                message = decoder.decode(envelope.body)
+            elif envelope.kind == Kind.REQUEST:
+                service = self._services[envelope.type_name]
+                message = service.decoder.decode(envelope.body)
+            elif envelope.kind != Kind.KEEPALIVE:
+                channel.resolve(envelope, payload)
+        except (*_DECODE_ERRORS, KeyError) as error:
+            logger.warning("closing the connection to peer %d: malformed frame: %r", channel.peer_id, error)
+            channel.close()
+            return
+        if envelope.kind == Kind.NOTIFICATION:
+            handler(channel, message)
+        elif envelope.kind == Kind.REQUEST:
+            if not channel.is_link and not self._find_pooled(channel.peer_id):
+                self._pool[channel.peer_id] = channel
+            if service.free_slot_count == 0:
+                channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
+                return
+            service.free_slot_count -= 1
+            channel.served_request_count += 1
+            self._tasks.spawn(self._answer(channel, envelope.request_id, service, message, payload))
+
+    def on_close(self, connection: Connection) -> None:
+        if channel := self._channels.pop(connection, None):
+            channel.close()
+            if self._pool.get(channel.peer_id) is channel:
+                del self._pool[channel.peer_id]
+            for callback in self.close_callbacks:
+                callback(channel)
+
+    def _get_channel(self, connection: Connection) -> Channel:
+        channel = self._channels.get(connection)
+        if channel is None:
+            channel = self._channels[connection] = Channel(connection, self.counters)
+        return channel
+
+    async def _answer(
+        self, channel: Channel, request_id: int, service: _Service, request: Message, payload: Buffer
+    ) -> None:
+        try:
+            response, payload = await service.handler(channel.peer_id, request, payload)
+            channel.send_frame(encode_header(Kind.RESPONSE, request_id, response), payload)
+            if len(payload):
+                async with asyncio.timeout(IDLE_TIMEOUT_FACTOR * self.request_timeout):
+                    await channel.connection.drain()
+        except OSError as error:
+            channel.send_frame(encode_header(Kind.REFUSAL, request_id, str(error)))
+        finally:
+            service.free_slot_count += 1
+            channel.served_request_count -= 1
+
+    # Requesting
+
+    async def open_channel(self, peer_id: int) -> Channel:
+        """Dial a connection that the caller alone uses. Raises OSError."""
+        address = self._get_address(peer_id)
+        if address is None:
+            raise ConnectionError(f"peer {peer_id} is not enrolled")
+        async with asyncio.timeout(self.request_timeout):
+            return self._get_channel(await self._network.connect(peer_id, address))
+
+    async def call(
+        self,
+        peer_id: int,
+        request: Message,
+        response_type: type[ResponseT],
+        payload: Buffer = b"",
+        *,
+        may_detour: bool = False,
+        extra_timeout: float = 0.0,
+    ) -> tuple[ResponseT, Buffer]:
+        """Send an idempotent request to any peer, this one included. Raises OSError.
+
+        With may_detour, the request goes through other peers while peer_id cannot be dialled.
+        """
+        if peer_id == self._peer_id:
+            reply: Reply = await self._services[type(request).__name__].handler(peer_id, request, payload)
+            return reply
+        if not may_detour or await self._is_reachable(peer_id):
+            return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
+        encoded = msgspec.msgpack.encode(request)
+        forward = Forward(self._peer_id, peer_id, MAX_DETOUR_HOPS, type(request).__name__, encoded)
+        body, payload = await self._call_next_hop(forward, payload, extra_timeout)
+        return decode_response(body, response_type), payload
+
+    async def _call_directly(
+        self,
+        peer_id: int,
+        request: Message,
+        response_type: type[ResponseT],
+        payload: Buffer,
+        extra_timeout: float,
+    ) -> tuple[ResponseT, Buffer]:
+        timeout = self.request_timeout + extra_timeout
+        if channel := self._find_pooled(peer_id):
+            try:
+                return await channel.call(request, response_type, timeout, payload)
+            except ConnectionError:
+                channel.close()  # The other end may have closed it as idle, or restarted: dial again.
+            except TimeoutError:
+                self._unreachable.add(peer_id)
+                raise
+        channel = self._find_pooled(peer_id) or await asyncio.shield(self._start_dial(peer_id)[0])
+        if channel is None:
+            raise ConnectionError(f"cannot connect to peer {peer_id}")
+        return await channel.call(request, response_type, timeout, payload)
+
+    def _find_pooled(self, peer_id: int) -> Channel | None:
+        channel = self._pool.get(peer_id)
+        return channel if channel and channel.is_open else None
+
+    def _start_dial(self, peer_id: int) -> tuple[asyncio.Task[Channel | None], float]:
+        """Return the dial in progress to peer_id, and its start time."""
+        if peer_id not in self._dials:
+            self._dials[peer_id] = self._tasks.spawn(self._dial(peer_id)), get_time()
+        return self._dials[peer_id]
+
+    async def _dial(self, peer_id: int) -> Channel | None:
+        try:
+            channel = self._pool[peer_id] = await self.open_channel(peer_id)
+        except OSError:
+            self._unreachable.add(peer_id)
+            return None
+        finally:
+            del self._dials[peer_id]
+        self._unreachable.discard(peer_id)
+        return channel
+
+    async def _is_reachable(self, peer_id: int) -> bool:
+        """Return whether a direct connection is ready soon. The dial goes on in the background if not."""
+        if not self._find_pooled(peer_id):
+            dial, start_time = self._start_dial(peer_id)
+            timeout = self.request_timeout / (20 if peer_id in self._unreachable else 2.5)
+            if (remaining := start_time + timeout - get_time()) > 0:
+                await asyncio.wait([dial], timeout=remaining)
+        return self._find_pooled(peer_id) is not None
+
+    async def _call_next_hop(
+        self, forward: Forward, payload: Buffer, extra_timeout: float
+    ) -> tuple[bytes, Buffer]:
+        next_hop = self.find_next_hop(forward.target)
+        if next_hop is None or forward.hops_left <= 0:
+            raise ConnectionError(f"no route to peer {forward.target}")
+        forward = msgspec.structs.replace(forward, hops_left=forward.hops_left - 1)
+        return await self._call_directly(next_hop, forward, bytes, payload, extra_timeout)
+
+    async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
+        if forward.target != self._peer_id:
+            if await self._is_reachable(forward.target):
+                return await self._call_directly(forward.target, forward, bytes, payload, 0.0)
+            return await self._call_next_hop(forward, payload, 0.0)
+        try:
+            service = self._services[forward.type_name]
+            request = service.decoder.decode(forward.request)
+        except (*_DECODE_ERRORS, KeyError) as error:
+            raise RefusedError(f"malformed forwarded request: {error!r}") from error
+        if isinstance(request, Forward):
+            raise RefusedError("a forwarded request cannot be nested")
+        if service.free_slot_count == 0:
+            raise BusyError(BUSY_REASON)
+        response, payload = await service.handler(forward.origin, request, payload)
+        return msgspec.msgpack.encode(response), payload

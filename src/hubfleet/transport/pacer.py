@@ -1,0 +1,76 @@
+"""Delay-based flow control for bulk transfers.
+
+TCP alone fills whatever queue a modem has, and control traffic then waits behind it. A pacer limits
+the bytes in flight, over all connections in one direction, to what completes in TARGET_DELAY.
+"""
+
+from collections import deque
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from hubfleet.runtime.tasks import Signal, get_time
+
+TARGET_DELAY = 0.5
+MIN_WINDOW_BYTES = 128 * 2**10
+MAX_WINDOW_BYTES = 8 * 2**20
+MAX_PIECE_BYTES = 2**20
+MIN_BYTES_PER_SECOND = 16_000
+
+
+class Pacer:
+    def __init__(self, initial_window_bytes: int = 2 * MIN_WINDOW_BYTES) -> None:
+        self.window_bytes = float(initial_window_bytes)
+        self._bytes_per_second = 2e6
+        self._in_flight_bytes = 0
+        self._in_flight_count = 0
+        self._queue: deque[object] = deque()
+        self._changed = Signal()
+
+    @property
+    def piece_bytes(self) -> int:
+        """The size that the next request should have."""
+        return min(MAX_PIECE_BYTES, int(self.window_bytes / 4))
+
+    def has_room(self) -> bool:
+        """Two requests are always allowed, so that one slow peer cannot stop the others."""
+        return self._in_flight_count < 2 or self._in_flight_bytes < self.window_bytes
+
+    def get_extra_timeout(self) -> float:
+        """Return a generous estimate of the time that the bytes in flight need."""
+        return 2 * self._in_flight_bytes / self._bytes_per_second
+
+    def start(self, size: int) -> float:
+        """Count size bytes as in flight, and return the start time to pass to finish."""
+        self._in_flight_bytes += size
+        self._in_flight_count += 1
+        return get_time()
+
+    def finish(self, size: int, start_time: float, error: BaseException | None) -> None:
+        delay = max(get_time() - start_time, 1e-3)
+        if error is None:
+            self._bytes_per_second = max(MIN_BYTES_PER_SECOND, self._in_flight_bytes / delay)
+            change = size * (TARGET_DELAY - delay) / max(TARGET_DELAY, delay)
+            self.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, self.window_bytes + change))
+        elif isinstance(error, TimeoutError):
+            self._bytes_per_second = max(MIN_BYTES_PER_SECOND, self._bytes_per_second / 2)
+        self._in_flight_bytes -= size
+        self._in_flight_count -= 1
+        self._changed.notify()
+
+    @asynccontextmanager
+    async def reserve(self, size: int) -> AsyncIterator[None]:
+        """Wait, first come first served, for room for one request of size bytes."""
+        ticket = object()
+        self._queue.append(ticket)
+        try:
+            await self._changed.wait_until(lambda: self._queue[0] is ticket and self.has_room())
+        finally:
+            self._queue.remove(ticket)
+            self._changed.notify()
+        start_time = self.start(size)
+        try:
+            yield
+        except BaseException as error:
+            self.finish(size, start_time, error)
+            raise
+        self.finish(size, start_time, None)
