@@ -1,0 +1,101 @@
+"""Applies and undoes faults, and records the conditions that result. Faults may overlap."""
+
+import random
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+from hubfleet.errors import UnavailableError
+from testbed.network.provider import SitePair
+from testbed.run_state import RunState
+from testbed.scenario import Fault
+
+DAMAGING_ACTIONS = ("wipe", "restore", "bit_flip")
+_STOP_DELIVERY_SECONDS = 0.05
+
+
+class Actions:
+    """Two overlapping faults must not pause or stop the same peer."""
+
+    def __init__(self, state: RunState) -> None:
+        self._state = state
+        self._blocked: Counter[SitePair] = Counter()
+
+    @contextmanager
+    def pause_peers(self, names: list[str]) -> Iterator[None]:
+        state = self._state
+        with state.fault_lock:
+            state.fleet.pause(*names)
+            state.record_condition(paused=state.condition.paused.union(names))
+        yield
+        with state.fault_lock:
+            state.record_condition(paused=state.condition.paused.difference(names))
+            state.fleet.resume(*names)
+
+    @contextmanager
+    def kill_peers(self, names: list[str]) -> Iterator[None]:
+        state = self._state
+        with state.fault_lock:
+            state.record_peak_rss(*names)
+            state.fleet.kill(*names)
+            state.record_condition(stopped=state.condition.stopped.union(names))
+        yield
+        with state.fault_lock:
+            state.record_condition(stopped=state.condition.stopped.difference(names))
+            state.fleet.start(*names)
+
+    @contextmanager
+    def block_pairs(self, pairs: set[SitePair]) -> Iterator[None]:
+        state = self._state
+        with state.fault_lock:
+            self._blocked += Counter(pairs)
+            state.fleet.network.block_pairs(self._blocked)
+            state.record_condition(blocked=frozenset(self._blocked))
+        yield
+        with state.fault_lock:
+            self._blocked -= Counter(pairs)
+            state.record_condition(blocked=frozenset(self._blocked))
+            state.fleet.network.block_pairs(self._blocked)
+
+    def back_up_stores(self, names: list[str]) -> None:
+        with self.pause_peers(names):
+            time.sleep(_STOP_DELIVERY_SECONDS)
+            for name in names:
+                self._state.fleet.stores[name].back_up()
+
+    @contextmanager
+    def damage_stores(self, fault: Fault, names: list[str], rng: random.Random) -> Iterator[None]:
+        """The peers are stopped inside the context, and count as damaged until they vote again."""
+        state = self._state
+        with self.kill_peers(names):
+            with state.fault_lock:
+                state.record_condition(damaged=state.condition.damaged.union(names))
+            for name in names:
+                self._damage_store(fault, name, rng)
+            yield
+        for name in names:
+            state.start_thread(self._wait_for_repair, name)
+
+    def _damage_store(self, fault: Fault, name: str, rng: random.Random) -> None:
+        store, counts = self._state.fleet.stores[name], self._state.history.destroyed_copy_counts
+        update_ids, flipped_names = set(store.list_update_ids()), set()
+        if fault.action == "wipe":
+            store.wipe()
+        elif fault.action == "restore":
+            store.restore()
+        else:
+            flipped_names = {path.name for path in store.flip_bit(fault.file_pattern, rng)}
+        with self._state.fault_lock:
+            for update_id in update_ids - (set(store.list_update_ids()) - flipped_names):
+                counts[update_id] = counts.get(update_id, 0) + 1
+
+    def _wait_for_repair(self, name: str) -> None:
+        state = self._state
+        while not state.recording_stopped.wait(0.2):
+            with suppress(UnavailableError):
+                status = state.fleet.clients[name].get_status()
+                if status.is_voter and status.state == "active":
+                    with state.fault_lock:
+                        state.record_condition(damaged=state.condition.damaged - {name})
+                    return

@@ -1,0 +1,89 @@
+"""Measures what the shaped links deliver, with plain TCP and no peer."""
+
+import asyncio
+import socket
+import time
+from contextlib import ExitStack, closing
+from typing import Literal
+
+import msgspec
+
+from testbed.network.namespaces import NamespaceNetwork
+from testbed.network.provider import Site
+
+_BLOCK = bytes(64 * 1024)
+
+
+class LinkMeasurement(msgspec.Struct):
+    direction: str
+    configured_mbit: float
+    wire_mbit: float
+    """From the kernel's counters, with the Ethernet, IP and TCP headers."""
+    payload_mbit: float
+    loaded_round_trip_seconds: float
+    """Of one byte on another connection, while the bulk connections fill the queue."""
+
+
+def open_connection(
+    network: NamespaceNetwork, source: str, destination: str, timeout: float = 10
+) -> tuple[socket.socket, socket.socket]:
+    """Return the two ends of a TCP connection from site source to site destination."""
+    host, port = network.allocate_addresses(destination)[0].split(":")
+    with network.enter_site(destination):
+        listener = socket.create_server((host, int(port)))
+    with listener, network.enter_site(source):
+        return socket.create_connection((host, int(port)), timeout), listener.accept()[0]
+
+
+async def measure_link(
+    rate_mbit: float,
+    direction: Literal["up", "down"],
+    queue_seconds: float,
+    duration: float,
+    connection_count: int = 8,
+) -> LinkMeasurement:
+    """Saturate one direction of a link for 2 * duration seconds, and measure the second half."""
+    rates = (rate_mbit, None) if direction == "up" else (None, rate_mbit)
+    route = ("shaped", "unshaped") if direction == "up" else ("unshaped", "shaped")
+    loop = asyncio.get_running_loop()
+    received_bytes = 0
+
+    async def send_blocks(sender: socket.socket) -> None:
+        while True:
+            await loop.sock_sendall(sender, _BLOCK)
+            await asyncio.sleep(0)
+
+    async def receive_blocks(receiver: socket.socket) -> None:
+        nonlocal received_bytes
+        while block := await loop.sock_recv(receiver, len(_BLOCK)):
+            received_bytes += len(block)
+            await asyncio.sleep(0)
+
+    def read_counters() -> tuple[float, int, int]:
+        return time.monotonic(), getattr(network.read_byte_count("shaped"), direction), received_bytes
+
+    with ExitStack() as stack:
+        sites = [Site("shaped", 1, *rates), Site("unshaped", 1)]
+        network = stack.enter_context(closing(NamespaceNetwork(sites, queue_seconds)))
+        connections = [open_connection(network, *route) for _ in range(connection_count + 1)]
+        for connection in connections:
+            for end in connection:
+                stack.enter_context(end).setblocking(False)
+        probe, echo = connections.pop()
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(send_blocks(sender)) for sender, _ in connections]
+            tasks += [group.create_task(receive_blocks(receiver)) for _, receiver in connections]
+            await asyncio.sleep(duration)
+            before = read_counters()
+            await asyncio.sleep(duration)
+            after = read_counters()
+            await loop.sock_sendall(probe, b"x")
+            await loop.sock_sendall(echo, await loop.sock_recv(echo, 1))
+            await loop.sock_recv(probe, 1)
+            round_trip = time.monotonic() - after[0]
+            for task in tasks:
+                task.cancel()
+    seconds, wire_bytes, payload_bytes = (b - a for a, b in zip(before, after, strict=True))
+    return LinkMeasurement(
+        direction, rate_mbit, wire_bytes / seconds / 125_000, payload_bytes / seconds / 125_000, round_trip
+    )

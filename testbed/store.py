@@ -1,0 +1,58 @@
+"""Reads and damages the files of one peer, as an operator or a failing disk would."""
+
+import hashlib
+import random
+import shutil
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+MODEL_DIRECTORIES = ("rounds", "archive")
+
+
+class Store:
+    """The data directory of a peer. The methods that write need the peer to be stopped or paused."""
+
+    def __init__(self, peer_directory: Path) -> None:
+        self.path = peer_directory / "data"
+        self._backup_path = peer_directory / "data.backup"
+
+    def has_model(self, round_number: int, model_hash: str) -> bool:
+        """Return whether a file with the right content is on disk."""
+        for directory in MODEL_DIRECTORIES:
+            path = self.path / directory / f"{round_number:010d}-{model_hash}.safetensors"
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                if hashlib.file_digest(file, "sha256").hexdigest() == model_hash:
+                    return True
+        return False
+
+    def has_candidate(self, round_number: int) -> bool:
+        """Return whether any model for round_number is on disk, committed or not."""
+        return any(self.path.glob(f"*/{round_number:010d}-*.safetensors"))
+
+    def list_update_ids(self) -> list[str]:
+        return [path.name for path in (self.path / "updates").glob("*")]
+
+    def wipe(self) -> None:
+        if self.path.exists():
+            shutil.rmtree(self.path)
+
+    def back_up(self) -> None:
+        shutil.rmtree(self._backup_path, ignore_errors=True)
+        subprocess.run(["cp", "-a", self.path, self._backup_path], check=True)
+
+    def restore(self) -> None:
+        """Replace the data directory with the copy that back_up made."""
+        self.wipe()
+        subprocess.run(["cp", "-a", self._backup_path, self.path], check=True)
+
+    def flip_bit(self, pattern: str, rng: random.Random) -> list[Path]:
+        """Invert one random bit, in place, of each non-empty file that matches pattern. Return the files."""
+        paths = [path for path in sorted(self.path.glob(pattern)) if path.is_file() and path.stat().st_size]
+        for path in paths:
+            with path.open("r+b") as file:
+                offset = file.seek(rng.randrange(path.stat().st_size))
+                value = file.read(1)[0] ^ 1 << rng.randrange(8)
+                file.seek(offset)
+                file.write(bytes([value]))
+        return paths

@@ -1,0 +1,76 @@
+"""The namespace network shapes, counts and partitions, and leaves the host's network alone."""
+
+import asyncio
+import os
+import socket
+from contextlib import closing, suppress
+
+import pytest
+
+from testbed.network.calibration import measure_link, open_connection
+from testbed.network.namespaces import NamespaceNetwork
+from testbed.network.provider import Site
+
+pytestmark = pytest.mark.usefixtures("require_namespaces")
+
+SITES = [Site(name, 1) for name in "abc"]
+
+
+def is_delivered(network: NamespaceNetwork, source: str, destination: str) -> bool:
+    host, port = network.allocate_addresses(destination)[0].split(":")
+    with network.enter_site(destination):
+        receiver = socket.socket(type=socket.SOCK_DGRAM)
+    with receiver, network.enter_site(source), socket.socket(type=socket.SOCK_DGRAM) as sender:
+        receiver.bind((host, int(port)))
+        receiver.settimeout(0.5)
+        sender.sendto(b"x", (host, int(port)))
+        with suppress(TimeoutError):
+            return receiver.recv(1) == b"x"
+    return False
+
+
+@pytest.mark.parametrize("direction", ["up", "down"])
+def test_link_delivers_its_rate(direction: str) -> None:
+    measurement = asyncio.run(measure_link(10, direction, queue_seconds=0.2, duration=2))
+
+    assert 9 < measurement.wire_mbit < 10.3
+    assert 0.9 < measurement.payload_mbit / measurement.wire_mbit < 1
+    assert measurement.loaded_round_trip_seconds > 0.05, "the queue did not fill"
+
+
+def test_partition_blocks_only_its_direction_and_heals() -> None:
+    with closing(NamespaceNetwork(SITES)) as network:
+        network.block_pairs([("a", "b")])
+
+        assert not is_delivered(network, "a", "b")
+        assert all(is_delivered(network, *pair) for pair in ("ba", "ac", "cb", "aa"))
+        network.block_pairs([])
+        assert is_delivered(network, "a", "b")
+
+
+def test_only_bytes_between_sites_are_counted() -> None:
+    size = 50_000
+    with closing(NamespaceNetwork(SITES)) as network:
+        for route in ("ab", "cc"):
+            sender, receiver = open_connection(network, *route)
+            with sender, receiver, receiver.makefile("rb") as stream:
+                sender.sendall(bytes(size))
+                assert len(stream.read(size)) == size
+
+        a, b, c = (network.read_byte_count(site.name) for site in SITES)
+
+    assert size * 1.04 < a.up < size * 1.2
+    assert size * 1.04 < b.down < size * 1.2
+    assert max(a.down, b.up, c.up, c.down) < size * 0.1
+
+
+def test_host_network_is_untouched_and_every_namespace_is_released() -> None:
+    def read_host_state() -> tuple[object, ...]:
+        return socket.if_nameindex(), os.readlink("/proc/thread-self/ns/net")
+
+    before, descriptor_count = read_host_state(), len(os.listdir("/proc/self/fd"))
+
+    with closing(NamespaceNetwork(SITES)):
+        assert read_host_state() == before
+
+    assert len(os.listdir("/proc/self/fd")) <= descriptor_count

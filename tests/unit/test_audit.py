@@ -1,0 +1,132 @@
+"""Each check of `hubfleet audit` passes on a good ledger and fails on a bad one."""
+
+import hashlib
+from http import HTTPStatus
+
+import pytest
+from msgspec.structs import replace
+
+from hubfleet.api.client import Client
+from hubfleet.audit.checks import check_ledger
+from hubfleet.audit.live import run_audit
+from hubfleet.errors import HubfleetError, UnavailableError
+from hubfleet.peer.views import IncludedUpdate, RejectedUpdate, RoundView
+
+MEMBERS = ["a", "b", "c", "d", "e", "f"]
+MAX_STALENESS = 3
+
+
+def create_rounds() -> list[RoundView]:
+    """Return rounds 0 to 5. In each, peer a has a fresh update, and the model is the round number."""
+    return [
+        RoundView(
+            round=number,
+            record_hash=f"record{number}",
+            parent_hash=f"record{number - 1}",
+            model_hash=hashlib.sha256(bytes([number])).hexdigest(),
+            hubs=[],
+            voters=MEMBERS[:4] if number else [],
+            metrics={},
+            updates=[IncludedUpdate(f"a{number - 1}", "a", number - 1, 10, 10.0)] if number else [],
+            rejected=[],
+        )
+        for number in range(6)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_checks"),
+    [
+        ({}, []),
+        ({"updates": [IncludedUpdate("b1", "b", 1, 10, 5.0)]}, []),
+        ({"parent_hash": "other"}, ["chain"]),
+        ({"updates": []}, ["empty_round"]),
+        ({"voters": ["a", "b", "c"]}, ["quorum"]),
+        ({"voters": ["a", "b", "c", "c"]}, ["quorum"]),
+        ({"voters": ["a", "b", "c", "stranger"]}, ["quorum"]),
+        ({"updates": [IncludedUpdate("b1", "b", 1, 10, 10.0)]}, ["weight"]),
+        ({"updates": [IncludedUpdate("b0", "b", 0, 10, 10 / 5**0.5)]}, ["staleness"]),
+        ({"updates": [IncludedUpdate("b5", "b", 5, 10, 10.0)]}, ["staleness"]),
+        ({"updates": [IncludedUpdate("other-content", "a", 1, 10, 5.0)]}, ["settled_once"]),
+        ({"rejected": [RejectedUpdate("a1", "norm")]}, ["settled_once"]),
+    ],
+)
+def test_ledger_checks(changes: dict[str, object], expected_checks: list[str]) -> None:
+    rounds = create_rounds()
+    rounds[5] = replace(rounds[5], **changes)
+
+    assert [violation.check for violation in check_ledger(rounds, MEMBERS, MAX_STALENESS)] == expected_checks
+
+
+class FakeClient(Client):
+    """Answers from lists. Models pass through the real client's hash check."""
+
+    def __init__(self) -> None:
+        super().__init__("unused")
+        self.rounds = create_rounds()
+        self.models: list[bytes | HubfleetError] = [bytes([view.round]) for view in self.rounds]
+        self.holders = MEMBERS[:3]
+        self.is_reachable = True
+
+    def get_status(self) -> RoundView:
+        if not self.is_reachable:
+            raise UnavailableError("connection refused")
+        return self.rounds[-1]  # It has the two fields that an audit reads.
+
+    def get_round(self, round_number: int) -> RoundView:
+        return self.rounds[round_number]
+
+    def get_holders(self, round_number: int) -> list[str]:
+        return self.holders
+
+    def _send_request(self, method: str, target: str, body: bytes | None = None) -> bytes:
+        model = self.models[int(target.split("/")[3])]
+        if isinstance(model, HubfleetError):
+            raise model
+        return model
+
+
+def list_failed_checks(*clients: FakeClient, **options: int) -> set[str]:
+    report = run_audit(dict(zip(MEMBERS, clients, strict=False)), MEMBERS, MAX_STALENESS, **options)
+    return {violation.check for violation in report.violations}
+
+
+def test_good_fleet_passes_although_a_peer_is_down() -> None:
+    unreachable = FakeClient()
+    unreachable.is_reachable = False
+
+    assert list_failed_checks(FakeClient(), unreachable, FakeClient()) == set()
+    with pytest.raises(UnavailableError, match="no peer reports a round"):
+        list_failed_checks(unreachable)
+
+
+@pytest.mark.parametrize("field", ["model_hash", "record_hash"])
+def test_fork_is_found_on_a_peer_behind_the_window(field: str) -> None:
+    forked = FakeClient()
+    forked.rounds[2:] = [replace(forked.rounds[2], **{field: "other"})]
+
+    assert list_failed_checks(FakeClient(), forked, record_count=2) == {"agreement"}
+
+
+@pytest.mark.parametrize("model", [b"damaged", UnavailableError("no holder")])
+def test_damaged_or_lost_model_fails(model: bytes | HubfleetError) -> None:
+    client = FakeClient()
+    client.models[2] = model
+
+    assert list_failed_checks(client) == {"fetch"}
+    assert list_failed_checks(client, model_count=3) == set()
+
+
+def test_pruned_model_passes() -> None:
+    client = FakeClient()
+    client.models[2] = HubfleetError("pruned")
+    client.models[2].http_status = HTTPStatus.GONE
+
+    assert list_failed_checks(client) == set()
+
+
+def test_two_holders_fail() -> None:
+    client = FakeClient()
+    client.holders = ["a", "b", "b"]
+
+    assert list_failed_checks(client) == {"holders"}
