@@ -18,7 +18,7 @@ _NOT_AFTER = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 
 @dataclass(frozen=True)
 class Credentials:
-    """A certificate and its private key. P-256 has the cheapest handshake (journal/transport.md)."""
+    """A certificate and its private key. journal/transport.md compares the key types."""
 
     certificate: x509.Certificate
     key: ec.EllipticCurvePrivateKey

@@ -6,7 +6,6 @@ straight into the payload's buffer, and no per-connection buffer grows (journal/
 
 import asyncio
 import logging
-import socket
 import ssl
 from collections import deque
 from collections.abc import Callable
@@ -108,25 +107,19 @@ class TlsConnection:
     def _write_records(self) -> None:
         """Write from the head of the queue. OpenSSL requires the same bytes again after a blocked write."""
         queue = self._send_queue
-        is_bulk = self._queued_bytes > TLS_RECORD_BYTES
         try:
-            if is_bulk:  # Merges records into large TCP segments despite TCP_NODELAY.
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-            try:
-                for _ in range(_RECORDS_PER_CALLBACK):
-                    if not queue:
-                        break
-                    data = queue[0]
-                    size = self._socket.write(data)
-                    self._queued_bytes -= size
-                    if size == len(data):
-                        queue.popleft()
-                    else:
-                        queue[0] = memoryview(data)[size:]
-            except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
-                pass
-            if is_bulk:
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+            for _ in range(_RECORDS_PER_CALLBACK):
+                if not queue:
+                    break
+                data = queue[0]
+                size = self._socket.write(data)
+                self._queued_bytes -= size
+                if size == len(data):
+                    queue.popleft()
+                else:
+                    queue[0] = memoryview(data)[size:]
+        except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
+            pass
         except OSError as error:
             self._fail(logging.DEBUG, error)
             return

@@ -1,0 +1,207 @@
+import dataclasses
+import errno
+import math
+import os
+import stat
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+import typer
+from cryptography import x509
+from typer.testing import CliRunner
+
+from hubfleet.cli.init import init_fleet
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.genesis import UNUSED_MARKER
+from hubfleet.ledger.record import EncodedRecord
+from hubfleet.ledger.roster import Settings
+from hubfleet.provisioning.fleet import STAGING_NAME, build_roster, create_fleet
+from hubfleet.provisioning.inventory import InventoryRow
+from hubfleet.provisioning.link_bound import compute_link_bound, find_slow_sites
+from hubfleet.provisioning.peer_directory import PeerDirectory
+
+MODEL = safetensors.numpy.save({"weight": np.zeros(250_000, np.float32)})
+ROWS = [
+    InventoryRow("a", 'Yard "1"', "127.0.0.1:20000"),
+    InventoryRow("b", 'Yard "1"', "box-b.example:20002", uplink_mbit=10, downlink_mbit=20),
+    InventoryRow("c", "yard2", "[fd00::1]:7400", "127.0.0.1:20001", listen_address="[::]:7401"),
+]
+
+
+@pytest.fixture
+def peers(tmp_path):
+    create_fleet(ROWS, MODEL, Settings(round_period=0), tmp_path / "fleet")
+    return [PeerDirectory(tmp_path / "fleet/peers" / row.name) for row in ROWS]
+
+
+def test_peer_directories_are_self_contained(peers):
+    assert [(peer.config.peer_id, peer.config.name, peer.config.site) for peer in peers] == [
+        (index, row.name, row.site) for index, row in enumerate(ROWS)
+    ]
+    genesis = peers[0].read_genesis()
+    record = EncodedRecord.decode(genesis.record).body
+    assert record.roster_digest == genesis.roster.digest
+    assert record.model.matches(peers[2].read_initial_model())
+    assert [member.uplink_mbit for member in genesis.roster.members] == [10, 10, None]
+    assert os.listdir(peers[0].data_path) == [UNUSED_MARKER]
+    assert peers[0].config.trainer_settings == {}
+    assert peers[0].initial_model_path.samefile(peers[1].initial_model_path)
+    assert peers[0].genesis_path.samefile(peers[1].genesis_path)
+
+
+def test_default_addresses_avoid_the_ports_of_the_inventory(peers):
+    assert [peer.config.api_address for peer in peers] == [
+        f"127.0.0.1:{port}" for port in (20003, 20004, 20001)
+    ]
+    assert [peer.config.listen_address for peer in peers] == ["127.0.0.1:20000", "*:20002", "[::]:7401"]
+
+
+def test_secrets_are_private_and_distinct(peers, tmp_path):
+    secrets = [tmp_path / "fleet/admin/ca.key"]
+    secrets += [path for peer in peers for path in (peer.key_path, peer.token_path)]
+    assert {stat.S_IMODE(path.stat().st_mode) for path in secrets} == {0o600}
+    assert len({path.read_bytes() for path in secrets}) == len(secrets)
+    assert list(tmp_path.rglob("ca.key")) == secrets[:1]
+
+
+def test_certificates_are_valid_at_any_clock_reading(peers):
+    for path in (peers[0].ca_path, peers[0].certificate_path):
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        assert certificate.not_valid_before_utc.year < 1970 and certificate.not_valid_after_utc.year == 9999
+
+
+def test_existing_fleet_is_never_overwritten(peers, tmp_path):
+    before = {path: path.is_file() and path.read_bytes() for path in tmp_path.rglob("*")}
+    with pytest.raises(ConfigurationError, match="never overwrites"):
+        create_fleet(ROWS, MODEL, Settings(), tmp_path / "fleet")
+    assert {path: path.is_file() and path.read_bytes() for path in tmp_path.rglob("*")} == before
+
+
+def test_concurrent_init_is_refused(tmp_path):
+    (tmp_path / STAGING_NAME).mkdir()
+    with pytest.raises(ConfigurationError, match="another init"):
+        create_fleet(ROWS, MODEL, Settings(), tmp_path)
+    assert os.listdir(tmp_path) == [STAGING_NAME]
+
+
+@pytest.mark.parametrize("function_name", ["link", "rename"])
+@pytest.mark.parametrize("error", [OSError(errno.ENOSPC, "No space left"), KeyboardInterrupt()])
+def test_failure_leaves_nothing(tmp_path, monkeypatch, function_name, error):
+    original = getattr(os, function_name)
+
+    def fail_second_call(*arguments):
+        if calls:
+            raise error
+        calls.append(original(*arguments))
+
+    calls = []
+    monkeypatch.setattr(os, function_name, fail_second_call)
+    with pytest.raises(ConfigurationError if isinstance(error, OSError) else KeyboardInterrupt):
+        create_fleet(ROWS, MODEL, Settings(), tmp_path / "fleet")
+    assert os.listdir(tmp_path) == []
+
+
+def test_invalid_input_is_refused_before_writing(tmp_path):
+    with pytest.raises(ConfigurationError, match="safetensors"):
+        create_fleet(ROWS, b"not a model", Settings(), tmp_path / "fleet")
+    with pytest.raises(ConfigurationError, match="row 1, column name"):
+        create_fleet(
+            [dataclasses.replace(ROWS[0], name="../a"), *ROWS[1:]], MODEL, Settings(), tmp_path / "f"
+        )
+    assert os.listdir(tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        *[("round_period", value) for value in (-1, math.nan, math.inf)],
+        *[("collect_timeout", value) for value in (0, math.nan, math.inf)],
+        *[("heartbeat_interval", value) for value in (0, math.nan, 20)],
+        *[("hub_count", value) for value in (0, 4)],
+        *[("max_staleness", value) for value in (-1, 2**64)],
+    ],
+)
+def test_invalid_setting_names_the_option(name, value):
+    with pytest.raises(ConfigurationError, match="--" + name.replace("_", "-")):
+        build_roster(ROWS, Settings(**{name: value}))
+
+
+@pytest.mark.parametrize("round_period", [0, 0.5])
+def test_collect_timeout_may_exceed_the_period(round_period):
+    settings = Settings(round_period=round_period, collect_timeout=180)
+    assert build_roster(ROWS, settings).settings == settings
+
+
+def test_lock_is_exclusive_until_released(peers):
+    with peers[0].lock(), pytest.raises(ConfigurationError, match="already in use"), peers[0].lock():
+        pass
+    with peers[0].lock(), peers[1].lock():
+        pass
+
+
+def test_invalid_peer_directory_names_the_file(peers, tmp_path):
+    with pytest.raises(ConfigurationError, match=r"peer\.toml does not exist"):
+        _ = PeerDirectory(tmp_path).config
+    peers[0].config_path.write_text("api_adress = 'x'\n" + peers[0].config_path.read_text())
+    with pytest.raises(ConfigurationError, match=r"peer\.toml is invalid.*api_adress"):
+        _ = peers[0].config
+    peers[0].token_path.write_text("\n")
+    with pytest.raises(ConfigurationError, match="is empty"):
+        peers[0].read_token()
+    peers[0].genesis_path.unlink()
+    peers[0].genesis_path.write_bytes(msgspec.msgpack.encode([1]))
+    with pytest.raises(ConfigurationError, match=r"genesis\.msgpack is invalid"):
+        peers[0].read_genesis()
+
+
+def build_site_roster(rates, **settings):
+    rows = [
+        InventoryRow(f"p{index}", f"s{index}", f"h:{index + 1}", None, *rate)
+        for index, rate in enumerate(rates)
+    ]
+    return build_roster(rows, Settings(**settings))
+
+
+def test_link_bound_takes_the_larger_term_of_each_direction():
+    model_size = 10**6  # 8 Mbit
+    assert compute_link_bound(build_site_roster([(1, 2), (80, 80), (80, 80)]), model_size) == pytest.approx(
+        8 + 4
+    )
+    hub_limited = build_site_roster([(8, 8)] * 9 + [(8, 16)], hub_count=1)
+    assert compute_link_bound(hub_limited, model_size) == pytest.approx(10 * 8 / 16 + 1)
+    uplink_limited = build_site_roster([(1, 800)] * 4)
+    assert compute_link_bound(uplink_limited, model_size) == pytest.approx(8 + 3 * 8 / 4)
+
+
+def test_slow_sites_are_classified():
+    roster = build_site_roster([(10, 30), (3, 30), (100, 10), (4, 4)])
+    assert [
+        (slow.site, slow.is_too_slow_for_round, slow.is_too_slow_for_catch_up)
+        for slow in find_slow_sites(roster, 80 * 10**6)
+    ] == [("s3", True, True), ("s1", True, False), ("s2", False, True)]
+
+
+def test_init_command_applies_options_and_reports_slow_sites(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(os, "sync", lambda: None)  # It would wait for the other tests' writes.
+    (tmp_path / "initial.safetensors").write_bytes(MODEL)
+    (tmp_path / "peers.csv").write_text(
+        "name,site,address,uplink_mbit,downlink_mbit\na,slow,h:1,0.1,0.1\nb,fast,h:2,100,100\nc,fast,h:3,,\n"
+    )
+    app = typer.Typer()
+    app.command()(init_fleet)
+    result = CliRunner().invoke(
+        app,
+        "--inventory peers.csv --model initial.safetensors --output-directory fleet --round-period 0.5 "
+        "--collect-timeout 30 --hub-count 1 --max-staleness 5 --heartbeat-interval 0.2",
+        catch_exceptions=False,
+    )
+    assert "Link bound: 160.01 s per round" in result.output
+    assert "site slow is too slow for the round" in result.output
+    assert "site slow is too slow to catch up" in result.output
+    assert "site fast" not in result.output
+    assert PeerDirectory(tmp_path / "fleet/peers/c").read_genesis().roster.settings == Settings(
+        0.5, 30, 1, 5, 0.2
+    )

@@ -1,0 +1,333 @@
+"""TlsNetwork on real loopback sockets."""
+
+import asyncio
+import fcntl
+import functools
+import os
+import random
+import socket
+import ssl
+import struct
+import termios
+import time
+
+import pytest
+import uvloop
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.provisioning.credentials import CertificateAuthority
+from hubfleet.transport.framing import encode_preamble, encode_prefix
+from hubfleet.transport.network import MAX_PAYLOAD_BYTES, WIRE_VERSION
+from hubfleet.transport.tls import TlsNetwork
+from hubfleet.transport.tls_connection import MAX_SEND_QUEUE_BYTES
+from hubfleet.transport.tls_identity import create_context
+
+
+class Endpoint:
+    """One network, and the frame handler that records its events."""
+
+    def __init__(self, peer_id, paths, address, **options):
+        self.peer_id, self.paths, self.address = peer_id, paths, address
+        self.network = TlsNetwork(address, *paths, **options)
+        self.frames, self.closed = asyncio.Queue(), asyncio.Queue()
+
+    def on_frame(self, connection, header, payload):
+        if header == b"raise":
+            raise ValueError("handler bug")
+        self.frames.put_nowait((connection, bytes(header), payload))
+
+    def on_close(self, connection):
+        self.closed.put_nowait(connection)
+
+    async def dial(self, other):
+        return await self.network.connect(other.peer_id, other.address)
+
+    def dial_blocking(self, other):
+        """Return a blocking TLS socket, for tests that control the bytes on the stream."""
+        context = create_context(*self.paths, is_server=False)
+        return context.wrap_socket(socket.create_connection(("127.0.0.1", other.port), timeout=30))
+
+
+class Fleet:
+    def __init__(self, directory):
+        self.directory, self.authority = directory, CertificateAuthority.create(b"fleet")
+        self.endpoints, self.reservations = [], []
+
+    async def start_endpoint(self, host="127.0.0.1", issuer=None, **options):
+        peer_id = len(self.endpoints)
+        credentials = (issuer or self.authority).issue_credentials(peer_id)
+        paths = [self.directory / f"{peer_id}.{suffix}" for suffix in ("ca", "crt", "key")]
+        paths[0].write_bytes(self.authority.encode_certificate())
+        paths[1].write_bytes(credentials.encode_certificate())
+        paths[2].write_bytes(credentials.encode_key())
+        # A bound socket that does not listen keeps other processes from being assigned the port.
+        reservation = socket.socket(socket.AF_INET6 if host == "[::1]" else socket.AF_INET)
+        self.reservations.append(reservation)
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("::1" if host == "[::1]" else "127.0.0.1", 0))
+        port = reservation.getsockname()[1]
+        endpoint = Endpoint(peer_id, paths, f"{host}:{port}", **options)
+        endpoint.port = port
+        self.endpoints.append(endpoint)
+        await endpoint.network.listen(endpoint)
+        return endpoint
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    return Fleet(tmp_path)
+
+
+def run_on_uvloop(test):
+    @functools.wraps(test)
+    def run_test(fleet, **arguments):
+        async def run_and_close():
+            loop_errors = []
+            asyncio.get_running_loop().set_exception_handler(lambda _, context: loop_errors.append(context))
+            try:
+                async with asyncio.timeout(60):
+                    await test(fleet, **arguments)
+            finally:
+                for endpoint in fleet.endpoints:
+                    endpoint.network.close()
+                for reservation in fleet.reservations:
+                    reservation.close()
+            await asyncio.sleep(0)
+            assert not loop_errors
+
+        uvloop.run(run_and_close())
+
+    return run_test
+
+
+async def wait_until(predicate):
+    while not predicate():
+        await asyncio.sleep(0.005)
+
+
+def count_descriptors():
+    return len(os.listdir("/proc/self/fd"))
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost", "[::1]", "*"])
+@run_on_uvloop
+async def test_frames_sent_right_after_connect_arrive_and_are_answered(fleet, host):
+    if host == "[::1]" and not socket.has_dualstack_ipv6():
+        pytest.skip("this machine has no IPv6")
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint(host)
+    outbound = await client.network.connect(1, server.address.replace("*", "127.0.0.1"))
+    outbound.send(b"request", b"payload")
+    inbound, *frame = await server.frames.get()
+    assert (inbound.peer_id, outbound.peer_id, frame) == (0, 1, [b"request", b"payload"])
+    inbound.send(b"reply")
+    assert await client.frames.get() == (outbound, b"reply", b"")
+
+
+@run_on_uvloop
+async def test_concurrent_connections_keep_order_and_content(fleet):
+    server = await fleet.start_endpoint()
+    generator = random.Random(1)
+    sizes = [0, 1, 50, 16375, 16376, 16377, 16384, 16385, 300_000]
+    expected = {}
+    for connection in [await (await fleet.start_endpoint()).dial(server) for _ in range(3)]:
+        frames = [tuple(generator.randbytes(generator.choice(sizes)) for _ in range(2)) for _ in range(60)]
+        frames.append((b"largest", generator.randbytes(MAX_PAYLOAD_BYTES)))
+        expected[len(expected) + 1] = frames
+        for header, payload in frames:
+            connection.send(header, memoryview(payload))
+    received = {peer_id: [] for peer_id in expected}
+    for _ in range(3 * 61):
+        connection, header, payload = await server.frames.get()
+        received[connection.peer_id].append((header, payload))
+    assert received == expected
+
+
+@run_on_uvloop
+async def test_wrong_peer_id_is_refused(fleet):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    with pytest.raises(OSError, match="certificate of peer 1, not 7"):
+        await client.network.connect(7, server.address)
+    assert client.closed.empty()
+
+
+@run_on_uvloop
+async def test_peer_of_another_fleet_is_refused_in_both_directions(fleet, caplog):
+    member = await fleet.start_endpoint()
+    stranger = await fleet.start_endpoint(issuer=CertificateAuthority.create(b"fleet"))
+    connection = await stranger.dial(member)  # TLS 1.3 verifies the client after its handshake ends.
+    connection.send(b"request")
+    assert await stranger.closed.get() is connection
+    assert "refused 127.0.0.1" in caplog.text
+    with pytest.raises(ssl.SSLCertVerificationError):
+        await member.dial(stranger)
+    assert member.frames.empty() and member.closed.empty()
+
+
+@pytest.mark.parametrize("defect", ["no certificate", "TLS 1.2"])
+@run_on_uvloop
+async def test_client_without_mutual_tls_13_reads_nothing(fleet, defect):
+    server = await fleet.start_endpoint()
+    context = ssl.create_default_context(cafile=server.paths[0])
+    context.check_hostname = False
+    context.verify_flags = ssl.VERIFY_DEFAULT
+    if defect == "TLS 1.2":
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.load_cert_chain(*server.paths[1:])
+
+    def read_preamble():
+        with context.wrap_socket(socket.create_connection(("127.0.0.1", server.port), timeout=30)) as client:
+            return client.recv(100)
+
+    with pytest.raises(ssl.SSLError, match="alert"):
+        await asyncio.to_thread(read_preamble)
+    assert server.closed.empty()
+
+
+@pytest.mark.parametrize(
+    ("stream", "expected_log"),
+    [
+        (
+            encode_preamble(99) + encode_prefix(0, 0),
+            f"version 99 and this peer uses wire version {WIRE_VERSION}",
+        ),
+        (encode_preamble() + struct.pack("<II", 0, 2**31), "exceeds the limit"),
+        (encode_preamble() + encode_prefix(5, 0) + b"raise" + encode_prefix(0, 0), "handler bug"),
+    ],
+    ids=["version", "size", "handler"],
+)
+@run_on_uvloop
+async def test_bad_stream_closes_the_connection_and_logs_the_cause(fleet, caplog, stream, expected_log):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    with await asyncio.to_thread(client.dial_blocking, server) as tls_socket:
+        tls_socket.sendall(stream)
+        await server.closed.get()
+        assert tls_socket.recv(100) == encode_preamble()
+    assert expected_log in caplog.text and "peer 0" in caplog.text
+    assert server.frames.empty()
+
+
+@run_on_uvloop
+async def test_reset_behind_unread_frames_is_reported(fleet):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    with await asyncio.to_thread(client.dial_blocking, server) as tls_socket:
+        await asyncio.to_thread(tls_socket.recv, 100)
+        tls_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        tls_socket.sendall(encode_preamble())
+        for _ in range(200):  # More records than one callback reads.
+            tls_socket.sendall(encode_prefix(1, 0) + b"x")
+        # Blocks the event loop on purpose, until the receiver's kernel has acknowledged every frame.
+        while struct.unpack("i", fcntl.ioctl(tls_socket, termios.TIOCOUTQ, bytes(4)))[0]:
+            time.sleep(0.005)
+        tls_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    await server.closed.get()
+    assert server.frames.qsize() == 200
+
+
+@run_on_uvloop
+async def test_drain_waits_for_the_receiver_and_overflow_closes(fleet, caplog):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    payload = bytes(MAX_PAYLOAD_BYTES)
+    with await asyncio.to_thread(client.dial_blocking, server) as tls_socket:
+        tls_socket.sendall(encode_preamble() + encode_prefix(0, 0))
+        connection, _, _ = await server.frames.get()
+        connection.send(b"", payload[: 2**20])  # Fits a default send buffer, but not TCP_NOTSENT_LOWAT.
+        drain = asyncio.create_task(connection.drain())
+        assert not (await asyncio.wait([drain], timeout=0.2))[0]
+        with tls_socket.makefile("rb") as reader:
+            await asyncio.to_thread(reader.read, 16 + 2**20)
+        await drain
+
+        for _ in range(MAX_SEND_QUEUE_BYTES // len(payload) - 1):
+            connection.send(b"", payload)
+        drain = asyncio.create_task(connection.drain())
+        await asyncio.sleep(0)
+        assert server.closed.empty() and not drain.done()
+        for _ in range(5):
+            connection.send(b"", payload)
+        await drain
+        assert await server.closed.get() is connection
+    assert "send queue exceeds" in caplog.text
+
+
+@run_on_uvloop
+async def test_close_is_reported_once_and_never_synchronously(fleet, caplog):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    connection = await client.dial(server)
+    connection.send(b"request")
+    await server.frames.get()
+    connection.close()
+    connection.close()
+    connection.send(b"ignored")
+    assert client.closed.empty()
+    await connection.drain()
+    await server.closed.get()
+    assert client.closed.qsize() == 1 and server.frames.empty()
+    assert not caplog.records
+
+
+@run_on_uvloop
+async def test_oversized_send_closes_without_raising(fleet):
+    connection = await (await fleet.start_endpoint()).dial(await fleet.start_endpoint())
+    connection.send(b"", bytes(MAX_PAYLOAD_BYTES + 1))
+    assert await fleet.endpoints[0].closed.get() is connection
+
+
+@run_on_uvloop
+async def test_inbound_limit_is_enforced_and_released(fleet):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint(max_inbound_connections=1)
+    first = await client.dial(server)
+    first.send(b"request")
+    await server.frames.get()
+    with pytest.raises(OSError):
+        await client.dial(server)
+    first.close()
+    await server.closed.get()
+    assert (await client.dial(server)).peer_id == 1
+
+
+@run_on_uvloop
+async def test_silent_client_is_disconnected_after_the_handshake_timeout(fleet, caplog):
+    server = await fleet.start_endpoint(handshake_timeout=0.05)
+    reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
+    assert await reader.read() == b""
+    writer.close()
+    assert "handshake took over 0.05 s" in caplog.text
+
+
+@run_on_uvloop
+async def test_cancelled_and_refused_connects_leak_no_descriptors(fleet):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    descriptor_count = count_descriptors()
+    for step_count in range(25):
+        task = asyncio.create_task(client.dial(server))
+        for _ in range(step_count):
+            await asyncio.sleep(0)
+        task.cancel()
+        (result,) = await asyncio.gather(task, return_exceptions=True)
+        if not isinstance(result, asyncio.CancelledError):
+            result.close()
+    server.network.close()
+    with pytest.raises(ConnectionRefusedError):
+        await client.dial(server)
+    with pytest.raises(OSError, match="not HOST:PORT"):
+        await client.network.connect(1, "no-port")
+    await wait_until(lambda: count_descriptors() < descriptor_count)
+
+
+@run_on_uvloop
+async def test_port_is_exclusive_but_reusable_after_close(fleet):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    (await client.dial(server)).send(b"request")
+    await server.frames.get()
+    with pytest.raises(ConfigurationError, match=f"cannot listen on {server.address}"):
+        await TlsNetwork(server.address, *server.paths).listen(server)
+    server.network.close()
+    await client.closed.get()
+    server.network = TlsNetwork(server.address, *server.paths)
+    await server.network.listen(server)
+    assert (await client.dial(server)).peer_id == 1
+
+
+def test_missing_credentials_name_the_file(tmp_path):
+    with pytest.raises(ConfigurationError, match=r"ca\.crt"):
+        TlsNetwork("127.0.0.1:1", tmp_path / "ca.crt", tmp_path / "peer.crt", tmp_path / "peer.key")
