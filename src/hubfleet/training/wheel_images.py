@@ -45,9 +45,9 @@ class SiteProfile:
         rotation = int(number[0]) if number else int(generator.integers(len(_DEFECT_MIX)))
         return cls(
             exposure=generator.uniform(0.6, 1.4),
-            light_gradient=(generator.uniform(-0.2, 0.2), generator.uniform(-0.2, 0.2)),
-            camera_offset=(generator.uniform(-0.03, 0.03), generator.uniform(-0.03, 0.03)),
-            zoom=generator.uniform(0.97, 1.03),
+            light_gradient=(generator.uniform(-0.12, 0.12), generator.uniform(-0.12, 0.12)),
+            camera_offset=(generator.uniform(-0.02, 0.02), generator.uniform(-0.02, 0.02)),
+            zoom=generator.uniform(0.98, 1.02),
             noise_level=generator.uniform(0.03, 0.08),
             class_probabilities=(1 - DEFECT_RATE, *(DEFECT_RATE * np.roll(_DEFECT_MIX, rotation)).tolist()),
         )
@@ -62,8 +62,10 @@ class SiteProfile:
             return generator.uniform(low, high, (len(labels), 1, 1)).astype(np.float32)
 
         axis = np.linspace(-1.05, 1.05, size, dtype=np.float32)
-        x = axis * self.zoom + self.camera_offset[0] + draw_uniform(-0.03, 0.03)
-        y = axis[:, None] * self.zoom + self.camera_offset[1] + draw_uniform(-0.03, 0.03)
+        # Each image varies about as much as sites differ, so that a few sites generalize to unseen ones.
+        zoom = self.zoom + draw_uniform(-0.02, 0.02)
+        x = axis * zoom + self.camera_offset[0] + draw_uniform(-0.03, 0.03)
+        y = axis[:, None] * zoom + self.camera_offset[1] + draw_uniform(-0.03, 0.03)
         images = _render_wheel(np.sqrt(x * x + y * y))
 
         distance, length, width, brightness = _DEFECT_SHAPES[labels].T[:, :, None, None]
@@ -73,7 +75,8 @@ class SiteProfile:
         exponent = np.minimum(radial * radial + tangential * tangential, 30)  # avoids slow subnormal values
         images += brightness * draw_uniform(0.7, 1.3) * np.exp(-exponent)
 
-        images *= self.exposure * (1 + self.light_gradient[0] * x + self.light_gradient[1] * y)
+        slope_x, slope_y = (slope + draw_uniform(-0.12, 0.12) for slope in self.light_gradient)
+        images *= self.exposure * (1 + slope_x * x + slope_y * y)
         images += self.noise_level * generator.standard_normal(images.shape, np.float32)
         reference = _render_wheel(np.sqrt(axis * axis + axis[:, None] ** 2))
         images *= reference.mean() / images.mean(axis=(1, 2), keepdims=True)
