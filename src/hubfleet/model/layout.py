@@ -223,11 +223,8 @@ def _check_tensor(segment: _Segment, shape: tuple[int, ...], dtype: DType) -> No
         raise InvalidUpdateError(
             f"tensor {segment.tensor.name!r} has shape {shape}, expected {segment.tensor.shape}"
         )
-    if segment.is_float:
-        is_compatible = is_float_dtype(dtype)
-    else:
-        is_compatible = dtype.kind in "iu" or dtype == segment.tensor.dtype
-    if not is_compatible:
+    is_same_kind = is_float_dtype(dtype) if segment.is_float else dtype.kind in "iu"
+    if not (is_same_kind or dtype == segment.tensor.dtype):
         raise _create_dtype_error(segment, dtype)
 
 

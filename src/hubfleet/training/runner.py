@@ -100,13 +100,13 @@ class TrainingRunner:
         return False
 
     def _delay_restart(self, error: TrainerError) -> None:
-        self._report_error(f"the trainer failed: {error}")
+        self._report_error(str(error))
         self._restart_time = asyncio.get_running_loop().time() + self._restart_delay
         self._restart_delay = min(2 * self._restart_delay, MAX_RESTART_DELAY_SECONDS)
 
     def _report_error(self, message: str) -> None:
         self.error = message
-        _logger.error("%s", message)
+        _logger.error("training failed: %s", message)
 
 
 async def _retry_while_unavailable(call: Callable[[], Awaitable[_Result]]) -> _Result:

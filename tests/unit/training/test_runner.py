@@ -9,6 +9,7 @@ import numpy as np
 import psutil
 import pytest
 import uvloop
+from threadpoolctl import threadpool_limits
 
 from hubfleet.errors import ConfigurationError, ConflictError, UnavailableError
 from hubfleet.model.files import encode_weights
@@ -236,7 +237,8 @@ def test_built_in_trainer_allocates_about_one_model(spec):
         assert 0 < peer.layout.measure_norm(vector) < 10
         assert peak_size < 1.5 * len(peer.model)
 
-    uvloop.run(run_scenario())
+    with threadpool_limits(1):
+        uvloop.run(run_scenario())
 
 
 @pytest.mark.parametrize("settings", [{"fit_timeout": 0}, {"memory_limit_mb": "1 GB"}])
