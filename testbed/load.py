@@ -2,6 +2,7 @@
 
 import math
 import random
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
@@ -54,10 +55,10 @@ class ApiLoad:
 
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
+        self._threads: list[threading.Thread] = []
 
     def start(self, state: RunState) -> None:
-        for name in state.fleet.names:
-            state.start_thread(self._run_client, state, name)
+        self._threads = [state.start_thread(self._run_client, state, name) for name in state.fleet.names]
 
     def _compute_coordinate(self, peer_index: int, peer_count: int, base_round: int) -> int:
         return (base_round * peer_count + peer_index) % self._scenario.fleet.parameter_count
@@ -95,7 +96,8 @@ class ApiLoad:
                 return
 
     def update_submissions(self, state: RunState) -> None:
-        pass  # The clients record them.
+        for thread in self._threads:  # A request in flight may still be acknowledged.
+            thread.join()
 
     def read_timelines(self, history: History) -> dict[str, PeerTimeline]:
         timelines = {

@@ -9,7 +9,7 @@ from contextlib import suppress
 import msgspec
 
 from hubfleet.audit.checks import MIN_COPY_COUNT, RoundClaim
-from hubfleet.errors import UnavailableError
+from hubfleet.errors import NotFoundError, UnavailableError
 from testbed.history import Sample
 from testbed.run_state import RunState
 
@@ -75,7 +75,7 @@ class Monitor:
         if is_new_in_site and (byte_count := state.fleet.network.read_byte_count(site)):
             history.byte_counts[site][status.round] = byte_count
         if len(state.fleet.names) <= MAX_PEERS_FOR_RECORD_CLAIMS:
-            with suppress(UnavailableError):
+            with suppress(UnavailableError, NotFoundError):  # The peer may have restarted meanwhile.
                 view = state.fleet.clients[name].get_round(status.round)
                 history.claims.append(RoundClaim(name, view.round, view.model_hash, view.record_hash))
 
