@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Collection
-from typing import Annotated
 
 import msgspec
 from aiohttp import web
@@ -11,17 +10,9 @@ from hubfleet.api.schema import MAX_WAIT_SECONDS, BadRequestError
 from hubfleet.errors import HubfleetError
 
 MAX_ROUND_NUMBER = 2**48
-MAX_METRIC_COUNT = 32
-MAX_METRIC_NAME_LENGTH = 64
 
 _INTEGER_PATTERN = re.compile(r"-?[0-9]{1,40}")
 _SECONDS_PATTERN = re.compile(r"[0-9]{1,10}(\.[0-9]{1,20})?")
-_metrics_decoder = msgspec.json.Decoder(
-    Annotated[
-        dict[Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_METRIC_NAME_LENGTH)], float],
-        msgspec.Meta(max_length=MAX_METRIC_COUNT),
-    ]
-)
 
 
 def read_query(request: web.Request, known_names: Collection[str]) -> dict[str, str]:
@@ -57,7 +48,6 @@ def parse_wait_seconds(text: str) -> float:
 
 def parse_metrics(text: str) -> dict[str, float]:
     try:
-        metrics: dict[str, float] = _metrics_decoder.decode(text)
+        return msgspec.json.decode(text, type=dict[str, float])
     except (msgspec.DecodeError, UnicodeError) as error:
         raise BadRequestError(f"metrics must be a JSON object of finite numbers: {error}") from None
-    return metrics

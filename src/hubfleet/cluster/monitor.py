@@ -13,7 +13,7 @@ from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import HubfleetError, NotFoundError, UnavailableError
 from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
-from hubfleet.runtime.tasks import Signal, TaskOwner
+from hubfleet.runtime.tasks import Signal, run_concurrently
 
 _LONG_POLL_SECONDS = 20
 _RETRY_DELAY_SECONDS = 0.25
@@ -52,19 +52,18 @@ class FleetMonitor:
         connector = aiohttp.TCPConnector(limit=0)
         timeout = aiohttp.ClientTimeout(total=3 * _LONG_POLL_SECONDS)
         async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
-            tasks = TaskOwner()
-            for name in self._group.peer_directories:
-                tasks.spawn(self._follow_peer(session, name))
-            report_task = tasks.spawn(self._report_rounds(start_round, round_count))
-            owner_task = asyncio.create_task(tasks.run())
+            followers = [self._follow_peer(session, name) for name in self._group.peer_directories]
+            tasks = (
+                asyncio.create_task(run_concurrently(followers)),
+                asyncio.create_task(self._report_rounds(start_round, round_count)),
+            )
             try:
-                finished, _ = await asyncio.wait(
-                    (report_task, owner_task), return_when=asyncio.FIRST_COMPLETED
-                )
+                finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 finished.pop().result()
             finally:
-                owner_task.cancel()
-                await asyncio.gather(owner_task, return_exceptions=True)
+                for task in tasks:
+                    task.cancel()
+                await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _report_rounds(self, start_round: int | None, round_count: int | None) -> None:
         if start_round is None:

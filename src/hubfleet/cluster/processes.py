@@ -203,10 +203,14 @@ def _request_kill_on_parent_exit(parent_pid: int) -> None:
 
 
 def _redirect_output(log_path: Path | None) -> None:
-    """Send stdout and stderr to log_path or to stderr, and close every other inherited descriptor."""
-    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    """Send stdout and stderr to log_path or to stderr, and release every other inherited file."""
+    null_descriptor = os.open(os.devnull, os.O_RDWR)
+    os.dup2(null_descriptor, 0)
     if log_path is not None:
         os.dup2(os.open(log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), 2)
     os.dup2(2, 1)
-    os.closerange(3, os.sysconf("SC_OPEN_MAX"))
+    # Replaced, not closed: an inherited object that closes its descriptor later must not hit a reused number.
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        if descriptor > 2 and descriptor != null_descriptor:
+            os.dup2(null_descriptor, descriptor, inheritable=False)
     sys.stdout = sys.stderr = os.fdopen(2, "w", buffering=1, errors="backslashreplace", closefd=False)
