@@ -15,7 +15,8 @@ from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.tasks import Signal, run_concurrently
 
-_LONG_POLL_SECONDS = 20
+_MAX_LONG_POLL_SECONDS = 20
+_IDLE_REQUESTS_PER_SECOND = 20
 _RETRY_DELAY_SECONDS = 0.25
 
 
@@ -50,7 +51,7 @@ class FleetMonitor:
         too few peers run to commit a round, or if two peers report different models for one round.
         """
         connector = aiohttp.TCPConnector(limit=0)
-        timeout = aiohttp.ClientTimeout(total=3 * _LONG_POLL_SECONDS)
+        timeout = aiohttp.ClientTimeout(total=3 * _MAX_LONG_POLL_SECONDS)
         async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
             followers = [self._follow_peer(session, name) for name in self._group.peer_directories]
             tasks = (
@@ -86,7 +87,7 @@ class FleetMonitor:
         while True:
             names = list(self._held_rounds)
             client = Client.from_peer_directory(
-                self._group.peer_directories[names[peer_index % len(names)]], _LONG_POLL_SECONDS
+                self._group.peer_directories[names[peer_index % len(names)]], _MAX_LONG_POLL_SECONDS
             )
             try:
                 return await asyncio.to_thread(client.get_round, round_number)
@@ -96,8 +97,10 @@ class FleetMonitor:
 
     async def _follow_peer(self, session: aiohttp.ClientSession, name: str) -> None:
         url = f"http://{PeerDirectory(self._group.peer_directories[name]).config.api_address}/v1/status"
+        # A trainer error is seen only when a long poll ends, so a small fleet has short ones.
+        wait_seconds = min(_MAX_LONG_POLL_SECONDS, 1 + len(self._held_rounds) // _IDLE_REQUESTS_PER_SECOND)
         while self._group.is_running(name):
-            query = {"min_round": self._held_rounds[name] + 1, "wait": _LONG_POLL_SECONDS}
+            query = {"min_round": self._held_rounds[name] + 1, "wait": wait_seconds}
             try:
                 async with session.get(url, params=query, raise_for_status=True) as response:
                     status = msgspec.json.decode(await response.read(), type=Status)
