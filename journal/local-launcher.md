@@ -36,5 +36,5 @@ The benchmark avoids even those requests. Each peer appends the time of each han
 records say afterwards which round included which update.
 
 Verification uses a tolerance per weight, proportional to its size. One tolerance for the whole model would have to cover
-the rounding of the largest weight, about 3e-8, and the smallest of 4,000 updates moves a weight by about 1e-8. A test
+the rounding of the largest weight, about 2e-8, and the smallest of 4,000 updates moves a weight by about 1e-8. A test
 checks that dropping or doubling that update is found.
