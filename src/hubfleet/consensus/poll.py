@@ -18,6 +18,7 @@ from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Message
 
 ECHO_DELAY = 0.01
+MAX_KNOWN_POLL_COUNT = 1024
 
 
 class PollResult(Message, frozen=True):
@@ -90,6 +91,7 @@ class Poller:
         self._nonce = context.rng.getrandbits(63)
         self._poll: Poll | None = None
         self._heard_time = -float("inf")
+        self._sequences: dict[int, int] = {}  # The latest message of each poll, so that none floods twice.
         self._own_id: int | None = None
         self._generation = _Generation(0, frozenset())
         self._next_nonces: set[int] = set()
@@ -137,6 +139,9 @@ class Poller:
                     return
                 await self.changed.wait(2 * ECHO_DELAY)  # Lets the nonces of the slower peers arrive.
                 if self._has_quorum():
+                    # The ledger that the answers were counted against is an answer too (see spec/).
+                    generation.committed_round = context.ledger.round
+                    generation.highest_round = max(generation.highest_round, context.ledger.round)
                     result = PollResult(
                         generation.committed_round, generation.highest_round, generation.nonces
                     )
@@ -153,13 +158,18 @@ class Poller:
         return ledger.round >= generation.committed_round and ledger.roster.is_quorum(answered)
 
     def _on_poll(self, channel: Channel, poll: Poll) -> None:
-        known = self._poll
-        if channel not in self._links.channels:
+        if channel not in self._links.channels or poll.sequence <= self._sequences.get(poll.id, 0):
             return
-        if known and poll.id == known.id:
-            if poll.sequence <= known.sequence:
-                return
-        elif known and poll.id < known.id and (self._is_poll_running() or poll.generation == 0):
+        self._sequences[poll.id] = poll.sequence
+        if len(self._sequences) > MAX_KNOWN_POLL_COUNT:
+            del self._sequences[next(iter(self._sequences))]
+        known = self._poll
+        if (
+            known
+            and poll.id != known.id
+            and self._is_poll_running()
+            and (poll.id < known.id or poll.generation == 0)
+        ):
             self._take_result(poll)
             return
         self._own_id = None
@@ -173,6 +183,7 @@ class Poller:
 
     def _accept(self, parent: Channel | None, poll: Poll) -> None:
         self._poll, self._heard_time, self._echo_path.parent = poll, get_time(), parent
+        self._sequences[poll.id] = poll.sequence
         self._links.broadcast(poll, skipped=parent)
         self._take_result(poll)
         if poll.generation == 0:

@@ -82,11 +82,11 @@ class Recovery:
         if result is None or ledger.round < result.committed_round:
             return
         if not self.is_polled:
-            self.is_polled, self._polled_time = True, get_time()
             if state.is_unused and has_bit(ledger.started, self._context.peer_id):
-                state.set_fence(
-                    "the provisioning bundle is unused, but the ledger shows this peer as started"
-                )
+                # The poll may have counted this peer's own answer, so H must come from a new one.
+                self.set_fence("the provisioning bundle is unused, but the ledger shows this peer as started")
+                return
+            self.is_polled, self._polled_time = True, get_time()
             state.is_unused = False
             # A stored H stands: the peer has not acted since, and a new H at each restart could keep it fenced.
             if state.fence and state.fence.highest_round is None:

@@ -105,6 +105,12 @@ class Peer:
         pulse = parts.follower.pulse if parts.follower.is_live else None
         hubs = list(pulse.hubs if pulse else parts.elevator.current.hubs if self._is_started else ())
         coordinator = pulse.coordinator if pulse else next(iter(hubs), None)
+        heard_counts = [1 + len(parts.links.get_peer_ids())]
+        if pulse:
+            # A new ballot's roll call takes a moment, and until then the last one is the better estimate.
+            heard_counts.append(
+                pulse.heard_peer_count if pulse.sequence > 3 else context.ledger.record.present.bit_count()
+            )
         roles = {"coordinator": coordinator == context.peer_id, "hub": context.peer_id in hubs}
         return StatusView(
             peer=context.member.name,
@@ -123,7 +129,7 @@ class Peer:
             storage_error=parts.state.storage_error,
             peer_count=len(context.roster.members),
             quorum_size=context.roster.quorum_size,
-            heard_peer_count=max(pulse.heard_peer_count if pulse else 0, 1 + len(parts.links.get_peer_ids())),
+            heard_peer_count=max(heard_counts),
         )
 
     def get_overlay(self) -> OverlayView:

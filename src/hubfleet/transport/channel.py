@@ -103,6 +103,8 @@ class Channel:
         self._pending[request_id] = future = loop.create_future()
         hard_deadline = loop.time() + HARD_TIMEOUT_FACTOR * timeout
 
+        timer: asyncio.TimerHandle
+
         def check_timeout() -> None:
             nonlocal timer
             remaining = min(self.received_time + timeout, hard_deadline) - loop.time()
