@@ -19,13 +19,14 @@ from simulator.loop import Scheduler, VirtualLoop
 from simulator.network import VirtualNetwork
 
 TENSOR_NAME = "weights"
+MAX_EVENTS_PER_PEER_SECOND = 10_000
 
 
 class Fleet:
     def __init__(self, config: FleetConfig, seed: int, timeline: TextIO | None) -> None:
         self.config = config
         self.settings = config.settings
-        self.scheduler = Scheduler()
+        self.scheduler = Scheduler(MAX_EVENTS_PER_PEER_SECOND * config.peer_count)
         self.history = History()
         self.last_fault_time = 0.0
         self.start_callbacks: list[Callable[[Host], None]] = []

@@ -28,13 +28,17 @@ _set_running_loop = asyncio._set_running_loop
 class Scheduler:
     """The global clock and event queue. Events with equal times run in the order of scheduling."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_events_per_second: int = 1_000_000) -> None:
+        """More than max_events_per_second in one virtual second is a violation, which bounds memory."""
         self.now = 0.0
         self.step_count = 0
         self.violation: Violation | None = None
         self.runnable_loops: deque[VirtualLoop] = deque()
         self._events: list[tuple[float, int, Callable[..., object], tuple[Any, ...]]] = []
         self._sequence = itertools.count()
+        self._max_events_per_second = max_events_per_second
+        self._event_count = 0
+        self._count_start_time = 0.0
 
     def call_at(self, time: float, function: Callable[..., object], *args: Any) -> None:
         heappush(self._events, (time, next(self._sequence), function, args))
@@ -60,9 +64,17 @@ class Scheduler:
                     break
                 self.now, _, function, args = heappop(events)
                 function(*args)
+                self._event_count += 1
+                if self._event_count == self._max_events_per_second:
+                    self._check_event_rate()
         finally:
             _set_running_loop(None)
         self.now = max(self.now, deadline)
+
+    def _check_event_rate(self) -> None:
+        if (seconds := self.now - self._count_start_time) < 1.0:
+            self.report_violation("livelock", f"{self._event_count} frames and timers in {seconds:.3f} s")
+        self._event_count, self._count_start_time = 0, self.now
 
 
 class Handle:

@@ -46,6 +46,7 @@ class Simulation(Fleet):
         self._collection_step_count = 0
 
     def __enter__(self) -> Self:
+        gc.collect()  # Frees the previous simulation of this process.
         self._exit_stack.enter_context(capture_logs(self, self._log_level))
         # A collection can report an unretrieved exception, so it must happen at reproducible points.
         if gc.isenabled():
@@ -106,7 +107,7 @@ class Simulation(Fleet):
         """Heal every fault, require progress and convergence, and audit the whole history."""
         self.record_event("scenario", "the healed phase begins")
         self.heal_all()
-        self.wait_for_round(self.history.latest_round + 1)
+        self.wait_for_round(self.history.latest_round + 2)
         self.workload.is_submitting = False
         self.wait_for_round(self.history.latest_round, self.hosts)
         self._wait_for_convergence()

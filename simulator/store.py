@@ -12,7 +12,6 @@ STATE_PATH = "state"
 
 _ROUND_DIRECTORIES = ("rounds", "archive")
 _MODEL_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})-([0-9a-f]{64})\.safetensors")
-_RECORD_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})\.record")
 
 
 def get_model_paths(round_number: int, model_hash: str) -> list[str]:
@@ -31,11 +30,6 @@ def parse_model_path(path: str) -> tuple[int, str] | None:
     """Return the round number and the model hash in path, or None if it is not a model file."""
     match = _MODEL_PATH_PATTERN.fullmatch(path)
     return (int(match[1]), match[2]) if match else None
-
-
-def parse_record_path(path: str) -> int | None:
-    match = _RECORD_PATH_PATTERN.fullmatch(path)
-    return int(match[1]) if match else None
 
 
 def has_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bool:

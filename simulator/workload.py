@@ -2,11 +2,12 @@
 
 import asyncio
 import itertools
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
 
-from hubfleet.errors import ConflictError, InvalidUpdateError, UnavailableError
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from simulator.checkers.p3_exactly_once import ExactlyOnceChecker
 from simulator.fleet import Fleet
 from simulator.history import Submission
@@ -98,7 +99,15 @@ class Workload:
         except UnavailableError:
             return False
         except (ConflictError, InvalidUpdateError) as error:
-            self._checker.check_refusal(host, submission, error)
+            self._checker.check_refusal(host, submission, error, await self._find_decided_round(host))
         else:
-            self._checker.check_acknowledgement(submission, update_id)
+            self._checker.check_acknowledgement(submission, update_id, await self._find_decided_round(host))
         return True
+
+    async def _find_decided_round(self, host: Host) -> int:
+        """A peer can know that a round is committed before any peer has stored and reported the commit."""
+        round_number = self._fleet.history.latest_round
+        with suppress(NotFoundError, UnavailableError):
+            while True:
+                round_number = (await host.peer.get_round(round_number + 1)).round
+        return round_number

@@ -24,7 +24,7 @@ class Acknowledgement:
     submission: Submission
     time: float
     decided_round: int
-    """The latest round known to any peer at the time."""
+    """The latest round that was saved, or that the acknowledging peer knew to be committed."""
     damage_counts: dict[Host, int]
     """The hosts that had stored a copy, and their damage_count at the time. -1 if it was destroyed."""
     missed_rounds: tuple[int, ...] = ()
@@ -44,11 +44,9 @@ class ExactlyOnceChecker(Checker):
         self._included_ids: dict[tuple[str, int], str] = {}
         self._rejection_reasons: dict[str, str] = {}
         self._unsettled: dict[str, Acknowledgement] = {}
-        self._recorded_round = 0
         self._weights = np.zeros(fleet.config.coordinate_count)
-        fleet.durable_callbacks.append(self._track_records)
 
-    def check_acknowledgement(self, submission: Submission, update_id: str) -> None:
+    def check_acknowledgement(self, submission: Submission, update_id: str, decided_round: int) -> None:
         if submission.update_id not in (None, update_id):
             self.report_violation(f"the retry of {submission} returned another id, {update_id}")
         submission.update_id = update_id
@@ -62,17 +60,17 @@ class ExactlyOnceChecker(Checker):
             for host in self.fleet.hosts
             if path in host.synced_paths
         }
-        acknowledgement = Acknowledgement(
-            submission, self.fleet.now, self._get_decided_round(), damage_counts
-        )
+        acknowledgement = Acknowledgement(submission, self.fleet.now, decided_round, damage_counts)
         self.acknowledgements[update_id] = self._unsettled[update_id] = acknowledgement
 
-    def check_refusal(self, host: Host, submission: Submission, error: HubfleetError) -> None:
+    def check_refusal(
+        self, host: Host, submission: Submission, error: HubfleetError, decided_round: int
+    ) -> None:
         if isinstance(error, ConflictError):
             is_justified = len(self.history.submissions[submission.peer, submission.base_round]) > 1
         else:
             is_in_future = submission.base_round > host.reported_round
-            is_justified = is_in_future or self._get_decided_round() + 1 >= self._get_last_round(submission)
+            is_justified = is_in_future or decided_round >= self._get_last_round(submission)
         if not is_justified:
             self.report_violation(f"the valid {submission} was refused: {error!r}")
 
@@ -183,9 +181,3 @@ class ExactlyOnceChecker(Checker):
     def _get_last_round(self, submission: Submission) -> int:
         """Return the last round that can include submission."""
         return submission.base_round + 1 + self.fleet.settings.max_staleness
-
-    def _get_decided_round(self) -> int:
-        return max(self._recorded_round, self.history.latest_round)
-
-    def _track_records(self, host: Host, path: str) -> None:
-        self._recorded_round = max(self._recorded_round, store.parse_record_path(path) or 0)
