@@ -42,9 +42,8 @@ def build_blocked_pairs(
     if not others:
         return set()
     if shape == "two_sites":
-        pairs = {(min(side), rng.choice(others))}
-    else:
-        pairs = set(itertools.product(side, others))
+        side, others = [min(side)], [rng.choice(others)]
+    pairs = set(itertools.product(side, others))
     if shape == "three_way":
         pairs.update(itertools.product(others[::2], others[1::2]))
     return pairs if shape == "one_way" else pairs | {(b, a) for a, b in pairs}

@@ -3,8 +3,8 @@
     site [eth0] -- [lan] modem [wan] -- bridge "wan" (partitions)            \\  the switch namespace,
     site [api]  ----------------------- bridge "api" (unshaped, not counted) /  where the harness runs
 
-The modem routes, so a packet has left its socket when it is queued. On the sender's own device, or behind a
-bridge, TCP small queues would keep a deep queue from filling. See journal/testbed.md.
+The modem routes, so a packet has left its socket when it is queued. On the sender's own device, TCP small
+queues would keep a deep queue from filling. See journal/testbed.md.
 """
 
 import itertools
