@@ -8,26 +8,34 @@ from hubfleet.transport.channel import Message
 
 
 class Submit(Message, frozen=True):
-    """The sender, a hub of the plan, holds the whole vector of manifest."""
+    """Every hub of the plan has its slice of manifest. Answered with the keys that keep it out, if any."""
 
     plan_id: int
     manifest: Manifest
 
 
 class Collector:
-    """Accepts each open key at most once, however often and by whomever it is submitted."""
+    """Accepts each open key at most once, however often and in whichever batches it is submitted."""
 
     def __init__(self, ledger: Ledger) -> None:
-        self.accepted: list[tuple[Manifest, int]] = []
-        """Each manifest with the hub that holds it."""
+        self.accepted: list[Manifest] = []
         self.contributors = 0
         self._ledger = ledger
-        self._taken: set[UpdateKey] = set()
+        self._owners: dict[UpdateKey, bytes] = {}
 
-    def add(self, manifest: Manifest, hub: int) -> None:
+    def add(self, manifest: Manifest) -> list[UpdateKey]:
+        """Accept manifest, or return the keys that are settled, invalid or in another accepted batch."""
         ledger = self._ledger
-        is_valid = all(ledger.settled.is_open(key) and key[0] in ledger.roster.by_id for key in manifest.keys)
-        if is_valid and manifest.base_round <= ledger.round and self._taken.isdisjoint(manifest.keys):
-            self.accepted.append((manifest, hub))
-            self._taken |= manifest.keys
+        conflicts = [
+            update.key
+            for update in manifest.updates
+            if not ledger.settled.is_open(update.key)
+            or update.peer not in ledger.roster.by_id
+            or update.base_round > ledger.round
+            or self._owners.get(update.key, manifest.id) != manifest.id
+        ]
+        if not conflicts and manifest.updates[0].key not in self._owners:
+            self.accepted.append(manifest)
+            self._owners.update(dict.fromkeys(manifest.keys, manifest.id))
             self.contributors |= make_bitmap(peer_id for peer_id, _ in manifest.keys)
+        return conflicts

@@ -1,35 +1,38 @@
-"""HEAL's data path: every holder of an unsettled update sends it whole to one hub of each plan."""
+"""Keeps a second copy of each of this peer's unsettled updates on a live peer, which also relays it."""
 
 import asyncio
 import logging
 
-from hubfleet.aggregation.collector import Submit
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
-from hubfleet.overlay.links import Links
-from hubfleet.overlay.plan import Plan, PlanBoard
-from hubfleet.runtime.tasks import Signal, run_concurrently
+from hubfleet.overlay.plan import PlanBoard
+from hubfleet.runtime.tasks import Signal, get_time
 
 logger = logging.getLogger(__name__)
 
 
 class Courier:
     def __init__(
-        self, context: PeerContext, links: Links, board: PlanBoard, inbox: Inbox, transfers: Transfers
+        self, context: PeerContext, board: PlanBoard, routes: Routes, inbox: Inbox, transfers: Transfers
     ) -> None:
         self.replicas: dict[Entry, int] = {}
-        """For each original that this peer has copied, the peer that confirmed the copy."""
+        """For each own update, the peer that last confirmed a durable copy."""
         self.changed = Signal(inbox.changed)
         self._context = context
-        self._links = links
         self._board = board
+        self._routes = routes
         self._inbox = inbox
         self._transfers = transfers
 
-    def list_likely_holders(self, peer_id: int, base_round: int) -> list[int]:
-        plan = self._board.plan
-        return [*(plan.hubs if plan else ()), *self._context.ledger.record.body.hubs]
+    def list_own(self) -> list[Entry]:
+        """Return this peer's unsettled updates, including those that are still being written."""
+        return [
+            entry
+            for entry in self._inbox.entries.values()
+            if entry.purpose == Purpose.ORIGINAL and entry.manifest.updates[0].peer == self._context.peer_id
+        ]
 
     async def run(self) -> None:
         tasks: dict[Entry, asyncio.Task[None]] = {}
@@ -37,46 +40,37 @@ class Courier:
             for entry in [item for item in tasks if not self._inbox.contains(item)]:
                 tasks.pop(entry).cancel()
                 self.replicas.pop(entry, None)
-            for entry in self._inbox.list_complete(Purpose.ORIGINAL):
-                if entry not in tasks:
-                    tasks[entry] = self._context.tasks.spawn(self._deliver(entry))
+            for entry in self.list_own():
+                if entry.is_complete and entry not in tasks:
+                    tasks[entry] = self._context.tasks.spawn(self._keep_copy(entry))
             await self._inbox.changed.wait()
 
-    async def _deliver(self, entry: Entry) -> None:
-        context, board = self._context, self._board
-        if board.plan is None:
-            await board.changed.wait(context.heartbeat_interval)
-        while True:
-            plan = board.plan
-            try:
-                await run_concurrently([self._copy(entry, plan), self._submit(entry, plan)])
-            except OSError as error:
-                logger.debug("delivering an update failed: %s", error)
-                if entry not in self.replicas:
-                    try:
-                        await self._copy(entry, None)
-                    except OSError as second_error:
-                        logger.debug("copying an update failed: %s", second_error)
-            if board.plan == plan:
-                await board.changed.wait(context.heartbeat_interval)
-
-    async def _copy(self, entry: Entry, plan: Plan | None) -> None:
+    async def _keep_copy(self, entry: Entry) -> None:
         context = self._context
-        owner = entry.manifest.updates[0].peer
-        needs_replica = owner == context.peer_id and entry not in self.replicas
-        hubs = [hub for hub in plan.hubs if hub != context.peer_id] if plan else []
-        if plan and hubs and (needs_replica or context.peer_id not in plan.hubs):
-            target = hubs[owner % len(hubs)]
-        elif needs_replica and (neighbours := self._links.get_peer_ids()):
-            target = context.rng.choice(neighbours)
-        else:
-            return
-        await self._transfers.push(entry, target, Purpose.ORIGINAL, entry.blocks, may_detour=True)
-        self.replicas[entry] = target
-        self.changed.notify()
+        if len(context.roster.by_site[context.member.site]) == 1:
+            # The copy leaves the site, and a hub can take it without a further hop.
+            await self._board.changed.wait_until(lambda: self._board.plan, context.heartbeat_interval)
+        while True:
+            holders = self._routes.list_holders(entry.manifest.base_round)
+            if not holders or not await self._keep_copy_on(entry, holders[0]):
+                await asyncio.sleep(
+                    context.heartbeat_interval / 100 if holders else context.heartbeat_interval / 4
+                )
 
-    async def _submit(self, entry: Entry, plan: Plan | None) -> None:
-        if plan and self._context.peer_id in plan.hubs:
-            await self._context.messenger.call(
-                plan.coordinator, Submit(plan.id, entry.manifest), bool, may_detour=True
-            )
+    async def _keep_copy_on(self, entry: Entry, holder: int) -> bool:
+        """Repeat the offer for as long as holder confirms it. Return whether it ever did."""
+        has_confirmed = False
+        while True:
+            start_time = get_time()
+            try:
+                await self._transfers.push(entry, holder, Purpose.ORIGINAL, entry.blocks)
+            except OSError as error:
+                logger.debug(
+                    "peer %d does not hold update %s: %s", holder, entry.manifest.updates[0].id, error
+                )
+                self._routes.suspect(holder, error, start_time)
+                return has_confirmed
+            if not has_confirmed:
+                has_confirmed, self.replicas[entry] = True, holder
+                self.changed.notify()
+            await asyncio.sleep(self._context.heartbeat_interval)

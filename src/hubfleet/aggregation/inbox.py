@@ -7,14 +7,15 @@ scratch/ without fsync.
 import asyncio
 import enum
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
 from hubfleet.context import PeerContext
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
-from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.durable import CorruptionError, publish_file, seal_value, unseal_value
 
 logger = logging.getLogger(__name__)
@@ -26,6 +27,9 @@ SWEEP_HEARTBEATS = 10
 
 class Purpose(enum.IntEnum):
     ORIGINAL = 0  # One update, kept durably until it is settled.
+    BATCH = 1  # Another relay's sum, to be sent on.
+    SLICE = 2  # A hub's part of a batch.
+    SUM = 3  # This relay's own sum.
 
 
 @dataclass(eq=False)
@@ -67,6 +71,16 @@ class Inbox:
 
     def contains(self, entry: Entry) -> bool:
         return self.entries.get(entry.key) is entry
+
+    async def run_while_present(
+        self, entry: Entry, coroutine: Coroutine[Any, Any, ResultT]
+    ) -> ResultT | None:
+        """Return the result of coroutine, or None if entry is removed first."""
+
+        async def wait_for_removal() -> None:
+            await self.changed.wait_until(lambda: not self.contains(entry))
+
+        return await run_until_first(coroutine, wait_for_removal())
 
     async def load(self) -> None:
         """Index the intact originals, and remove everything else."""
@@ -235,12 +249,16 @@ class Inbox:
                 [
                     item
                     for item in self.entries.values()
-                    if not item.is_complete and item.used_time < oldest_time
+                    if _is_expendable(item) and item.used_time < oldest_time
                 ]
             )
 
     def _remove_settled(self) -> None:
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
+
+
+def _is_expendable(entry: Entry) -> bool:
+    return not entry.is_complete or entry.purpose == Purpose.SLICE
 
 
 def _check_original(manifest: Manifest, block_digests: Sequence[bytes]) -> None:

@@ -4,11 +4,13 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import accumulate, pairwise
 from typing import Self
 
 import msgspec
 
 from hubfleet.ledger.record import Batch, Update, UpdateKey
+from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import compute_digest
 
 MAX_BLOCK_BYTES = 32 * 2**10
@@ -30,6 +32,13 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return cls(
             Batch((update,)), {name: (float(value), update.sample_count) for name, value in metrics.items()}
         )
+
+    @classmethod
+    def combine(cls, manifests: Sequence["Manifest"]) -> Self:
+        """Describe the mean of manifests, which must list the single updates first, in summation order."""
+        updates = tuple(item.updates[0] for item in manifests if len(item.updates) == 1)
+        batches = tuple(item.batch for item in manifests if len(item.updates) > 1)
+        return cls(Batch(updates, batches), merge_metrics(manifests))
 
     @cached_property
     def id(self) -> bytes:
@@ -87,6 +96,14 @@ class Geometry:
 
     def get_size(self, blocks: range) -> int:
         return min(blocks.stop * self.block_size, self.vector_size) - self.get_offset(blocks)
+
+    def split_among_hubs(self, plan: Plan) -> list[tuple[int, range]]:
+        """Return each hub with its slice. In a tiny model, some hubs get none and are left out."""
+        bounds = [
+            total * len(self.blocks) // sum(plan.shares) for total in accumulate(plan.shares, initial=0)
+        ]
+        slices = zip(plan.hubs, pairwise(bounds), strict=True)
+        return [(hub, range(start, stop)) for hub, (start, stop) in slices if start < stop]
 
     def split_blocks(self, blocks: range, piece_bytes: int) -> list[range]:
         step = max(1, piece_bytes // self.block_size)

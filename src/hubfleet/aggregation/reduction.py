@@ -1,75 +1,82 @@
 """The hubs sum what the coordinator has accepted, and the coordinator gathers the sums."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
-from hubfleet.aggregation.collector import Collector
 from hubfleet.aggregation.inbox import Inbox, Purpose
+from hubfleet.aggregation.manifest import Manifest
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import compute_weight
-from hubfleet.model.layout import Layout
+from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import MAX_PIECE_BYTES
+from hubfleet.transport.pacer import MAX_PIECE_BYTES, MAX_WINDOW_BYTES, Pacer
 
 WORKER_COUNT = 2
 
 
 class Reduce(Message, frozen=True):
-    """Answered with the weighted sum of these blocks of the named vectors, as the payload."""
+    """Answered with the weighted sum of these blocks of the named slices, as the payload."""
 
     terms: tuple[tuple[float, bytes], ...]
+    start: int
+    stop: int
     first_block: int
     block_count: int
 
 
 class Reduction:
-    def __init__(self, context: PeerContext, inbox: Inbox, layout: Layout) -> None:
+    def __init__(self, context: PeerContext, inbox: Inbox) -> None:
         self._context = context
         self._inbox = inbox
-        self._layout = layout
+        self._pacer = Pacer(MAX_WINDOW_BYTES // 2)
         context.messenger.serve(Reduce, self._serve_reduce)
 
-    async def gather_delta(self, collector: Collector, round_number: int) -> Buffer:
-        """Return model[round_number] - model[round_number - 1] as a vector. Raises OSError."""
+    async def gather_delta(self, plan: Plan, manifests: Sequence[Manifest]) -> Buffer:
+        """Return model[plan.round] - model[plan.round - 1] as a vector. Raises OSError."""
         geometry = self._inbox.geometry
-        total_count = sum(manifest.sample_count for manifest, _ in collector.accepted)
-        terms: dict[int, list[tuple[float, bytes]]] = {}
-        for manifest, hub in collector.accepted:
-            weight = compute_weight(manifest.sample_count, manifest.base_round, round_number)
-            terms.setdefault(hub, []).append((weight / total_count, manifest.id))
+        total_count = sum(manifest.sample_count for manifest in manifests)
+        terms = tuple(
+            (
+                compute_weight(manifest.sample_count, manifest.base_round, plan.round) / total_count,
+                manifest.id,
+            )
+            for manifest in manifests
+        )
         delta = np.empty(geometry.vector_size, np.uint8).data
-        pieces = geometry.split_blocks(geometry.blocks, MAX_PIECE_BYTES)
 
-        async def fetch_sum(hub: int, blocks: range) -> tuple[float, Buffer]:
-            request = Reduce(tuple(terms[hub]), blocks.start, len(blocks))
-            _, data = await self._context.messenger.call(hub, request, bool, may_detour=True)
-            if len(data) != geometry.get_size(blocks):
-                raise ConnectionError(f"hub {hub} returned a sum of the wrong size")
-            return 1.0, data
-
-        async def gather_pieces() -> None:
+        async def gather_pieces(hub: int, hub_blocks: range, pieces: list[range]) -> None:
             while pieces:
                 blocks = pieces.pop()
-                offset = geometry.get_offset(blocks)
-                sums = await run_concurrently(fetch_sum(hub, blocks) for hub in terms)
-                delta[offset : offset + geometry.get_size(blocks)] = self._layout.sum_weighted(offset, sums)
+                offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
+                request = Reduce(terms, hub_blocks.start, hub_blocks.stop, blocks.start, len(blocks))
+                async with self._pacer.reserve(size):
+                    _, data = await self._context.messenger.call(
+                        hub, request, bool, may_detour=True, extra_timeout=self._pacer.get_extra_timeout()
+                    )
+                if len(data) != size:
+                    raise ConnectionError(f"hub {hub} returned a sum of the wrong size")
+                delta[offset : offset + size] = data
 
-        await run_concurrently(gather_pieces() for _ in range(WORKER_COUNT))
+        slices = [
+            (hub, blocks, geometry.split_blocks(blocks, MAX_PIECE_BYTES))
+            for hub, blocks in geometry.split_among_hubs(plan)
+        ]
+        await run_concurrently(gather_pieces(*item) for item in slices * WORKER_COUNT)
         return delta
 
     async def _serve_reduce(self, sender: int, request: Reduce, payload: Buffer) -> Reply:
         geometry = self._inbox.geometry
         blocks = range(request.first_block, request.first_block + request.block_count)
-        if (
-            not 0 <= blocks.start < blocks.stop <= geometry.blocks.stop
-            or geometry.get_size(blocks) > MAX_PIECE_BYTES
-        ):
+        is_inside = request.start <= blocks.start < blocks.stop <= request.stop
+        if not is_inside or geometry.get_size(blocks) > MAX_PIECE_BYTES:
             raise RefusedError("the blocks to sum are out of range")
         terms = []
         for coefficient, manifest_id in request.terms:
-            entry = self._inbox.entries.get((manifest_id, Purpose.ORIGINAL, geometry.blocks))
+            entry = self._inbox.entries.get((manifest_id, Purpose.SLICE, range(request.start, request.stop)))
             if entry is None or not entry.is_complete:
                 raise RefusedError("a vector to sum is not here")
             terms.append((coefficient, entry))

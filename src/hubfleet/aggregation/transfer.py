@@ -1,14 +1,19 @@
 """Resumable, paced copying of a vector's blocks from one peer's inbox to another's."""
 
+from collections.abc import Callable
+
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
+from hubfleet.ledger.record import UpdateKey
+from hubfleet.model.layout import Layout
+from hubfleet.model.quantization import dequantize, quantize
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import Pacer
+from hubfleet.transport.pacer import MAX_PIECE_BYTES, MAX_WINDOW_BYTES, Pacer
 
 WORKER_COUNT = 2
 
@@ -23,6 +28,7 @@ class Offer(Message, frozen=True):
 class OfferReply(Message, frozen=True):
     is_complete: bool
     present_blocks: bytes = b""
+    conflicts: tuple[UpdateKey, ...] = ()
 
 
 class Piece(Message, frozen=True):
@@ -34,25 +40,42 @@ class Piece(Message, frozen=True):
     stop: int
     first_block: int
     block_count: int
+    is_quantized: bool
 
 
 class Transfers:
-    def __init__(self, context: PeerContext, inbox: Inbox) -> None:
+    def __init__(
+        self, context: PeerContext, inbox: Inbox, layout: Layout, can_write: Callable[[], bool]
+    ) -> None:
+        self.find_conflicts: Callable[[Manifest], list[UpdateKey]] = lambda manifest: []
         self._context = context
         self._inbox = inbox
-        self._pacer = Pacer()
+        self._layout = layout
+        self._can_write = can_write
+        self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
+        self._wan_pacer = Pacer()
         context.messenger.serve(Offer, self._serve_offer)
         context.messenger.serve(Piece, self._serve_piece)
 
-    async def push(
-        self, entry: Entry, target: int, purpose: Purpose, blocks: range, may_detour: bool
-    ) -> None:
-        """Return once target has these blocks of entry, durably for an original. Raises OSError."""
-        messenger, geometry, pacer = self._context.messenger, self._inbox.geometry, self._pacer
+    @property
+    def measured_uplink_bytes_per_second(self) -> float:
+        return self._wan_pacer.saturated_bytes_per_second
+
+    async def push(self, entry: Entry, target: int, purpose: Purpose, blocks: range) -> list[UpdateKey]:
+        """Return once target has these blocks of entry, durably for an original. Raises OSError.
+
+        The result lists the keys for which target declines a batch, if any.
+        """
+        context, geometry = self._context, self._inbox.geometry
+        messenger, is_in_site = context.messenger, context.is_in_site(target)
+        pacer = self._lan_pacer if is_in_site else self._wan_pacer
+        may_detour = purpose == Purpose.SLICE  # Any other vector can go to another peer instead.
+        is_own_batch = purpose != Purpose.ORIGINAL and context.is_in_site(entry.manifest.updates[0].peer)
+        is_quantized = context.member.batch_bits == 8 and is_own_batch and not is_in_site
         offer = Offer(entry.manifest, purpose, blocks.start, blocks.stop)
         reply, _ = await messenger.call(target, offer, OfferReply, may_detour=may_detour)
-        if reply.is_complete:
-            return
+        if reply.is_complete or reply.conflicts:
+            return list(reply.conflicts)
         present = decode_bitmap(reply.present_blocks)
         missing = [index for index in blocks if not present >> index & 1] or [blocks[-1]]
 
@@ -66,10 +89,18 @@ class Transfers:
                 piece_blocks = range(missing[0], missing[0] + count)
                 del missing[:count]
                 piece = Piece(
-                    entry.manifest.id, purpose, blocks.start, blocks.stop, piece_blocks.start, count
+                    entry.manifest.id,
+                    purpose,
+                    blocks.start,
+                    blocks.stop,
+                    piece_blocks.start,
+                    count,
+                    is_quantized,
                 )
-                async with pacer.reserve(geometry.get_size(piece_blocks)):
+                async with pacer.reserve(geometry.get_size(piece_blocks) // (4 if is_quantized else 1)):
                     data = await self._inbox.sum_blocks([(1.0, entry)], piece_blocks)
+                    if is_quantized:
+                        data = quantize(self._layout, geometry.get_offset(piece_blocks), data)
                     is_last, _ = await messenger.call(
                         target,
                         piece,
@@ -83,11 +114,20 @@ class Transfers:
 
         if not any(await run_concurrently(send_pieces() for _ in range(WORKER_COUNT))):
             raise RefusedError(f"peer {target} lost blocks that it had received")
+        return []
 
     async def _serve_offer(self, sender: int, offer: Offer, payload: Buffer) -> Reply:
         blocks = range(offer.start, offer.stop)
-        if blocks != self._inbox.geometry.blocks:
-            raise RefusedError(f"blocks {offer.start} to {offer.stop} are not a whole vector")
+        whole, by_id = self._inbox.geometry.blocks, self._context.roster.by_id
+        is_slice = offer.purpose == Purpose.SLICE and 0 <= offer.start < offer.stop <= whole.stop
+        if not is_slice and (blocks != whole or offer.purpose == Purpose.SUM):
+            raise RefusedError(f"blocks {offer.start} to {offer.stop} do not fit the vector")
+        if not all(update.peer in by_id for update in offer.manifest.updates):
+            raise RefusedError("the batch names a peer that is not enrolled")
+        if not self._can_write():
+            raise RefusedError("this peer cannot write to its disk")
+        if offer.purpose == Purpose.BATCH and (conflicts := self.find_conflicts(offer.manifest)):
+            return OfferReply(False, conflicts=tuple(conflicts)), b""
         if not self._inbox.is_open(offer.manifest):
             raise RefusedError("an update of this batch is already settled")
         entry = self._inbox.open_entry(offer.manifest, offer.purpose, blocks)
@@ -101,7 +141,17 @@ class Transfers:
             raise RefusedError("the vector was not offered")
         blocks = range(piece.first_block, piece.first_block + piece.block_count)
         is_inside = piece.start <= blocks.start < blocks.stop <= piece.stop
-        if not is_inside or len(payload) != self._inbox.geometry.get_size(blocks):
+        geometry = self._inbox.geometry
+        if not is_inside or geometry.get_size(blocks) > MAX_PIECE_BYTES:
             raise RefusedError("the piece does not fit the offered blocks")
+        if piece.is_quantized:
+            try:
+                payload = dequantize(
+                    self._layout, geometry.get_offset(blocks), geometry.get_size(blocks), payload
+                )
+            except ValueError as error:
+                raise RefusedError(str(error)) from error
+        if len(payload) != geometry.get_size(blocks):
+            raise RefusedError("the payload does not have the size of its blocks")
         await self._inbox.write(entry, blocks, payload)
         return entry.is_complete, b""

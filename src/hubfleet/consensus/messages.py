@@ -8,6 +8,7 @@ import msgspec
 from hubfleet.consensus.paxos import Ballot, Vote, choose_later_vote
 from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
+from hubfleet.overlay.plan import MAX_SHARE
 from hubfleet.transport.channel import Message
 
 FLAG_BIT_COUNT = 4
@@ -32,12 +33,17 @@ class Pulse(Message, frozen=True):
     """The coordinator has fresh promises from a quorum for this ballot (rule S5)."""
     heard_peer_count: int
     hubs: tuple[PeerId, ...]
+    shares: tuple[Annotated[int, msgspec.Meta(ge=1, le=MAX_SHARE)], ...]
     plan_id: int
     open_milliseconds: int
     """Time since the round first opened, negative before it opens."""
     left_milliseconds: int
     proposal: Digest | None = None
     is_resigning: bool = False
+
+    def __post_init__(self) -> None:
+        if not self.hubs or len(self.hubs) != len(self.shares):
+            raise ValueError("a pulse needs at least one hub, and one share per hub")
 
     @property
     def coordinator(self) -> int:

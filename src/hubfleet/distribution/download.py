@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
+from hubfleet.distribution.import_policy import ImportPolicy
 from hubfleet.distribution.model_buffer import ModelBuffer
 from hubfleet.ledger.record import EncodedRecord, RoundNumber
 from hubfleet.runtime.tasks import Signal, get_time
@@ -23,15 +24,20 @@ class VerifyRound(Message, frozen=True):
 
 class Download:
     def __init__(
-        self, context: PeerContext, record: EncodedRecord, buffer: ModelBuffer, pacer: Pacer, changed: Signal
+        self,
+        context: PeerContext,
+        record: EncodedRecord,
+        buffer: ModelBuffer,
+        is_catch_up: bool,
+        changed: Signal,
     ) -> None:
         """changed is notified whenever a request ends."""
         self.record = record
         self.buffer = buffer
-        self.is_catch_up = False
+        self.is_catch_up = is_catch_up
+        self.policy = ImportPolicy(context.roster, context.member, record, is_catch_up)
         self.on_progress: Callable[[], None] = lambda: None
         self._context = context
-        self._pacer = pacer
         self._changed = changed
         self._requested = 0
         self._request_counts: Counter[int] = Counter()
@@ -39,10 +45,10 @@ class Download:
         # Peers start at different chunks, so that they have something to give each other.
         self._first_chunk = context.rng.randrange(len(buffer.manifest.chunk_digests))
 
-    def request_chunks(self, sources: dict[int, int]) -> None:
+    def request_chunks(self, sources: dict[int, int], pacer: Pacer) -> None:
         """Start as many requests as flow control allows. sources maps peers to bitmaps of their chunks."""
         now = get_time()
-        while self._pacer.has_room():
+        while pacer.has_room():
             needed = self.buffer.all_chunks & ~self.buffer.chunks & ~self._requested
             candidates = [
                 peer_id
@@ -55,7 +61,7 @@ class Download:
                 return
             self._context.rng.shuffle(candidates)
             source = min(candidates, key=self._request_counts.__getitem__)
-            self._start_request(source, sources[source] & needed, self._pacer)
+            self._start_request(source, sources[source] & needed, pacer)
 
     def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
         preferred = available >> self._first_chunk << self._first_chunk or available
@@ -75,6 +81,7 @@ class Download:
             try:
                 _, data = await messenger.call(source, request, bool, extra_timeout=pacer.get_extra_timeout())
                 if self.buffer.write(request, data):
+                    self.policy.note_progress(source, get_time())
                     self.on_progress()
                 else:
                     await messenger.call(source, VerifyRound(request.round), bool)

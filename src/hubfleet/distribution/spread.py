@@ -10,11 +10,12 @@ from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest, RoundNumber
 from hubfleet.overlay.links import Links
+from hubfleet.overlay.plan import PlanBoard
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Debouncer, Signal, get_time
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import Pacer
+from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
 
 UPLOAD_SLOT_COUNT = 8
 ADVERTISED_ROUND_COUNT = 3
@@ -31,7 +32,12 @@ class Advert(Message, frozen=True):
 
 class ModelSpread:
     def __init__(
-        self, context: PeerContext, links: Links, store: RoundStore, report_error: Callable[[OSError], None]
+        self,
+        context: PeerContext,
+        links: Links,
+        board: PlanBoard,
+        store: RoundStore,
+        report_error: Callable[[OSError], None],
     ) -> None:
         """report_error is told when a model cannot be written."""
         self.held: Commit | None = None
@@ -40,6 +46,7 @@ class ModelSpread:
         self.catch_up_served_bytes = 0
         self._context = context
         self._links = links
+        self._board = board
         self._store = store
         self._report_error = report_error
         self._changed = Signal(context.ledger_changed, store.changed)
@@ -50,7 +57,8 @@ class ModelSpread:
         self._advert = Advert(())
         self._advert_timer = Debouncer(self._advertise)
         self._served_times: dict[int, float] = {}
-        self._pacer = Pacer()
+        self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
+        self._wan_pacer = Pacer()
         context.messenger.subscribe(Advert, self._on_advert)
         context.messenger.serve(ReadModel, self._serve_model, UPLOAD_SLOT_COUNT)
         store.changed.subscribe(self._on_store_changed)
@@ -96,8 +104,18 @@ class ModelSpread:
             if self._download.buffer.is_complete:
                 await self._finish_download(self._download)
             else:
-                self._download.request_chunks(self._list_sources(record))
+                self._request_chunks(self._download)
                 await self._changed.wait(self._context.heartbeat_interval / 4)
+
+    def _request_chunks(self, download: Download) -> None:
+        plan, buffer = self._board.plan, download.buffer
+        busy_hubs = plan.hubs if plan and download.is_catch_up else ()
+        sources = self._list_sources(download.record)
+        local, remote = download.policy.split_sources(
+            sources, buffer.all_chunks & ~buffer.chunks, busy_hubs, get_time()
+        )
+        download.request_chunks(local, self._lan_pacer)
+        download.request_chunks(remote, self._wan_pacer)
 
     def _list_sources(self, record: EncodedRecord) -> dict[int, int]:
         key = record.round, record.body.model.sha256[:MODEL_KEY_SIZE]
@@ -138,10 +156,8 @@ class ModelSpread:
         self._download = None  # Frees the buffer of an abandoned download first.
         manifest = record.body.model
         model = await self.read_model(self.held_round, manifest) if self._has_local_copy(record) else None
-        download = Download(self._context, record, ModelBuffer(manifest, model), self._pacer, self._changed)
-        download.is_catch_up = (
-            self.held_round < record.round - 1 and record.round <= self._context.ledger.round
-        )
+        is_catch_up = self.held_round < record.round - 1 and record.round <= self._context.ledger.round
+        download = Download(self._context, record, ModelBuffer(manifest, model), is_catch_up, self._changed)
         download.on_progress = lambda: self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
         return download
 

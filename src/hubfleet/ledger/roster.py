@@ -1,8 +1,9 @@
 """The enrolled peers and the settings that they share."""
 
 import math
+import statistics
 from functools import cached_property
-from typing import Annotated, TypeAlias
+from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
@@ -25,6 +26,9 @@ class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
     address: str
     uplink_mbit: float | None = None
     downlink_mbit: float | None = None
+    batch_bits: Literal[8, 32] = 32
+    """8 cuts the site's upload to about a quarter. It is off by default because it loses precision; turn it
+    on for a site whose uplink cannot carry a model in a round. See journal/eight-bit-batches.md."""
 
     @property
     def uplink_bytes_per_second(self) -> float:
@@ -89,6 +93,10 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def slowest_uplink_bytes_per_second(self) -> float:
         return min(member.uplink_bytes_per_second for member in self.members)
+
+    @cached_property
+    def median_uplink_bytes_per_second(self) -> float:
+        return statistics.median_low(member.uplink_bytes_per_second for member in self.members)
 
     @cached_property
     def encoded(self) -> bytes:

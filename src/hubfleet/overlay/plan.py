@@ -1,18 +1,29 @@
 """The coordinator's plan for a round, as the data path sees it."""
 
 import math
+from collections.abc import Sequence
 
 import msgspec
 
 from hubfleet.ledger.record import RoundNumber
-from hubfleet.ledger.roster import PeerId
+from hubfleet.ledger.roster import PeerId, Roster
 from hubfleet.runtime.tasks import Signal
+
+MAX_SHARE = 4
+
+
+def compute_shares(hubs: Sequence[int], roster: Roster) -> tuple[int, ...]:
+    """Give each hub a slice in proportion to its downlink."""
+    rates = [roster.by_id[hub].downlink_bytes_per_second for hub in hubs]
+    return tuple(math.ceil(MAX_SHARE * rate / max(rates)) for rate in rates)
 
 
 class Plan(msgspec.Struct, frozen=True, array_like=True):
     round: RoundNumber
     coordinator: PeerId
     hubs: tuple[PeerId, ...]
+    shares: tuple[int, ...]
+    """The relative size of each hub's slice of the model."""
     id: int
     """Changes whenever the coordinator forgets what was submitted, so that senders submit it again."""
 

@@ -12,8 +12,9 @@ from hubfleet.consensus.messages import Flag, Pulse, Report
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.ledger.bitmap import has_bit, list_bits
-from hubfleet.ledger.record import ModelManifest
+from hubfleet.ledger.record import ModelManifest, UpdateKey
 from hubfleet.overlay.election import select_hubs
+from hubfleet.overlay.plan import Plan, compute_shares
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
@@ -48,6 +49,9 @@ class Coordinator:
         self._deadline = math.inf
         self._archived_rounds: set[int] = set()
         self._hubs = self._choose_first_hubs(previous)
+        self._shares = (
+            previous.shares if previous and previous.plan_id else compute_shares(self._hubs, context.roster)
+        )
         self._plan_id = 0  # No plan is in force until phase 1 has shown that the ballot may choose its value.
         self._collector = Collector(self._ledger)
         self._combining: asyncio.Task[None] | None = None
@@ -98,11 +102,11 @@ class Coordinator:
             self._progress_time = now
         self._changed.notify()
 
-    def on_submit(self, sender: int, request: Submit) -> None:
+    def on_submit(self, request: Submit) -> list[UpdateKey]:
         if request.plan_id != self._plan_id or self._combining or self._proposal:
             raise RefusedError("the plan is not collecting updates")
-        self._collector.add(request.manifest, sender)
         self._changed.notify()
+        return self._collector.add(request.manifest)
 
     def _has_quorum(self) -> bool:
         return self._ledger.roster.is_quorum(self._roll_call.get_promised(get_time()))
@@ -203,6 +207,7 @@ class Coordinator:
                 for hub in self._hubs
                 if hub in kept or replacements
             ]
+            self._shares = self._shares[: len(self._hubs)]
             self._start_plan()
 
     def _should_close(self) -> bool:
@@ -232,7 +237,7 @@ class Coordinator:
         archived_round_count = ledger.record.body.archived_round_count
         while archived_round_count in self._archived_rounds:
             archived_round_count += 1
-        manifests = [item for item, _ in collector.accepted]
+        manifests = collector.accepted
         record = ledger.build_record(
             manifest,
             hubs=self._hubs,
@@ -250,7 +255,8 @@ class Coordinator:
     async def _compute_model(self) -> tuple[Buffer, ModelManifest]:
         parts, ledger = self._parts, self._ledger
         parent = ledger.record.body.model
-        delta = await parts.reduction.gather_delta(self._collector, ledger.round + 1)
+        plan = Plan(ledger.round + 1, self._context.peer_id, tuple(self._hubs), self._shares, self._plan_id)
+        delta = await parts.reduction.gather_delta(plan, self._collector.accepted)
         while (previous_model := await parts.spread.read_model(ledger.round, parent)) is None:
             await parts.store.changed.wait(self._context.heartbeat_interval)
 
@@ -282,6 +288,7 @@ class Coordinator:
             has_quorum=has_quorum,
             heard_peer_count=self._roll_call.get_heard(now).bit_count(),
             hubs=tuple(self._hubs),
+            shares=self._shares,
             plan_id=self._plan_id,
             open_milliseconds=0 if self._open_time is None else math.floor(1000 * (now - self._open_time)),
             left_milliseconds=round(1000 * (self._deadline - now)) if self._plan_id else 0,

@@ -3,7 +3,11 @@
 from hubfleet.aggregation.courier import Courier
 from hubfleet.aggregation.inbox import Inbox
 from hubfleet.aggregation.reduction import Reduction
+from hubfleet.aggregation.relay import Relay
+from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.upload import Uploader
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.recovery import Recovery
 from hubfleet.consensus.state import DurableState
@@ -28,12 +32,12 @@ class Parts:
         self.store = store = RoundStore(context.disk)
         self.state = state = DurableState(context, store, fleet_id)
         self.links = links = Links(context)
-        self.board = PlanBoard()
+        self.board = board = PlanBoard()
 
         # A commit is announced first, so that neighbours have it before anything about the next round.
         self.records = RecordExchange(context, links, store)
         self.elevator = Elevator(context, links)
-        self.spread = spread = ModelSpread(context, links, store, state.report_error)
+        self.spread = spread = ModelSpread(context, links, board, store, state.report_error)
         placement = Placement(context.roster)
         self.history = History(context, links, store, spread, placement)
         self.archive = Archive(context, store, spread, self.history, placement)
@@ -45,6 +49,11 @@ class Parts:
         )
         links.hears_quorum = self.follower.hears_quorum
 
-        self.inbox = Inbox(context, layout, state.report_error)
-        self.courier = Courier(context, links, self.board, self.inbox, Transfers(context, self.inbox))
-        self.reduction = Reduction(context, self.inbox, layout)
+        self.inbox = inbox = Inbox(context, layout, state.report_error)
+        self.routes = routes = Routes(context, links, board)
+        transfers = Transfers(context, inbox, layout, can_write=lambda: state.storage_error is None)
+        uploader = Uploader(context, board, routes, inbox, transfers)
+        self.courier = Courier(context, board, routes, inbox, transfers)
+        self.site_wait = SiteWait(context, board, routes, uploader)
+        self.relay = Relay(context, board, routes, inbox, transfers, uploader, self.site_wait)
+        self.reduction = Reduction(context, inbox)

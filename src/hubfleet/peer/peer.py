@@ -51,12 +51,13 @@ class Peer:
         self._context = context = PeerContext(peer_id, Ledger.from_genesis(genesis), network, disk, rng)
         self._parts = parts = Parts(context, self.layout, genesis.fleet_id)
         self._driver = RoundDriver(parts)
-        self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.history)
+        self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.routes, parts.history)
         self._is_started = False
         self._has_given_up_polling = False
         self._skipped_round = -1
         self._changed = Signal(parts.recovery.changed, parts.inbox.changed, context.ledger_changed)
         parts.voter.is_contributing = self._is_contributing
+        parts.site_wait.is_contributing = self._is_contributing_to
 
     async def run(self) -> None:
         """Run until cancelled. Every other method may be called as soon as the peer is constructed."""
@@ -72,7 +73,7 @@ class Peer:
         await context.messenger.start()
         for part in (
             parts.spread, parts.inbox, parts.links, parts.elevator, parts.records, parts.archive,
-            parts.follower, parts.recovery.poller, parts.voter, parts.courier, self._driver,
+            parts.follower, parts.recovery.poller, parts.voter, parts.courier, parts.relay, self._driver,
         ):  # fmt: skip
             context.tasks.spawn(part.run())
         self._is_started = True
@@ -89,8 +90,17 @@ class Peer:
         return None
 
     def _is_contributing(self) -> bool:
-        is_skipping = self._skipped_round >= self._context.ledger.round and not self._updates.list_own()
+        is_skipping = self._skipped_round >= self._context.ledger.round and not self._parts.courier.list_own()
         return self._parts.recovery.is_caught_up and not is_skipping
+
+    def _is_contributing_to(self, base_round: int) -> bool:
+        """Return whether a relay should wait for this peer's update for base_round."""
+        parts = self._parts
+        pending_rounds = [entry.manifest.base_round for entry in parts.courier.list_own()]
+        if base_round in pending_rounds or base_round > self._context.ledger.round:
+            return True
+        is_able = parts.recovery.is_polled and parts.state.storage_error is None
+        return is_able and not pending_rounds and self._skipped_round < base_round >= parts.spread.held_round
 
     def _get_names(self, peer_ids: Iterable[int]) -> list[str]:
         return [self._context.roster.by_id[peer_id].name for peer_id in peer_ids]
@@ -111,7 +121,11 @@ class Peer:
             heard_counts.append(
                 pulse.heard_peer_count if pulse.sequence > 3 else context.ledger.record.present.bit_count()
             )
-        roles = {"coordinator": coordinator == context.peer_id, "hub": context.peer_id in hubs}
+        roles = {
+            "coordinator": coordinator == context.peer_id,
+            "hub": context.peer_id in hubs,
+            "relay": parts.relay.is_relaying,
+        }
         return StatusView(
             peer=context.member.name,
             site=context.member.site,
@@ -223,7 +237,7 @@ class Peer:
         """Return the base round to train on: above after_round, once no own update is unsettled."""
         while True:
             base_round = await self.wait_for_round(after_round + 1)
-            if not self._updates.list_own() and self._context.ledger.settled.is_open(
+            if not self._parts.courier.list_own() and self._context.ledger.settled.is_open(
                 (self._context.peer_id, base_round)
             ):
                 return base_round

@@ -104,7 +104,7 @@ class RoundDriver:
         if pulse.proposal:
             self._parts.board.publish(None)
         elif pulse.plan_id:
-            plan = Plan(pulse.round, pulse.coordinator, pulse.hubs, pulse.plan_id)
+            plan = Plan(pulse.round, pulse.coordinator, pulse.hubs, pulse.shares, pulse.plan_id)
             self._parts.board.publish(plan, follower.heard_time + pulse.left_milliseconds / 1000)
         if pulse.has_quorum:
             self._parts.elevator.elect_next(pulse.hubs)
@@ -123,5 +123,4 @@ class RoundDriver:
     async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
         if self._coordinator is None:
             raise RefusedError("this peer is not the coordinator")
-        self._coordinator.on_submit(sender, request)
-        return True, b""
+        return self._coordinator.on_submit(request), b""

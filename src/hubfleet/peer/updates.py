@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from hubfleet.aggregation.courier import Courier
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, compute_update_digest
+from hubfleet.aggregation.routes import Routes
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
@@ -30,22 +31,21 @@ class FindCopies(Message, frozen=True):
 
 class Updates:
     def __init__(
-        self, context: PeerContext, layout: Layout, inbox: Inbox, courier: Courier, history: History
+        self,
+        context: PeerContext,
+        layout: Layout,
+        inbox: Inbox,
+        courier: Courier,
+        routes: Routes,
+        history: History,
     ) -> None:
         self._context = context
         self._layout = layout
         self._inbox = inbox
         self._courier = courier
+        self._routes = routes
         self._history = history
         context.messenger.serve(FindCopies, self._serve_copies)
-
-    def list_own(self) -> list[Entry]:
-        """Return this peer's unsettled updates, including those that are still being written."""
-        return [
-            entry
-            for entry in self._inbox.entries.values()
-            if entry.purpose == Purpose.ORIGINAL and entry.manifest.updates[0].peer == self._context.peer_id
-        ]
 
     async def submit(
         self, base_round: int, sample_count: int, vector: Buffer, metrics: Mapping[str, float]
@@ -65,7 +65,7 @@ class Updates:
         if context.ledger.settled.is_open(update.key):
             if any(
                 entry.manifest.base_round == base_round and entry.manifest.updates != [update]
-                for entry in self.list_own()
+                for entry in self._courier.list_own()
             ):
                 raise ConflictError(f"another update for base round {base_round} is already pending")
             entry = self._inbox.open_entry(
@@ -155,7 +155,7 @@ class Updates:
 
         await ask_peer(key[0])
         if sum(has_copy for has_copy, _ in answers.values()) < 2:
-            peers = dict.fromkeys([self._context.peer_id, *self._courier.list_likely_holders(*key)])
+            peers = dict.fromkeys([self._context.peer_id, *self._routes.list_likely_holders(*key)])
             await run_concurrently([ask_peer(peer_id) for peer_id in peers if peer_id not in answers])
         return [peer_id for peer_id, (has_copy, _) in answers.items() if has_copy]
 

@@ -57,6 +57,17 @@ async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -
             task.cancel()
 
 
+async def run_until_first(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """Return the result, or raise the exception, of whichever ends first, and cancel the others."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task.done()).result()
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
 class Signal:
     """Tells waiters and subscribers that some state has changed. It remembers nothing."""
 

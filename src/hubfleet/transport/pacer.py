@@ -4,6 +4,7 @@ TCP alone fills whatever queue a modem has, and control traffic then waits behin
 the bytes in flight, over all connections in one direction, to what completes in TARGET_DELAY.
 """
 
+import math
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -21,6 +22,8 @@ class Pacer:
     def __init__(self, initial_window_bytes: int = 2 * MIN_WINDOW_BYTES) -> None:
         self.window_bytes = float(initial_window_bytes)
         self._bytes_per_second = 2e6
+        self.saturated_bytes_per_second = math.inf
+        """The smoothed rate at which the window was last the limit."""
         self._in_flight_bytes = 0
         self._in_flight_count = 0
         self._queue: deque[object] = deque()
@@ -49,6 +52,12 @@ class Pacer:
         delay = max(get_time() - start_time, 1e-3)
         if error is None:
             self._bytes_per_second = max(MIN_BYTES_PER_SECOND, self._in_flight_bytes / delay)
+            if delay > TARGET_DELAY / 2 and self._in_flight_bytes >= self.window_bytes:
+                known = self.saturated_bytes_per_second
+                rate = self._in_flight_bytes / delay
+                self.saturated_bytes_per_second = rate if known == math.inf else 0.9 * known + 0.1 * rate
+            elif self.window_bytes >= MAX_WINDOW_BYTES:
+                self.saturated_bytes_per_second = math.inf
             change = size * (TARGET_DELAY - delay) / max(TARGET_DELAY, delay)
             self.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, self.window_bytes + change))
         elif isinstance(error, TimeoutError):

@@ -1,0 +1,194 @@
+"""Sums the updates and batches that other peers have sent here into batches, and sends those on.
+
+A relay has no authority. Whatever it holds, the senders hold too, and they go around it when it fails.
+So the same update may travel in several batches. Each relay, and finally the coordinator, takes a key
+once and names the keys that were taken before; the sender then batches the rest again.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.site_wait import SiteWait
+from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.upload import Uploader
+from hubfleet.context import PeerContext
+from hubfleet.ledger.record import UpdateKey
+from hubfleet.overlay.plan import PlanBoard
+from hubfleet.runtime.tasks import Signal
+from hubfleet.transport.pacer import MAX_PIECE_BYTES
+
+logger = logging.getLogger(__name__)
+
+Group: TypeAlias = tuple[int, bool]
+"""What may be summed together: the base round, and whether the updates come from this peer's site."""
+
+
+@dataclass(eq=False)
+class _Output:
+    group: Group
+    inputs: list[Entry]
+    task: "asyncio.Task[None] | None" = None
+    is_delivered: bool = False
+
+
+class Relay:
+    def __init__(
+        self,
+        context: PeerContext,
+        board: PlanBoard,
+        routes: Routes,
+        inbox: Inbox,
+        transfers: Transfers,
+        uploader: Uploader,
+        site_wait: SiteWait,
+    ) -> None:
+        self._context = context
+        self._routes = routes
+        self._inbox = inbox
+        self._uploader = uploader
+        self._site_wait = site_wait
+        self._admitted: dict[UpdateKey, Entry] = {}
+        """For each key, the one input that brings it into an output."""
+        self._taken: set[UpdateKey] = set()
+        """Keys that travel in somebody else's batch under the present plan."""
+        self._outputs: list[_Output] = []
+        self._batching: dict[Group, asyncio.Task[None]] = {}
+        self._changed = Signal(inbox.changed)
+        self._admitted_changed = Signal()
+        board.changed.subscribe(self._forget_taken)
+        transfers.find_conflicts = self._find_conflicts
+
+    @property
+    def is_relaying(self) -> bool:
+        return bool(self._admitted)
+
+    def _forget_taken(self) -> None:
+        if self._taken:
+            self._taken.clear()
+            self._changed.notify()
+
+    def _find_conflicts(self, manifest: Manifest) -> list[UpdateKey]:
+        return [
+            key
+            for key in manifest.keys
+            if key in self._taken
+            or (key in self._admitted and self._admitted[key].manifest.id != manifest.id)
+        ]
+
+    async def run(self) -> None:
+        while True:
+            self._drop_invalid()
+            self._admit_inputs()
+            groups = dict.fromkeys(map(self._get_group, self._list_waiting()))
+            for group in [item for item in self._batching if item not in groups]:
+                self._batching.pop(group).cancel()
+            for group in groups:
+                if group not in self._batching:
+                    self._batching[group] = self._context.tasks.spawn(self._start_batch(group))
+            self._admitted_changed.notify()
+            await self._changed.wait()
+
+    def _is_valid(self, entry: Entry) -> bool:
+        return self._inbox.contains(entry) and self._taken.isdisjoint(entry.manifest.keys)
+
+    def _drop_invalid(self) -> None:
+        """A batch is immutable, so one settled or taken update makes all of it useless."""
+        invalid = {entry for entry in dict.fromkeys(self._admitted.values()) if not self._is_valid(entry)}
+        if invalid:
+            self._admitted = {key: entry for key, entry in self._admitted.items() if entry not in invalid}
+            for output in [item for item in self._outputs if not invalid.isdisjoint(item.inputs)]:
+                self._outputs.remove(output)
+                assert output.task is not None
+                output.task.cancel()
+
+    def _admit_inputs(self) -> None:
+        for entry in self._inbox.list_complete(Purpose.ORIGINAL, Purpose.BATCH):
+            manifest = entry.manifest
+            is_own = entry.purpose == Purpose.ORIGINAL and manifest.updates[0].peer == self._context.peer_id
+            if not is_own and self._admitted.keys().isdisjoint(manifest.keys) and self._is_valid(entry):
+                self._admitted.update({update.key: entry for update in manifest.updates})
+
+    def _get_group(self, entry: Entry) -> Group:
+        return entry.manifest.base_round, self._context.is_in_site(entry.manifest.updates[0].peer)
+
+    def _list_waiting(self) -> list[Entry]:
+        batched = {entry for output in self._outputs for entry in output.inputs}
+        return [entry for entry in dict.fromkeys(self._admitted.values()) if entry not in batched]
+
+    def _is_root(self, group: Group) -> bool:
+        return not group[1] or not self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped())
+
+    async def _start_batch(self, group: Group) -> None:
+        def has_arrived(key: UpdateKey) -> bool:
+            return key in self._admitted or key in self._taken
+
+        is_root = self._is_root(group)
+        if group[1]:
+            await self._site_wait.wait_for_senders(group[0], is_root, has_arrived, self._admitted_changed)
+        # One batch of a group travels at a time, so that late updates share the next one.
+        await self._admitted_changed.wait_until(
+            lambda: all(output.is_delivered for output in self._outputs if output.group == group)
+        )
+        del self._batching[group]
+        if inputs := [entry for entry in self._list_waiting() if self._get_group(entry) == group]:
+            output = _Output(group, inputs)
+            self._outputs.append(output)
+            output.task = self._context.tasks.spawn(self._run_output(output, is_root))
+        self._changed.notify()
+
+    async def _run_output(self, output: _Output, is_root: bool) -> None:
+        def on_delivered() -> None:
+            if not output.is_delivered:
+                output.is_delivered = True
+                self._changed.notify()
+
+        entry = output.inputs[0]
+        try:
+            if len(output.inputs) > 1:
+                entry = await self._sum_inputs(output.inputs)
+            conflicts = await self._inbox.run_while_present(
+                entry, self._send(entry, output.group, is_root, on_delivered)
+            )
+            self._taken.update(conflicts or ())
+        except OSError as error:
+            logger.debug("a batch could not be computed: %s", error)
+            await asyncio.sleep(self._context.heartbeat_interval)
+        finally:
+            if entry.purpose == Purpose.SUM:
+                self._inbox.remove([entry])
+            if output in self._outputs:
+                self._outputs.remove(output)
+            self._changed.notify()
+
+    async def _send(
+        self, entry: Entry, group: Group, is_root: bool, on_delivered: Callable[[], None]
+    ) -> list[UpdateKey]:
+        if is_root:
+            return await self._uploader.send_to_hubs(entry, group[1], on_delivered)
+        # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
+        while upstream := self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped()):
+            if conflicts := await self._uploader.send_to_peer(entry, upstream[0], on_delivered):
+                return conflicts
+        return []
+
+    async def _sum_inputs(self, inputs: list[Entry]) -> Entry:
+        inbox, geometry = self._inbox, self._inbox.geometry
+        inputs = sorted(
+            inputs, key=lambda entry: (len(entry.manifest.updates) > 1, entry.manifest.updates[0].peer)
+        )
+        manifest = Manifest.combine([entry.manifest for entry in inputs])
+        terms = [(entry.manifest.sample_count / manifest.sample_count, entry) for entry in inputs]
+        entry = inbox.open_entry(manifest, Purpose.SUM, geometry.blocks)
+        try:
+            for blocks in geometry.split_blocks(geometry.blocks, MAX_PIECE_BYTES):
+                await inbox.write(entry, blocks, await inbox.sum_blocks(terms, blocks))
+        except BaseException:
+            inbox.remove([entry])
+            raise
+        return entry

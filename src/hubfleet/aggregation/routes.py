@@ -1,0 +1,77 @@
+"""Chooses the peers that a vector goes to next, and avoids those that have just failed."""
+
+from hubfleet.aggregation.site_tree import SiteTree
+from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.ranking import mix_seed
+from hubfleet.overlay.links import Links
+from hubfleet.overlay.plan import PlanBoard
+from hubfleet.runtime.tasks import get_time
+
+SUSPICION_TIMEOUT_FACTOR = 10  # In failure timeouts, for a peer whose failure took a timeout to notice.
+CARRIER_HUB_COUNT = 3
+CACHED_TREE_COUNT = 4
+
+
+class Routes:
+    def __init__(self, context: PeerContext, links: Links, board: PlanBoard) -> None:
+        self._context = context
+        self._links = links
+        self._board = board
+        self._suspects: dict[int, float] = {}
+        self._trees: dict[int, SiteTree] = {}
+
+    def get_tree(self, base_round: int) -> SiteTree:
+        if base_round not in self._trees:
+            context = self._context
+            site = context.roster.by_site[context.member.site]
+            self._trees[base_round] = SiteTree(site, base_round, context.peer_id)
+            if len(self._trees) > CACHED_TREE_COUNT:
+                del self._trees[next(iter(self._trees))]
+        return self._trees[base_round]
+
+    def suspect(self, peer_id: int, error: OSError, start_time: float) -> None:
+        """Avoid peer_id after a failed request. A quick failure is cheap to repeat, a timeout is not."""
+        context, now = self._context, get_time()
+        is_slow = isinstance(error, TimeoutError) or (
+            isinstance(error, ConnectionError) and now - start_time > context.heartbeat_interval
+        )
+        timeout = SUSPICION_TIMEOUT_FACTOR * context.settings.failure_timeout
+        self._suspects[peer_id] = now + (timeout if is_slow else context.heartbeat_interval)
+
+    def get_skipped(self) -> set[int]:
+        """Return the suspects, and the peers of this site that missed a roll call which this peer answered."""
+        context, now = self._context, get_time()
+        self._suspects = {peer_id: time for peer_id, time in self._suspects.items() if time > now}
+        skipped, present = set(self._suspects), context.ledger.record.present
+        if has_bit(present, context.peer_id):
+            site = context.roster.by_site[context.member.site]
+            skipped.update(peer_id for peer_id in site if not has_bit(present, peer_id))
+        return skipped
+
+    def list_carriers(self, base_round: int, peer_id: int) -> list[int]:
+        """Return well-connected peers of other sites that can take a whole vector of peer_id, best first."""
+        context, plan = self._context, self._board.plan
+        site = context.roster.by_id[peer_id].site
+        hubs = plan.hubs if plan else context.ledger.record.body.hubs
+        hubs = tuple(hub for hub in hubs if context.roster.by_id[hub].site != site)
+        start = mix_seed(base_round, peer_id) % max(1, len(hubs))
+        return list(hubs[start:] + hubs[:start])
+
+    def list_holders(self, base_round: int) -> list[int]:
+        """Return whom to copy this peer's update to: its relays, else a hub, else any neighbour."""
+        context, skipped = self._context, self.get_skipped()
+        carriers = self.list_carriers(base_round, context.peer_id)[:CARRIER_HUB_COUNT]
+        neighbours = sorted(
+            self._links.get_peer_ids(), key=lambda item: item not in context.roster.well_connected
+        )
+        holders = self.get_tree(base_round).list_holders(skipped) + carriers + neighbours
+        # A neighbour is known to be reachable now, so an old failure does not rule it out for long.
+        return [peer_id for peer_id in holders if peer_id not in skipped] or neighbours
+
+    def list_likely_holders(self, peer_id: int, base_round: int) -> list[int]:
+        """Return where the second copy of peer_id's update usually is."""
+        roster = self._context.roster
+        tree = SiteTree(roster.by_site[roster.by_id[peer_id].site], base_round, peer_id)
+        hubs = self._context.ledger.record.body.hubs
+        return [*tree.list_holders(set()), *self.list_carriers(base_round, peer_id), *hubs]

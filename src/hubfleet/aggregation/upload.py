@@ -1,0 +1,112 @@
+"""Takes a finished batch out of its site: one slice to each hub, then its manifest to the coordinator."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from hubfleet.aggregation.collector import Submit
+from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.transfer import Transfers
+from hubfleet.context import PeerContext
+from hubfleet.ledger.record import UpdateKey
+from hubfleet.overlay.plan import Plan, PlanBoard
+from hubfleet.runtime.tasks import get_time, run_concurrently, run_until_first
+
+logger = logging.getLogger(__name__)
+
+RETRY_HEARTBEATS = 0.25
+
+
+class Uploader:
+    """Each send method repeats itself until it is cancelled, or returns the keys that another batch has taken."""
+
+    def __init__(
+        self, context: PeerContext, board: PlanBoard, routes: Routes, inbox: Inbox, transfers: Transfers
+    ) -> None:
+        self._context = context
+        self._board = board
+        self._routes = routes
+        self._inbox = inbox
+        self._transfers = transfers
+
+    def estimate_upload_seconds(self) -> float:
+        """The inventory's rate may be missing or wrong, so a lower measured rate overrides it."""
+        member = self._context.member
+        rate = min(member.uplink_bytes_per_second, self._transfers.measured_uplink_bytes_per_second)
+        return self._inbox.geometry.vector_size * member.batch_bits / 32 / rate
+
+    async def send_to_peer(
+        self, entry: Entry, target: int, on_delivered: Callable[[], None]
+    ) -> list[UpdateKey]:
+        """Keep the whole batch on a relay or a carrier. Returns no keys if target fails."""
+        while True:
+            start_time = get_time()
+            try:
+                if conflicts := await self._transfers.push(entry, target, Purpose.BATCH, entry.blocks):
+                    return conflicts
+            except OSError as error:
+                logger.debug("peer %d does not take a batch: %s", target, error)
+                self._routes.suspect(target, error, start_time)
+                return []
+            on_delivered()
+            await asyncio.sleep(self._context.heartbeat_interval)
+
+    async def send_to_hubs(
+        self, entry: Entry, may_use_carrier: bool, on_delivered: Callable[[], None]
+    ) -> list[UpdateKey]:
+        """Slices are lost when the hubs rotate. So a batch that needs longer than a round goes whole to a
+        carrier: a hub that keeps receiving it after its round, and then sends the slices on a fast link.
+        """
+        context, board = self._context, self._board
+        first_round = None
+        while True:
+            await board.changed.wait_until(lambda: board.plan)
+            plan = board.plan
+            assert plan is not None
+            first_round = first_round or plan.round
+            is_slow = (
+                self.estimate_upload_seconds() > context.settings.collect_timeout or plan.round > first_round
+            )
+            carriers = self._routes.list_carriers(entry.manifest.base_round, context.peer_id)
+            carriers = [peer_id for peer_id in carriers if peer_id not in self._routes.get_skipped()]
+            if may_use_carrier and is_slow and carriers:
+                conflicts = await self.send_to_peer(entry, carriers[0], on_delivered)
+            else:
+                conflicts = await run_until_first(
+                    self._send_slices(entry, plan, on_delivered), self._wait_for_change(plan)
+                )
+            if conflicts:
+                return conflicts
+
+    async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:
+        await self._board.changed.wait_until(lambda: self._board.plan != plan)
+        return []
+
+    async def _send_slices(
+        self, entry: Entry, plan: Plan, on_delivered: Callable[[], None]
+    ) -> list[UpdateKey]:
+        slices = self._inbox.geometry.split_among_hubs(plan)
+        await run_concurrently(self._send_slice(entry, hub, blocks) for hub, blocks in slices)
+        request = Submit(plan.id, entry.manifest)
+        while True:
+            try:
+                conflicts, _ = await self._context.messenger.call(
+                    plan.coordinator, request, list[UpdateKey], may_detour=True
+                )
+                break
+            except OSError as error:
+                logger.debug("the coordinator does not take a batch: %s", error)
+                await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
+        on_delivered()
+        return conflicts or await self._wait_for_change(plan)
+
+    async def _send_slice(self, entry: Entry, hub: int, blocks: range) -> None:
+        """A dead hub is the coordinator's to replace, so this only retries."""
+        while True:
+            try:
+                await self._transfers.push(entry, hub, Purpose.SLICE, blocks)
+                return
+            except OSError as error:
+                logger.debug("hub %d does not take a slice: %s", hub, error)
+                await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
