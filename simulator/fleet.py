@@ -26,6 +26,8 @@ class Fleet:
     def __init__(self, config: FleetConfig, seed: int, timeline: TextIO | None) -> None:
         self.config = config
         self.settings = config.settings
+        self.quorum_size = max(3, config.peer_count // 2 + 1)
+        """Computed here, so that the checkers do not depend on the code under test."""
         self.scheduler = Scheduler(MAX_EVENTS_PER_PEER_SECOND * config.peer_count)
         self.history = History()
         self.last_fault_time = 0.0
@@ -48,7 +50,7 @@ class Fleet:
         self.network = VirtualNetwork(self.scheduler, config, self.create_rng("network"))
         self.hosts = [Host(self, member, self.create_rng(member.name)) for member in self.roster.members]
         self.hosts_by_name = {host.name: host for host in self.hosts}
-        self.connectivity = Connectivity(self.hosts, self.network, self.roster.quorum_size)
+        self.connectivity = Connectivity(self.hosts, self.network, self.quorum_size)
         self.network.on_change = self._update_conditions
         for host in self.hosts:
             host.disk.files.on_durable = partial(self._notify_durable, host)
@@ -124,6 +126,12 @@ class Fleet:
     def write_line(self, source: str, text: str) -> None:
         if self._timeline is not None:
             print(f"{self.now:10.3f} {source:<8} {text}", file=self._timeline)
+
+    def write_host_states(self) -> None:
+        """Write the status and the file names of every host to the timeline."""
+        for host in self.hosts if self._timeline else ():
+            self.write_line(host.name, str(host.get_status()) if host.is_running else "is not running")
+            self.write_line(host.name, " ".join(path[:24] for path in sorted(host.disk.files.get_files())))
 
     def get_trace_digest(self) -> str:
         """Return a digest of every frame header with its time, the timeline, and the callback count."""

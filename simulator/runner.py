@@ -49,6 +49,7 @@ def run_seed(
             _run_phases(simulation, context, injector)
         except Exception as error:
             violation = error
+            simulation.write_host_states()
         exactly_once = simulation.monitor.exactly_once
         cause = violation.__cause__ if isinstance(violation, Violation) else violation
         return SeedResult(

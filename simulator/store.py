@@ -32,6 +32,10 @@ def parse_model_path(path: str) -> tuple[int, str] | None:
     return (int(match[1]), match[2]) if match else None
 
 
+def list_archive_paths(files: FileSystem) -> list[str]:
+    return [path for path in files.get_files() if path.startswith("archive/")]
+
+
 def has_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bool:
     contents = (files.read_durable(path) for path in get_model_paths(round_number, model_hash))
     return any(data is not None and hashlib.sha256(data).hexdigest() == model_hash for data in contents)

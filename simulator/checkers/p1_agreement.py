@@ -23,7 +23,7 @@ class AgreementChecker(Checker):
     def check_round_view(self, host: Host, view: RoundView) -> None:
         self._check_model_hash(host, view.round, view.model_hash)
         views = self.history.views
-        if view.round > 0 and len(set(view.voters)) < max(3, len(self.fleet.hosts) // 2 + 1):
+        if view.round > 0 and len(set(view.voters)) < self.fleet.quorum_size:
             self.report_violation(
                 f"{host} reports round {view.round} with voters {view.voters}, not a quorum"
             )

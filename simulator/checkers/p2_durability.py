@@ -27,7 +27,7 @@ class DurabilityChecker(Checker):
         self._check_copy_count(round_number, f"{self.history.reports[round_number].peer} reports it")
         paths = store.get_model_paths(round_number, self.history.reports[round_number].model_hash)
         holders = [host for host in self.fleet.hosts if not host.synced_paths.isdisjoint(paths)]
-        if len(holders) <= len(self.fleet.hosts) // 2:
+        if len(holders) < self.fleet.quorum_size:
             self.report_violation(
                 f"round {round_number} is reported, but only {holders} ever stored it (rule S3)"
             )

@@ -42,7 +42,7 @@ class FaultContext:
 
     def select_targets(self) -> list[Host]:
         fleet = self.fleet
-        largest_minority = len(fleet.hosts) - fleet.roster.quorum_size
+        largest_minority = len(fleet.hosts) - fleet.quorum_size
         selectors: dict[str, Callable[[], list[Host]]] = {
             "any peer": lambda: self.sample_hosts(1),
             "the coordinator": lambda: self.select_by_role("coordinator"),

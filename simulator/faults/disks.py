@@ -8,16 +8,14 @@ from simulator.host import Host
 
 
 def can_destroy_disk(fleet: Fleet, host: Host) -> bool:
-    """Return whether a quorum of intact stores, and a copy of every saved round, survive without host.
+    """Return whether a quorum of intact stores, and an archive copy of each archived round, survive host.
 
     A host that is still fenced, or that has a flipped bit on its disk, is not intact.
     """
     others = [other for other in fleet.hosts if other is not host and other.is_intact]
-    return len(others) >= fleet.roster.quorum_size and all(
-        any(store.has_durable_model(other.disk.files, number, report.model_hash) for other in others)
-        and any(store.has_durable_record(other.disk.files, number) for other in others)
-        for number, report in fleet.history.reports.items()
-        if number < fleet.history.latest_round
+    return len(others) >= fleet.quorum_size and all(
+        any(other.disk.files.read_durable(path) for other in others)
+        for path in store.list_archive_paths(host.disk.files)
     )
 
 

@@ -24,7 +24,7 @@ def split_bare_majority(context: FaultContext) -> Steps:
     for index, hub in enumerate(context.fleet.find_hosts_with_role("hub")):
         hosts.remove(hub)
         hosts.insert(0 if index % 2 else len(hosts), hub)
-    quorum_size = context.fleet.roster.quorum_size
+    quorum_size = context.fleet.quorum_size
     yield from _hold_partition(context, hosts[:quorum_size], hosts[quorum_size:])
 
 
@@ -67,7 +67,7 @@ def flap_targets(context: FaultContext) -> Steps:
 def rotate_majority(context: FaultContext) -> Steps:
     """After each commit, choose a bare majority that shares as few members as possible with the last."""
     fleet, hosts = context.fleet, _shuffle_hosts(context)
-    quorum_size = fleet.roster.quorum_size
+    quorum_size = fleet.quorum_size
     for _ in range(context.rng.randint(2, 4)):
         cut_id = fleet.partition(hosts[:quorum_size], hosts[quorum_size:])
         start_round, deadline = (

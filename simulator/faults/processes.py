@@ -44,7 +44,7 @@ def stop_replacements(context: FaultContext) -> Steps:
 def stop_first_holders(context: FaultContext) -> Steps:
     """Stop each of the first hosts that store a new model, before or just after it votes."""
     fleet, stop = context.fleet, _select_stop(context)
-    holder_count = context.rng.choice((1, 2, 3, fleet.roster.quorum_size))
+    holder_count = context.rng.choice((1, 2, 3, fleet.quorum_size))
     deadline = fleet.now + 2 * context.round_time
     holders: list[Host] = []
 
@@ -73,7 +73,7 @@ def stop_fleet(context: FaultContext) -> Steps:
     hosts = context.sample_hosts(len(context.fleet.hosts))
     for host in hosts:
         stop(host)
-    quorum_size = context.fleet.roster.quorum_size
+    quorum_size = context.fleet.quorum_size
     for group in (hosts[:quorum_size], hosts[quorum_size:]):
         yield context.draw_duration()
         yield from restart_hosts(context, group)

@@ -1,0 +1,173 @@
+"""Each planted bug is caught by the named checker, in a scenario that passes without the bug."""
+
+import errno
+
+import pytest
+
+from hubfleet.consensus.state import DurableState
+from hubfleet.consensus.voter import Voter
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.roster import Roster, Settings
+from hubfleet.ledger.settled import SettledKeys
+from hubfleet.model.layout import Layout
+from hubfleet.peer.peer import Peer
+from hubfleet.peer.round_driver import RoundDriver
+from simulator import FleetConfig, Simulation, Violation, create_sites
+from simulator.disk import VirtualDisk
+from simulator.filesystem import make_os_error
+
+SETTINGS = Settings(round_period=0.0, collect_timeout=15.0, hub_count=5)
+
+
+def plant_vote_before_model_is_stored(monkeypatch):
+    monkeypatch.setattr(Voter, "_may_vote", lambda self, pulse, proposal: self._may_accept(pulse))
+
+
+def plant_missing_fsync(monkeypatch, method_name, path_prefix):
+    sync = getattr(VirtualDisk, method_name)
+    monkeypatch.setattr(
+        VirtualDisk,
+        method_name,
+        lambda disk, path: None if path.startswith(path_prefix) else sync(disk, path),
+    )
+
+
+def plant_missing_model_fsync(monkeypatch):
+    plant_missing_fsync(monkeypatch, "sync_file", "rounds/")
+
+
+def plant_missing_update_directory_fsync(monkeypatch):
+    plant_missing_fsync(monkeypatch, "sync_directory", "updates")
+
+
+def plant_missing_state_fsync(monkeypatch):
+    plant_missing_fsync(monkeypatch, "sync_file", "state")
+
+
+def plant_missing_ledger_check(monkeypatch):
+    monkeypatch.setattr(SettledKeys, "add", lambda self, updates, round_number, max_staleness: self)
+
+
+def plant_quorum_of_hubs(monkeypatch):
+    monkeypatch.setattr(Roster, "quorum_size", property(lambda roster: roster.hub_count // 2 + 1))
+
+
+def plant_missing_fence(monkeypatch):
+    monkeypatch.setattr(DurableState, "set_fence", lambda self, reason: None)
+
+
+def plant_pruning_before_confirmation(monkeypatch):
+    build_record = Ledger.build_record
+
+    def count_every_round_as_archived(ledger, model, **fields):
+        return build_record(ledger, model, **fields | {"archived_round_count": ledger.round + 1})
+
+    monkeypatch.setattr(Ledger, "build_record", count_every_round_as_archived)
+
+
+def plant_delta_applied_twice(monkeypatch):
+    apply_delta = Layout.apply_delta
+    monkeypatch.setattr(
+        Layout,
+        "apply_delta",
+        lambda self, model, delta: apply_delta(self, apply_delta(self, model, delta), delta),
+    )
+
+
+def plant_missing_catch_up(monkeypatch):
+    get_reported = Peer._get_reported
+
+    def report_first_round_only(peer):
+        if peer._context.peer_id != 0:
+            return get_reported(peer)
+        peer.first_reported = getattr(peer, "first_reported", None) or get_reported(peer)
+        return peer.first_reported
+
+    monkeypatch.setattr(Peer, "_get_reported", report_first_round_only)
+
+
+def plant_missing_coordinator(monkeypatch):
+    monkeypatch.setattr(RoundDriver, "_may_lead", lambda self: False)
+
+
+def run_without_faults(simulation):
+    simulation.wait_for_round(3, simulation.hosts)
+
+
+def run_power_losses(simulation):
+    for round_number in range(1, 4):
+        simulation.wait_for_round(round_number, simulation.hosts)
+        for host in simulation.hosts:
+            host.lose_power()
+        simulation.start_all()
+
+
+def run_even_split(simulation):
+    simulation.partition(simulation.hosts[:4], simulation.hosts[4:])
+    simulation.run_for(120.0)
+
+
+def run_wipe_of_the_only_shared_voter(simulation):
+    """Two majorities share one peer, which is wiped after the first majority has committed without the other."""
+    first_side, shared, second_side = simulation.hosts[:4], simulation.hosts[4], simulation.hosts[5:]
+    simulation.wait_for_round(1, simulation.hosts)
+    simulation.partition(first_side, second_side)
+    cut_id = simulation.partition([shared], second_side)
+    simulation.wait_for_round(2, [*first_side, shared])
+    shared.wipe_disk()
+    simulation.partition([shared], first_side)
+    simulation.heal_partition(cut_id)
+    shared.start()
+    simulation.run_for(120.0)
+
+
+def run_failing_archive_writes(simulation):
+    def refuse_archive_rename(disk, source, target):
+        if target.startswith("archive/"):
+            raise make_os_error(errno.EIO, target)
+        rename(disk, source, target)
+
+    rename = VirtualDisk.rename
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(VirtualDisk, "rename", refuse_archive_rename)
+        simulation.wait_for_round(8, simulation.hosts)
+
+
+def run_scenario(scenario, checker_name=None):
+    """Run scenario on 9 peers, with only the checker checker_name if one is given."""
+    with Simulation(FleetConfig(create_sites(3, 2, 2, 1, 1), SETTINGS)) as simulation:
+        checkers = simulation.monitor.checkers
+        checkers[:] = [checker for checker in checkers if checker_name in (None, checker.name)]
+        simulation.start_all()
+        scenario(simulation)
+        simulation.finish()
+        return simulation.history.latest_round
+
+
+CASES = [
+    (plant_vote_before_model_is_stored, run_without_faults, "P2", "is durable only on|ever stored it"),
+    (plant_missing_model_fsync, run_without_faults, "P2", "is durable only on"),
+    (plant_missing_update_directory_fsync, run_without_faults, "P3", "was acknowledged at"),
+    (plant_missing_state_fsync, run_power_losses, "fencing", "is fenced with an undamaged store"),
+    (plant_missing_ledger_check, run_without_faults, "P3", "under the same key"),
+    (plant_quorum_of_hubs, run_even_split, "P1", "not a quorum"),
+    (plant_missing_fence, run_wipe_of_the_only_shared_voter, "fencing", "is a voter at round"),
+    (plant_missing_fence, run_wipe_of_the_only_shared_voter, "P1", "round 2 is .* on p., and .* on p."),
+    (plant_pruning_before_confirmation, run_failing_archive_writes, "P2", "removes rounds/"),
+    (plant_delta_applied_twice, run_without_faults, "P3", "weight .* of round 1 is"),
+    (plant_missing_catch_up, run_without_faults, "P4", "p0, connected since"),
+    (plant_missing_coordinator, run_without_faults, "P5", "no commit since"),
+]
+
+
+@pytest.mark.parametrize(("plant_bug", "scenario", "checker_name", "message_pattern"), CASES)
+def test_planted_bug_is_caught(monkeypatch, plant_bug, scenario, checker_name, message_pattern):
+    plant_bug(monkeypatch)
+    with pytest.raises(Violation, match=message_pattern) as caught:
+        run_scenario(scenario, checker_name)
+    assert caught.value.checker == checker_name
+
+
+@pytest.mark.parametrize("scenario", dict.fromkeys(case[1] for case in CASES))
+def test_scenario_passes_without_the_bug(scenario):
+    assert run_scenario(scenario) >= 3

@@ -1,0 +1,59 @@
+"""The quick, fixed set of random runs, and their reproducibility."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from simulator.runner import run_seed
+
+REPOSITORY_ROOT = Path(__file__).parents[2]
+SMALL_PEER_RANGE = (5, 9)
+
+
+def run_simulator(*arguments, hash_seed="0"):
+    return subprocess.run(
+        [sys.executable, "-m", "simulator", *arguments],
+        cwd=REPOSITORY_ROOT,
+        env=os.environ | {"PYTHONHASHSEED": hash_seed},
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_seed_has_no_violation(seed):
+    result = run_seed(seed)
+    assert result.violation is None, f"replay with: python -m simulator replay {seed} --log"
+    assert result.included_update_count > 0
+
+
+def test_seed_determines_the_trace():
+    digests = [run_seed(seed, SMALL_PEER_RANGE).trace_digest for seed in (1, 2, 1)]
+    assert digests[0] == digests[2] != digests[1]
+
+
+@pytest.mark.parametrize("seed", ["3", "4"])
+def test_trace_is_independent_of_the_hash_seed_and_of_logging(seed):
+    outputs = [
+        run_simulator("replay", seed, "--peers", "8:12", *options, hash_seed=hash_seed).stdout
+        for hash_seed, options in (("1", ()), ("2", ("--log",)))
+    ]
+    digests = [output.partition("trace digest: ")[2].split()[0] for output in outputs]
+    assert digests[0] == digests[1]
+    assert len(outputs[0]) < len(outputs[1])
+
+
+def test_run_command_prints_a_summary():
+    process = run_simulator("run", "--seeds", "0:2", "--jobs", "2", "--peers", "5:5")
+    assert process.returncode == 0, process.stdout + process.stderr
+    assert "seeds: 2, failed: 0" in process.stdout
+
+
+def test_run_command_refuses_a_malformed_range():
+    process = run_simulator("run", "--seeds", "ten")
+    assert process.returncode == 2
+    assert "expected two integers" in process.stderr
