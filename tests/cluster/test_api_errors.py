@@ -122,12 +122,18 @@ def test_round_without_a_reachable_holder_is_503(create_workload: WorkloadFactor
     fleet = workload.fleet
     round_number = workload.run_rounds()
     model_hash = fleet.clients[fleet.names[0]].get_round(round_number).model_hash
-    name = wait_until(
-        lambda: next(
-            (n for n in fleet.names if not fleet.stores[n].has_model(round_number, model_hash)), None
-        ),
-        "a peer has deleted its copy",
-    )
+
+    def find_peer_without_model() -> str | None:
+        # An empty round has the model of its parent, so a file of any round could serve.
+        paths = {
+            name: list(store.path.glob(f"*/*-{model_hash}.safetensors"))
+            for name, store in fleet.stores.items()
+        }
+        return next((name for name in fleet.names if not paths[name]), None)
+
+    workload.run_rounds(3)
+    workload.run_rounds_until(find_peer_without_model, "a peer has deleted its copy")
+    name = wait_until(find_peer_without_model, "the copy stays deleted")
 
     fleet.kill(*(other for other in fleet.names if other != name))
 
