@@ -96,9 +96,9 @@ class Voter:
 
     async def _wait_vote_delay(self) -> None:
         """Wait out the delay of rule S8, or until the round is decided without this peer."""
-        context, ledger = self._context, self._context.ledger
-        await context.ledger_changed.wait_until(
-            lambda: context.ledger is not ledger, self._recovery.vote_delay
+        context, ledger, recovery = self._context, self._context.ledger, self._recovery
+        await self._changed.wait_until(
+            lambda: context.ledger is not ledger or not recovery.vote_delay, recovery.vote_delay
         )
 
     async def _release(self, acceptor: Acceptor) -> None:

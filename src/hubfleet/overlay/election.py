@@ -2,7 +2,7 @@
 
 A peer's cache holds its hubs (preferential attachment) and its links (random attachment). In each
 cycle it counts how many of its neighbours' caches hold each peer, and keeps the most frequent as its
-hubs. A peer that is slightly ahead appears in more caches in the next cycle, so the caches converge.
+hubs, with frequencies capped. A peer that is slightly ahead appears in more caches in the next cycle, so the caches converge.
 The seed breaks ties, and starting again with a new seed each round rotates the hubs.
 """
 
@@ -13,6 +13,10 @@ from hubfleet.ledger.ranking import mix_seed
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId, Roster
 from hubfleet.transport.channel import Message
+
+# Links inside a site form clusters, and with uncapped frequencies each cluster locks in on its own hubs.
+# Above the cap the seed decides, so one set of hubs can displace another. See journal/hub-election.md.
+FREQUENCY_CAP = 2
 
 
 class Cache(Message, frozen=True):
@@ -109,7 +113,7 @@ class Election:
             return (
                 peer_id in ineligible,
                 peer_id not in well_connected,
-                -frequencies.get(peer_id, 0),
+                -min(FREQUENCY_CAP, frequencies.get(peer_id, 0)),
                 tie_break,
             )
 

@@ -1,5 +1,6 @@
 """Decides when this peer stands as coordinator, and passes each plan on to the data path."""
 
+import asyncio
 import logging
 import math
 
@@ -36,7 +37,7 @@ class RoundDriver:
         while True:
             if not self._may_lead():
                 await parts.recovery.changed.wait_until(self._may_lead)
-                await self._changed.wait(STAGGER_HEARTBEATS * context.heartbeat_interval)
+                await asyncio.sleep(STAGGER_HEARTBEATS * context.heartbeat_interval)
             if (rank := await self._wait_for_turn()) is not None:
                 await self._lead(rank)
 

@@ -1,5 +1,6 @@
 """Process-wide resource settings."""
 
+import ctypes
 import functools
 import os
 import resource
@@ -7,6 +8,17 @@ import resource
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 BLAS_THREAD_VARIABLE = "OPENBLAS_NUM_THREADS"
+
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From glibc's malloc.h.
+
+
+def tune_allocator() -> None:
+    """Reuse the memory of transfer buffers, instead of mapping and zeroing fresh pages for each one."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, 8 * 2**20)
+        mallopt(_M_TRIM_THRESHOLD, 16 * 2**20)
+        mallopt(_M_ARENA_MAX, 1)
 
 
 def raise_file_limit() -> int:

@@ -19,7 +19,7 @@ from hubfleet.peer.peer import Peer
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.latency import LatencyTracker, TimedPeer
-from hubfleet.service.limits import limit_blas_threads, raise_file_limit
+from hubfleet.service.limits import limit_blas_threads, raise_file_limit, tune_allocator
 from hubfleet.service.logs import configure_logging
 from hubfleet.service.signals import run_until_signal
 from hubfleet.storage.local_disk import LocalDisk
@@ -57,6 +57,7 @@ def run_peer(
     configure_logging(directory.config.name, log_level)
     raise_file_limit()
     limit_blas_threads()
+    tune_allocator()
     if trainer_spec is not None:
         validate_trainer_spec(trainer_spec)
     settings = {**directory.config.trainer_settings, **(trainer_settings or {})}
