@@ -80,7 +80,7 @@ class Voter:
         if voted_record := self._state.acceptor.voted_record:
             # The promise reports this vote, so its model must still be here. If not, the peer is fenced.
             record = EncodedRecord.decode(voted_record)
-            if await self._store.read_model(record.round, record.body.model) is None:
+            if not await self._store.verify_model(record.round, record.body.model.sha256):
                 self._recovery.on_model_lost(record.round, record.body.model.sha256)
             elif record.round == self._context.ledger.round + 1:
                 self._records.add_candidate(record)

@@ -108,7 +108,7 @@ class History:
     async def verify_round(self, round_number: int) -> Commit | None:
         """Return the commit if its record and model on this disk are intact."""
         commit = await self._store.read_commit(round_number, use_cache=False)
-        if commit and await self._store.read_model(round_number, commit.record.body.model) is not None:
+        if commit and await self._store.verify_model(round_number, commit.record.body.model.sha256):
             return commit
         return None
 

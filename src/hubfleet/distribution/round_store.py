@@ -11,10 +11,10 @@ import re
 from collections.abc import Callable
 
 from hubfleet.ledger.ledger import StoredCommit
-from hubfleet.ledger.record import Commit, ModelManifest
+from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal
-from hubfleet.storage.disk import Disk
+from hubfleet.storage.disk import Disk, ResultT
 from hubfleet.storage.durable import CorruptionError, replace_file, seal_value, unseal_value
 
 logger = logging.getLogger(__name__)
@@ -140,32 +140,38 @@ class RoundStore:
         return await self._disk.run(lambda: self._read(_name_model(round_number, sha256), offset, size))
 
     async def verify_model(self, round_number: int, sha256: bytes) -> bool:
-        """Check a model against the hash in its name, as read_model does against a manifest."""
-        return (
-            await self._read_checked(
-                round_number, sha256, lambda model: hashlib.sha256(model).digest() == sha256
-            )
-            is not None
-        )
+        """Check a model against the hash in its name, in constant memory."""
+
+        def check_file() -> bool:
+            hasher, offset = hashlib.sha256(), 0
+            while data := self._read(_name_model(round_number, sha256), offset, MAX_CHUNK_BYTES):
+                hasher.update(data)
+                offset += len(data)
+            if hasher.digest() != sha256:
+                raise CorruptionError("hash mismatch")
+            return True
+
+        return bool(await self._run_check(round_number, sha256, check_file))
 
     async def read_model(self, round_number: int, manifest: ModelManifest) -> bytes | None:
-        """Return the verified model. A damaged one is forgotten and reported to on_model_lost."""
-        return await self._read_checked(round_number, manifest.sha256, manifest.matches)
+        """Return the verified model."""
 
-    async def _read_checked(
-        self, round_number: int, sha256: bytes, is_intact: Callable[[bytes], bool]
-    ) -> bytes | None:
-        if not self.has_model(round_number, sha256):
-            return None
-
-        def read_verified() -> bytes:
-            model = self._read(_name_model(round_number, sha256))
-            if not is_intact(model):
+        def read_file() -> bytes:
+            model = self._read(_name_model(round_number, manifest.sha256), 0, manifest.size + 1)
+            if not manifest.matches(model):
                 raise CorruptionError("hash mismatch")
             return model
 
+        return await self._run_check(round_number, manifest.sha256, read_file)
+
+    async def _run_check(
+        self, round_number: int, sha256: bytes, read: Callable[[], ResultT]
+    ) -> ResultT | None:
+        """A model for which read fails is forgotten and reported to on_model_lost."""
+        if not self.has_model(round_number, sha256):
+            return None
         try:
-            return await self._disk.run(read_verified)
+            return await self._disk.run(read)
         except OSError as error:
             if self.has_model(round_number, sha256):
                 logger.warning("the model of round %d is damaged: %s", round_number, error)

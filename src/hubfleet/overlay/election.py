@@ -2,8 +2,8 @@
 
 A peer's cache holds its hubs (preferential attachment) and its links (random attachment). In each
 cycle it counts how many of its neighbours' caches hold each peer, and keeps the most frequent as its
-hubs, with frequencies capped. A peer that is slightly ahead appears in more caches in the next cycle, so the caches converge.
-The seed breaks ties, and starting again with a new seed each round rotates the hubs.
+hubs, with frequencies capped. A peer that is chosen appears in more caches in the next cycle, so the
+caches converge. The seed breaks ties, and starting again with a new seed each round rotates the hubs.
 """
 
 from collections import Counter
@@ -17,6 +17,7 @@ from hubfleet.transport.channel import Message
 # Links inside a site form clusters, and with uncapped frequencies each cluster locks in on its own hubs.
 # Above the cap the seed decides, so one set of hubs can displace another. See journal/hub-election.md.
 FREQUENCY_CAP = 2
+FILTERED_ATTEMPT_COUNT = 2  # Later attempts drop the filters, in case no peer that passes them can lead.
 
 
 class Cache(Message, frozen=True):
@@ -58,8 +59,7 @@ class Election:
     ) -> None:
         self.round = round_number
         self.attempt = attempt
-        self.ineligible: Collection[int] = ()
-        """The hubs of the round before. They are chosen only if there is nobody else."""
+        self.previous_hubs: Collection[int] = ()
         self.hubs: dict[int, int] = {}
         """The frequency of each hub, in rank order."""
         self.cycle_count = 0
@@ -71,6 +71,11 @@ class Election:
         self._beats: dict[int, int] = {}
         self._evidence_times: dict[int, float] = {}
         self._tie_breaks: dict[int, int] = {}
+
+    @property
+    def ineligible(self) -> Collection[int]:
+        """The peers that are chosen only if there is nobody else."""
+        return self.previous_hubs if self.attempt < FILTERED_ATTEMPT_COUNT else ()
 
     def note_evidence(self, sender: int, cache: Cache, now: float) -> None:
         """Record which peers cache shows to be alive."""
@@ -105,6 +110,8 @@ class Election:
     def rank_peers(self, peer_ids: Iterable[int], frequencies: Counter[int]) -> list[int]:
         """Sort by eligibility, then link capacity, then frequency, then the seeded tie-break."""
         well_connected, ineligible = self._roster.well_connected, self.ineligible
+        if self.attempt >= FILTERED_ATTEMPT_COUNT:
+            well_connected = frozenset()
 
         def get_rank(peer_id: int) -> tuple[bool, bool, int, int]:
             tie_break = self._tie_breaks.get(peer_id)

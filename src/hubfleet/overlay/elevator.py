@@ -11,7 +11,7 @@ from hubfleet.transport.channel import Channel
 
 FIRST_CYCLE_DELAY = 0.004
 CYCLE_DELAY_GROWTH = 1.5  # Bounds the messages of an election that does not converge.
-REFRESH_HEARTBEATS = 5
+REFRESH_HEARTBEATS = 10
 EVIDENCE_REFRESH_COUNT = 6  # A beat travels one hop per refresh.
 
 
@@ -41,13 +41,13 @@ class Elevator:
         """Elect the hubs of the next round while current_hubs work, so that rotation adds no latency."""
         round_number = self._context.ledger.round + 2
         if election := self._elections.get(round_number):
-            self._set_ineligible(election, current_hubs)
+            self._set_previous_hubs(election, current_hubs)
         else:
             self._start(round_number, 0, current_hubs)
 
     def elect_again(self) -> None:
         """Start a new attempt for the open round, with no memory of the hubs that failed."""
-        self._start(self.current.round, self.current.attempt + 1, self.current.ineligible)
+        self._start(self.current.round, self.current.attempt + 1, self.current.previous_hubs)
 
     async def run(self) -> None:
         while True:
@@ -57,12 +57,12 @@ class Elevator:
             self._run_cycle(election)
             self._links.broadcast(election.build_cache(self._links.get_peer_ids()))
 
-    def _start(self, round_number: int, attempt: int, ineligible: Collection[int]) -> Election:
+    def _start(self, round_number: int, attempt: int, previous_hubs: Collection[int]) -> Election:
         context, record = self._context, self._context.ledger.record
         seed = record.body.parent_hash if round_number == record.round + 1 else record.hash
         evidence_timeout = EVIDENCE_REFRESH_COUNT * REFRESH_HEARTBEATS * context.heartbeat_interval
         election = Election(context.peer_id, context.roster, round_number, attempt, seed, evidence_timeout)
-        election.ineligible = frozenset(ineligible)
+        election.previous_hubs = frozenset(previous_hubs)
         self._elections[round_number] = election
         for channel, caches in self._caches.items():
             if (cache := caches.get(round_number)) and cache.attempt == attempt:
@@ -71,16 +71,16 @@ class Elevator:
         self._links.broadcast(election.build_cache(self._links.get_peer_ids()))
         return election
 
-    def _set_ineligible(self, election: Election, hubs: Collection[int]) -> None:
-        if election.ineligible != frozenset(hubs):
-            election.ineligible = frozenset(hubs)
+    def _set_previous_hubs(self, election: Election, hubs: Collection[int]) -> None:
+        if election.previous_hubs != frozenset(hubs):
+            election.previous_hubs = frozenset(hubs)
             self._run_cycle(election)
             self._schedule_cycle(election)
 
     def _on_ledger_changed(self) -> None:
         ledger = self._context.ledger
         self._elections = {number: item for number, item in self._elections.items() if number > ledger.round}
-        self._set_ineligible(self.current, ledger.record.body.hubs)
+        self._set_previous_hubs(self.current, ledger.record.body.hubs)
 
     def _on_cache(self, channel: Channel, cache: Cache) -> None:
         caches = self._caches.get(channel)
@@ -91,7 +91,7 @@ class Elevator:
             del caches[min(caches)]
         election = self._elections.get(cache.round)
         if election and cache.attempt > election.attempt:
-            self._start(cache.round, cache.attempt, election.ineligible)
+            self._start(cache.round, cache.attempt, election.previous_hubs)
         elif election and cache.attempt == election.attempt:
             election.note_evidence(channel.peer_id, cache, get_time())
             self._schedule_cycle(election)
