@@ -86,9 +86,11 @@ class Follower:
             self._add_votes(Vote(pulse.ballot, pulse.proposal), voters)
 
     async def run(self) -> None:
+        """Gossip the votes while the coordinator is silent. As long as it pulses, they reach it in reports."""
+        interval = self._context.heartbeat_interval
         while True:
-            await asyncio.sleep(self._context.heartbeat_interval)
-            if self._votes.voters:
+            await asyncio.sleep(interval)
+            if self._votes.voters and not (self.is_live and get_time() - self.heard_time < 1.5 * interval):
                 vote = max(self._votes.voters, key=lambda item: item.ballot)
                 self._links.broadcast(Votes(self._round, vote, encode_bitmap(self._votes.voters[vote])))
 

@@ -16,12 +16,17 @@ from hubfleet.ledger.roster import Member, Roster
 CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may come up last.
 
 
+def get_site_rank(roster: Roster, member: Member, round_number: int, present: int) -> int:
+    """Return 0 for the importer of round_number. Peers that missed the roll call rank last."""
+    order = shuffle_peers(roster.by_site[member.site], round_number)
+    return sorted(order, key=lambda peer_id: not has_bit(present, peer_id)).index(member.id)
+
+
 class ImportPolicy:
     def __init__(self, roster: Roster, member: Member, record: EncodedRecord, is_catch_up: bool) -> None:
         self._roster = roster
         self._site = member.site
-        order = shuffle_peers(roster.by_site[member.site], record.round)
-        rank = sorted(order, key=lambda peer_id: not has_bit(record.present, peer_id)).index(member.id)
+        rank = get_site_rank(roster, member, record.round, record.present)
         heartbeat_interval = roster.settings.heartbeat_interval
         self._step_seconds = (
             heartbeat_interval + 4 * record.body.model.chunk_size / member.downlink_bytes_per_second
@@ -59,8 +64,7 @@ class ImportPolicy:
             return local, remote
         for chunks in local.values():
             missing &= ~chunks
-        # A slow uplink is needed for the site's own batch.
-        minimum_rate = self._roster.median_uplink_bytes_per_second / 2
+        minimum_rate = self._roster.min_source_bytes_per_second
         remote = {
             peer_id: chunks & missing
             for peer_id, chunks in remote.items()

@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+import math
 
 import msgspec
 
 from hubfleet.context import PeerContext
+from hubfleet.distribution.import_policy import get_site_rank
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.ledger import Ledger, Snapshot, StoredCommit
@@ -20,6 +22,7 @@ from hubfleet.transport.messenger import Reply
 logger = logging.getLogger(__name__)
 
 MAX_CANDIDATE_COUNT = 4
+SITE_SOURCE_HEARTBEATS = 0.1
 
 
 class Committed(Message, frozen=True):
@@ -59,6 +62,7 @@ class RecordExchange:
         self._store = store
         self._candidates: dict[bytes, tuple[EncodedRecord, SettledKeys]] = {}
         self._requested_hash: bytes | None = None
+        self._awaited_hash: bytes | None = None
         self._latest_rounds: dict[Channel, int] = {}
         self._offered_hashes: dict[Channel, list[bytes]] = {}
         context.messenger.subscribe(Committed, self._on_committed)
@@ -104,7 +108,8 @@ class RecordExchange:
                 ]:
                     await self._fetch_ledger(self._choose_source(sources))
                 elif (record_hash := self._requested_hash) and (sources := self._list_sources(record_hash)):
-                    await self._fetch_candidate(self._choose_source(sources), record_hash)
+                    if not await self._wait_for_site_source(record_hash):
+                        await self._fetch_candidate(self._choose_source(sources), record_hash)
                 else:
                     await self.changed.wait()
             except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
@@ -115,6 +120,22 @@ class RecordExchange:
         if record_hash in self._candidates:
             return []
         return [channel for channel, hashes in self._offered_hashes.items() if record_hash in hashes]
+
+    async def _wait_for_site_source(self, record_hash: bytes) -> bool:
+        """Leave the site's link to the round's importer for a moment. Return whether this waited."""
+        context, ledger = self._context, self._context.ledger
+
+        def is_done() -> bool:
+            sources = self._list_sources(record_hash)
+            return not sources or any(context.is_in_site(channel.peer_id) for channel in sources)
+
+        if self._awaited_hash == record_hash or is_done():
+            return False
+        self._awaited_hash = record_hash
+        rank = get_site_rank(context.roster, context.member, ledger.round + 1, ledger.record.present)
+        delay = SITE_SOURCE_HEARTBEATS * context.heartbeat_interval * math.log2(1 + rank)
+        await self.changed.wait_until(is_done, delay)
+        return True
 
     def _choose_source(self, sources: list[Channel]) -> Channel:
         in_site = [channel for channel in sources if self._context.is_in_site(channel.peer_id)]

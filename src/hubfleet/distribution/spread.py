@@ -1,6 +1,7 @@
 """Epidemic spread of models. Catch-up is the same mechanism, aimed at the latest commit."""
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
@@ -20,6 +21,7 @@ from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
 UPLOAD_SLOT_COUNT = 8
 ADVERTISED_ROUND_COUNT = 3
 PARTIAL_ADVERT_DELAY = 0.02
+REMOTE_ADVERT_INTERVAL = 0.25
 MODEL_KEY_SIZE = 8
 ALL_CHUNKS = -1
 
@@ -55,6 +57,7 @@ class ModelSpread:
         self._cached: ModelBuffer | None = None
         self._adverts: dict[Channel, dict[tuple[int, bytes], int]] = {}
         self._advert = Advert(())
+        self._remote_advert_time = -math.inf
         self._advert_timer = Debouncer(self._advertise)
         self._served_times: dict[int, float] = {}
         self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
@@ -198,8 +201,19 @@ class ModelSpread:
         advert = Advert(tuple((*key, models[key]) for key in sorted(models)))
         # A model that is no longer offered needs no message of its own: a request for it is refused.
         if not set(advert.models) <= set(self._advert.models):
-            self._links.broadcast(advert)
+            self._send_advert(advert)
         self._advert = advert
+
+    def _send_advert(self, advert: Advert) -> None:
+        """Other sites hear of partial models less often, and not at all from a slow site."""
+        context, now = self._context, get_time()
+        is_partial = any(chunks for _, _, chunks in set(advert.models) - set(self._advert.models))
+        is_fast = context.member.uplink_bytes_per_second >= context.roster.min_source_bytes_per_second
+        if is_partial and not (is_fast and now - self._remote_advert_time > REMOTE_ADVERT_INTERVAL):
+            self._links.broadcast(advert, is_in_site_only=True)
+        else:
+            self._remote_advert_time = now
+            self._links.broadcast(advert)
 
     def _on_advert(self, channel: Channel, advert: Advert) -> None:
         if channel in self._adverts:

@@ -95,8 +95,9 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         return min(member.uplink_bytes_per_second for member in self.members)
 
     @cached_property
-    def median_uplink_bytes_per_second(self) -> float:
-        return statistics.median_low(member.uplink_bytes_per_second for member in self.members)
+    def min_source_bytes_per_second(self) -> float:
+        """A site with a slower uplink needs it for its own batch, and serves other sites only as a last resort."""
+        return statistics.median_low(member.uplink_bytes_per_second for member in self.members) / 2
 
     @cached_property
     def encoded(self) -> bytes:

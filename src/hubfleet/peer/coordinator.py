@@ -52,6 +52,7 @@ class Coordinator:
         self._shares = (
             previous.shares if previous and previous.plan_id else compute_shares(self._hubs, context.roster)
         )
+        self._lost_hubs = 1 << previous.coordinator if previous and previous.plan_id else 0
         self._plan_id = 0  # No plan is in force until phase 1 has shown that the ballot may choose its value.
         self._collector = Collector(self._ledger)
         self._combining: asyncio.Task[None] | None = None
@@ -198,9 +199,12 @@ class Coordinator:
     def _replace_lost_hubs(self) -> None:
         """Each replacement takes the index of a lost hub, so the other hubs keep what they have received."""
         healthy = self._roll_call.get_healthy(get_time()) | 1 << self._context.peer_id
+        if get_time() - self._start_time < self._context.settings.request_timeout:
+            # Replacing a hub that is merely slow to answer would waste what was sent to it.
+            healthy |= ~self._roll_call.ever_heard & ~self._lost_hubs
         kept = [hub for hub in self._hubs if has_bit(healthy, hub)]
         if len(kept) < len(self._hubs) and self._is_roll_call_over():
-            replacements = self._add_hubs(kept, healthy)[len(kept) :]
+            replacements = self._add_hubs(kept, self._roll_call.get_healthy(get_time()))[len(kept) :]
             logger.info("replacing hubs %s by %s", sorted(set(self._hubs) - set(kept)), replacements)
             self._hubs = [
                 hub if hub in kept else replacements.pop()
