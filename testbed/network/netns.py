@@ -46,6 +46,9 @@ class Namespace:
             _call_libc("unshare", _CLONE_NEWNET)
             self._descriptor = os.open(_CURRENT_NAMESPACE, os.O_RDONLY)
         self.path = f"/proc/{os.getpid()}/fd/{self._descriptor}"
+        self.set_sysctl(
+            "net/ipv4/conf/all/arp_ignore", "0"
+        )  # An inherited 1 breaks point-to-point addresses.
         if Path("/proc/sys/net/ipv6").exists():  # Router solicitations would be counted as site traffic.
             self.set_sysctl("net/ipv6/conf/default/disable_ipv6", "1")
 
