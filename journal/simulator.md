@@ -37,3 +37,5 @@ network would gain well under 2x.
 - The P3 checker first took "committed" to mean that some peer had stored or reported the round. It failed 3 of
   60 seeds, wrongly: a peer learns of a commit in memory, and may acknowledge the update at that moment. The
   checker now asks that peer, through `get_round`, which rounds it knows to be committed.
+- A slow disk first drew each call's delay at its start. One call then outlasted the fault by more than 60 s, and
+  P4 blamed a peer whose disk was still hanging. The end of the fault now ends the calls that it delayed.

@@ -11,6 +11,8 @@ from simulator.filesystem import FileSystem, make_os_error
 
 ResultT = TypeVar("ResultT")
 
+SLOW_DISK_POLL_SECONDS = 1.0
+
 
 class _ProcessCrash(BaseException):
     """Unwinds a run function. Every further file operation raises it too, so no cleanup takes effect."""
@@ -24,6 +26,7 @@ class VirtualDisk:
         self.latency = latency
         """The mean time that one run call takes."""
         self.extra_latency = 0.0
+        """Added to latency. Once it is 0 again, no call that it delayed waits much longer."""
         self.is_full = False
         self._rng = rng
         self._is_inside_run = False
@@ -34,7 +37,7 @@ class VirtualDisk:
         loop = asyncio.get_running_loop()
         future: asyncio.Future[ResultT] = loop.create_future()
         delay = (self.latency + self.extra_latency) * self._rng.expovariate(1.0)
-        loop.call_later(delay, self._execute_function, function, future)
+        self._schedule_function(delay, function, future)
         return await future
 
     def run_now(self, function: Callable[[], ResultT]) -> ResultT:
@@ -111,6 +114,20 @@ class VirtualDisk:
             self._remaining_operations -= 1
             if self._remaining_operations < 0:
                 raise _ProcessCrash
+
+    def _schedule_function(
+        self, delay: float, function: Callable[[], Any], future: asyncio.Future[Any]
+    ) -> None:
+        if self.extra_latency and delay > SLOW_DISK_POLL_SECONDS:
+            remaining_delay = delay - SLOW_DISK_POLL_SECONDS
+            future.get_loop().call_later(
+                SLOW_DISK_POLL_SECONDS,
+                lambda: self._schedule_function(
+                    remaining_delay if self.extra_latency else 0.0, function, future
+                ),
+            )
+        else:
+            future.get_loop().call_later(delay, self._execute_function, function, future)
 
     def _execute_function(self, function: Callable[[], Any], future: asyncio.Future[Any]) -> None:
         try:

@@ -112,3 +112,14 @@ def test_full_disk_refuses_writes():
 def test_blocking_call_outside_run_is_refused():
     with pytest.raises(RuntimeError, match=r"outside Disk\.run"):
         create_disk().read("a/file")
+
+
+def test_slow_call_ends_when_the_disk_is_fast_again():
+    scheduler, disk = Scheduler(), create_disk()
+    disk.extra_latency = 1e6
+    task = VirtualLoop(scheduler, "p0").create_task(disk.run(lambda: disk.read("a/file")))
+    scheduler.run_until(100.0)
+    assert not task.done()
+    disk.extra_latency = 0.0
+    scheduler.run_until(101.1)
+    assert task.result() == OLD_CONTENT
