@@ -4,13 +4,19 @@ BIN := $(VENV)/bin
 # Many tests start several peers, so there is one worker for every four cores.
 TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 + 1 )))
 
-.PHONY: run test lint benchmark
+.PHONY: run test test-adapters lint benchmark
 
 run: $(VENV)/.installed
 	$(BIN)/hubfleet cluster up --peers 20 --rounds 10
 
 test: $(VENV)/.installed-dev
 	$(BIN)/pytest -n $(TEST_WORKERS) --dist worksteal
+
+# Flower pins older versions of some dependencies, so the adapters get an environment of their own.
+test-adapters:
+	$(PYTHON) -m venv .venv-adapters
+	.venv-adapters/bin/pip install --quiet --disable-pip-version-check --editable '.[dev]' torch==2.13.0 flwr==1.42.0
+	.venv-adapters/bin/pytest -n $(TEST_WORKERS) tests/unit/training tests/tutorial
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .
