@@ -5,12 +5,15 @@ import logging
 
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import PlanBoard
 from hubfleet.runtime.tasks import Signal, get_time
 
 logger = logging.getLogger(__name__)
+
+LAN_BYTES_PER_SECOND = 125e6
 
 
 class Courier:
@@ -19,6 +22,7 @@ class Courier:
     ) -> None:
         self.replicas: dict[Entry, int] = {}
         """For each own update, the peer that last confirmed a durable copy."""
+        self._confirmed_times: dict[Entry, float] = {}
         self.changed = Signal(inbox.changed)
         self._context = context
         self._board = board
@@ -34,12 +38,24 @@ class Courier:
             if entry.purpose == Purpose.ORIGINAL and entry.manifest.updates[0].peer == self._context.peer_id
         ]
 
+    def is_in_transit(self, entry: Entry) -> bool:
+        """Return whether an own update may still be on its way through the site's tree.
+
+        After failures it may have taken another route, and a relay must not wait for it for long.
+        """
+        if entry not in self._confirmed_times:
+            return True
+        lan_seconds = 2 * FAN_IN * self._inbox.geometry.vector_size / LAN_BYTES_PER_SECOND
+        is_recent = get_time() - self._confirmed_times[entry] < self._context.heartbeat_interval + lan_seconds
+        return is_recent and self._context.is_in_site(self.replicas[entry])
+
     async def run(self) -> None:
         tasks: dict[Entry, asyncio.Task[None]] = {}
         while True:
             for entry in [item for item in tasks if not self._inbox.contains(item)]:
                 tasks.pop(entry).cancel()
                 self.replicas.pop(entry, None)
+                self._confirmed_times.pop(entry, None)
             for entry in self.list_own():
                 if entry.is_complete and entry not in tasks:
                     tasks[entry] = self._context.tasks.spawn(self._keep_copy(entry))
@@ -68,9 +84,11 @@ class Courier:
                 logger.debug(
                     "peer %d does not hold update %s: %s", holder, entry.manifest.updates[0].id, error
                 )
+                self._confirmed_times.pop(entry, None)
                 self._routes.suspect(holder, error, start_time)
                 return has_confirmed
             if not has_confirmed:
                 has_confirmed, self.replicas[entry] = True, holder
+                self._confirmed_times[entry] = get_time()
                 self.changed.notify()
             await asyncio.sleep(self._context.heartbeat_interval)

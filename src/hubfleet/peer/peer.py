@@ -96,11 +96,13 @@ class Peer:
     def _is_contributing_to(self, base_round: int) -> bool:
         """Return whether a relay should wait for this peer's update for base_round."""
         parts = self._parts
-        pending_rounds = [entry.manifest.base_round for entry in parts.courier.list_own()]
-        if base_round in pending_rounds or base_round > self._context.ledger.round:
+        pending = {entry.manifest.base_round: entry for entry in parts.courier.list_own()}
+        if base_round in pending:
+            return parts.courier.is_in_transit(pending[base_round])
+        if base_round > self._context.ledger.round:
             return True
         is_able = parts.recovery.is_polled and parts.state.storage_error is None
-        return is_able and not pending_rounds and self._skipped_round < base_round >= parts.spread.held_round
+        return is_able and not pending and self._skipped_round < base_round >= parts.spread.held_round
 
     def _get_names(self, peer_ids: Iterable[int]) -> list[str]:
         return [self._context.roster.by_id[peer_id].name for peer_id in peer_ids]
