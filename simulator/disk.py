@@ -76,6 +76,10 @@ class VirtualDisk:
         self._begin_read()
         return self.files.get_file(path).identity
 
+    def count_links(self, path: str) -> int:
+        self.get_identity(path)
+        return 1
+
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         self._begin_change()
         data = b"".join(buffers)

@@ -11,6 +11,8 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from hubfleet.storage.spare_files import SCRATCH_DIRECTORY
+
 TORN_BLOCK_BYTES = 64
 """Far below a real sector, so that the small files of a simulation tear too."""
 
@@ -119,6 +121,8 @@ class FileSystem:
         if source != target:
             self._link(target, inode, source)
             del self._directories[get_parent(source)][source]
+            if get_parent(target) == SCRATCH_DIRECTORY:  # The file is retired, to be overwritten.
+                self.on_remove(source)
 
     def remove(self, path: str) -> None:
         if self.find_inode(path) is not None:

@@ -17,11 +17,12 @@ from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.durable import CorruptionError, publish_file, seal_value, unseal_value
+from hubfleet.storage.spare_files import SCRATCH_DIRECTORY, SpareFiles
 
 logger = logging.getLogger(__name__)
 
 ORIGINAL_DIRECTORY = "updates"
-SCRATCH_DIRECTORY = "scratch"
+SPARE_FILE_COUNT = 2
 SWEEP_HEARTBEATS = 10
 
 
@@ -61,6 +62,7 @@ class Inbox:
         self._layout = layout
         self._report_error = report_error
         self._file_count = 0
+        self._spare_files = SpareFiles(context.disk, "update", SPARE_FILE_COUNT)
 
     def list_complete(self, *purposes: Purpose) -> list[Entry]:
         return [entry for entry in self.entries.values() if entry.is_complete and entry.purpose in purposes]
@@ -103,7 +105,8 @@ class Inbox:
 
         def read_original() -> tuple[Manifest, list[bytes]] | None:
             try:
-                manifest = unseal_value(disk.read(path, geometry.vector_size), Manifest)
+                trailer = disk.read(path, geometry.vector_size)
+                manifest = unseal_value(trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest)
                 digests = compute_block_digests(disk.read(path, 0, geometry.vector_size), geometry.block_size)
                 _check_original(manifest, digests)
             except OSError as error:
@@ -146,7 +149,7 @@ class Inbox:
 
         def write_blocks() -> None:
             if not entry.is_created:
-                disk.create(entry.path)
+                (self._spare_files if entry.purpose == Purpose.ORIGINAL else disk).create(entry.path)
                 entry.is_created = True
             disk.write(entry.path, geometry.get_offset(blocks) - geometry.get_offset(entry.blocks), [data])
             entry.digests.update(
@@ -154,7 +157,8 @@ class Inbox:
             )
             if entry.purpose == Purpose.ORIGINAL and len(entry.digests) == len(entry.blocks):
                 _check_original(entry.manifest, [entry.digests[index] for index in entry.blocks])
-                disk.write(entry.path, geometry.vector_size, [seal_value(entry.manifest)])
+                trailer = seal_value(entry.manifest)
+                disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
                 path = f"{ORIGINAL_DIRECTORY}/{entry.manifest.updates[0].id}"
                 publish_file(disk, entry.path, path)
                 entry.path = path
@@ -227,7 +231,7 @@ class Inbox:
 
         def remove_files() -> None:
             for path in paths:
-                self._context.disk.remove(path)
+                (self._context.disk if path.startswith(SCRATCH_DIRECTORY) else self._spare_files).remove(path)
 
         try:
             await self._context.disk.run(remove_files)

@@ -6,6 +6,7 @@ an archive copy, so that the duty to keep it survives a restart.
 
 import asyncio
 import hashlib
+import itertools
 import logging
 import re
 from collections.abc import Callable
@@ -15,7 +16,15 @@ from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal
 from hubfleet.storage.disk import Disk, ResultT
-from hubfleet.storage.durable import CorruptionError, replace_file, seal_value, unseal_value
+from hubfleet.storage.durable import (
+    TEMPORARY_SUFFIX,
+    CorruptionError,
+    publish_file,
+    replace_file,
+    seal_value,
+    unseal_value,
+)
+from hubfleet.storage.spare_files import SpareFiles
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +50,7 @@ class RoundStore:
         self.archived_rounds: dict[int, None] = {}
         self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
         self._disk = disk
+        self._spare_files = SpareFiles(disk, "model", max_count=1)
         self._records: set[int] = set()
         self._models: dict[int, list[bytes]] = {}
         self._commits: dict[int, Commit] = {}
@@ -73,7 +83,7 @@ class RoundStore:
         for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
             self._disk.make_directory(directory)
             for name in self._disk.list_directory(directory):
-                if name.endswith(".tmp"):
+                if name.endswith(TEMPORARY_SUFFIX):
                     self._disk.remove(f"{directory}/{name}")
             # A killed process may have left names that are visible but not yet durable.
             self._disk.sync_directory(directory)
@@ -209,14 +219,24 @@ class RoundStore:
             return
         path = f"{RECENT_DIRECTORY}/{_name_model(round_number, sha256)}"
 
+        def write_file() -> None:
+            temporary_path = path + TEMPORARY_SUFFIX
+            try:
+                self._spare_files.create(temporary_path)
+                if self._disk.read(temporary_path, len(model), 1):  # Only a damaged spare is longer.
+                    self._disk.create(temporary_path)
+                self._disk.write(temporary_path, 0, [model])
+                publish_file(self._disk, temporary_path, path)
+            except OSError:
+                self._disk.remove(temporary_path)
+                raise
+
         def add_to_index() -> None:
             if not self.has_model(round_number, sha256):
                 self._models.setdefault(round_number, []).append(sha256)
             self.recent_rounds[round_number] = None
 
-        await self._write(
-            self._model_lock, lambda: replace_file(self._disk, path, lambda _: [model]), add_to_index
-        )
+        await self._write(self._model_lock, write_file, add_to_index)
 
     async def move_to_archive(self, commit: Commit) -> None:
         """Make the stored round an archive copy, and remove the candidates that lost."""
@@ -248,16 +268,10 @@ class RoundStore:
         directories = [RECENT_DIRECTORY] + [ARCHIVE_DIRECTORY] * (round_number in self.archived_rounds)
         self.recent_rounds.pop(round_number, None)
         self.archived_rounds.pop(round_number, None)
-        await self._remove([f"{directory}/{name}" for directory in directories for name in names])
 
-    async def remove_model(self, round_number: int, sha256: bytes) -> None:
-        if self.has_model(round_number, sha256):
-            self._models[round_number].remove(sha256)
-            await self._remove([f"{RECENT_DIRECTORY}/{_name_model(round_number, sha256)}"])
-
-    async def _remove(self, paths: list[str]) -> None:
         def remove_files() -> None:
-            for path in paths:
-                self._disk.remove(path)
+            for directory, name in itertools.product(directories, names):
+                remove = self._disk.remove if name.endswith(".record") else self._spare_files.remove
+                remove(f"{directory}/{name}")
 
         await self._write(self._model_lock, remove_files, lambda: None)

@@ -33,6 +33,9 @@ class Disk(Protocol):
     def get_identity(self, path: str) -> str:
         """Return a value that survives rename and reboot, and differs for a copy of the file."""
 
+    def count_links(self, path: str) -> int:
+        """Return the number of hard links to a file."""
+
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         """Write buffers consecutively at offset of an existing file, extending it as needed."""
 

@@ -51,6 +51,9 @@ class LocalDisk:
         with self._open_file(path, os.O_RDONLY) as descriptor:
             return _read_identity(descriptor)
 
+    def count_links(self, path: str) -> int:
+        return os.stat(self._resolve_path(path)).st_nlink
+
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         views = [memoryview(buffer) for buffer in buffers if len(buffer)]
         index = 0
