@@ -149,6 +149,7 @@ class Voter:
             higher_ballot=None if acceptor.can_accept(pulse.ballot) else acceptor.promised,
             open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
             archived_rounds=tuple(self._archive.confirmed_rounds),
+            is_awaited=self._state.fence is not None and self._state.fence.highest_round == pulse.round,
         )
 
 

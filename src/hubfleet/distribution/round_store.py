@@ -53,6 +53,7 @@ class RoundStore:
         self._spare_files = SpareFiles(disk, "model", max_count=1)
         self._records: set[int] = set()
         self._models: dict[int, list[bytes]] = {}
+        self._damaged_models: dict[int, list[bytes]] = {}  # Files that leave the disk with their round.
         self._commits: dict[int, Commit] = {}
         self._record_lock = asyncio.Lock()
         self._model_lock = asyncio.Lock()
@@ -186,6 +187,7 @@ class RoundStore:
             if self.has_model(round_number, sha256):
                 logger.warning("the model of round %d is damaged: %s", round_number, error)
                 self._models[round_number].remove(sha256)
+                self._damaged_models.setdefault(round_number, []).append(sha256)
                 self.on_model_lost(round_number, sha256)
                 self.changed.notify()
             return None
@@ -241,7 +243,8 @@ class RoundStore:
     async def move_to_archive(self, commit: Commit) -> None:
         """Make the stored round an archive copy, and remove the candidates that lost."""
         sha256 = commit.record.body.model.sha256
-        losers = [other for other in self.list_models(commit.round) if other != sha256]
+        others = self.list_models(commit.round) + self._damaged_models.pop(commit.round, [])
+        losers = [other for other in others if other != sha256]
 
         def move_files() -> None:
             for name in (_name_record(commit.round), _name_model(commit.round, sha256)):
@@ -262,7 +265,8 @@ class RoundStore:
         await self._write(self._model_lock, move_files, update_index)
 
     async def remove_round(self, round_number: int) -> None:
-        names = [_name_model(round_number, sha256) for sha256 in self._models.pop(round_number, ())]
+        hashes = self._models.pop(round_number, []) + self._damaged_models.pop(round_number, [])
+        names = [_name_model(round_number, sha256) for sha256 in hashes]
         names.append(_name_record(round_number))
         self._records.discard(round_number)
         directories = [RECENT_DIRECTORY] + [ARCHIVE_DIRECTORY] * (round_number in self.archived_rounds)

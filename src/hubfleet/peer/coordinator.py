@@ -90,6 +90,8 @@ class Coordinator:
         now = get_time()
         self._promises.add(self._roll_call.add(report.entries, now), report.latest_vote)
         self._archived_rounds.update(report.archived_rounds)
+        if report.is_awaited and self._plan_id:
+            self._deadline = min(self._deadline, now + self._context.settings.request_timeout)
         if report.higher_ballot:
             self._is_outbid = True
             self.highest_ballot_number = max(self.highest_ballot_number, report.higher_ballot[0])

@@ -39,16 +39,17 @@ async def open_store(parts: Parts, read_initial_model: Callable[[], bytes]) -> N
 async def _find_damage(parts: Parts) -> str | None:
     """Verify every file that this peer may vote on or report, and find the round that it holds."""
     store, state = parts.store, parts.state
-    damage = None
+    damaged_round = -1
     for round_number in list(store.recent_rounds):
         for sha256 in store.list_models(round_number):
             if not await store.verify_model(round_number, sha256):
-                damage = f"the model of round {round_number} is damaged"
+                damaged_round = max(damaged_round, round_number)
     for round_number in store.list_complete_rounds():
         if parts.spread.held is None and (commit := await parts.history.verify_round(round_number)):
             parts.spread.held = commit
-    if parts.spread.held_round < state.held_round:
-        damage = damage or f"round {state.held_round} is missing or damaged"
+    # An older copy stands for no vote and no report, so losing it needs no fence.
+    latest_round = max(state.held_round, damaged_round)
+    damage = f"round {latest_round} is missing or damaged" if parts.spread.held_round < latest_round else None
     if state.acceptor.voted_record:
         record = EncodedRecord.decode(state.acceptor.voted_record)
         if not store.has_model(record.round, record.body.model.sha256):
