@@ -1,0 +1,63 @@
+import itertools
+
+import pytest
+
+from hubfleet.aggregation.collector import Collector
+from hubfleet.aggregation.manifest import Manifest
+from hubfleet.ledger.bitmap import list_bits
+from tests.unit.core.builders import commit_round, create_ledger, create_manifest, create_roster
+
+LEDGER = create_ledger(create_roster(6, max_staleness=1))
+
+
+def test_overlapping_batch_is_refused_whole_and_its_remainder_is_accepted():
+    collector = Collector(LEDGER)
+    assert collector.add(create_manifest(0, 1, 2)) == []
+    assert collector.add(create_manifest(3, 2, 1)) == [(2, 0), (1, 0)]
+    assert list_bits(collector.contributors) == [0, 1, 2]
+    assert collector.add(create_manifest(3)) == []
+    assert collector.accepted == [create_manifest(0, 1, 2), create_manifest(3)]
+
+
+def test_repeated_submission_succeeds_and_counts_once():
+    collector = Collector(LEDGER)
+    assert [collector.add(create_manifest(0, 1)) for _ in range(2)] == [[], []]
+    assert collector.accepted == [create_manifest(0, 1)]
+
+
+def test_other_update_with_the_same_key_conflicts():
+    collector = Collector(LEDGER)
+    collector.add(create_manifest(0))
+    assert collector.add(create_manifest(0, variant=1)) == [(0, 0)]
+
+
+def test_overlap_is_found_inside_a_nested_batch():
+    collector = Collector(LEDGER)
+    collector.add(create_manifest(2))
+    assert collector.add(Manifest.combine([create_manifest(0), create_manifest(1, 2)])) == [(2, 0)]
+
+
+def test_one_peer_may_contribute_for_two_base_rounds():
+    collector = Collector(commit_round(LEDGER))
+    assert [collector.add(create_manifest(0, base_round=base_round)) for base_round in (0, 1)] == [[], []]
+    assert len(collector.accepted) == 2
+
+
+@pytest.mark.parametrize(
+    "key", [(0, 1), (1, 0), (1, 3), (6, 2)], ids=["settled", "expired", "future base round", "not enrolled"]
+)
+def test_invalid_key_is_refused(key):
+    collector = Collector(commit_round(commit_round(LEDGER), create_manifest(0, base_round=1)))
+    assert collector.add(create_manifest(key[0], base_round=key[1])) == [key]
+    assert (collector.accepted, collector.contributors) == ([], 0)
+
+
+def test_resubmitted_remainders_cover_each_key_once_in_any_arrival_order():
+    for batches in itertools.permutations([{0, 1, 2}, {2, 3}, {3, 4, 5}, {0, 5}, {1}]):
+        collector = Collector(LEDGER)
+        for peer_ids in batches:
+            conflicts = collector.add(create_manifest(*peer_ids))
+            if remainder := peer_ids - {peer_id for peer_id, _ in conflicts}:
+                assert collector.add(create_manifest(*remainder)) == []
+        record = commit_round(LEDGER, *collector.accepted).record
+        assert sorted(update.peer for update in record.updates) == list(range(6))

@@ -1,0 +1,68 @@
+from hubfleet.distribution.import_policy import ImportPolicy
+from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.ranking import shuffle_peers
+from tests.unit.core.builders import build_next_record, create_ledger, create_roster
+
+ROSTER = create_roster(4, 1, 1, 1, site_mbit={3: 1.0}, heartbeat_interval=2.0)
+RANKED_PEERS = shuffle_peers(range(4), seed=1)
+LOCAL, REMOTE, OTHER_REMOTE, SLOW_REMOTE = RANKED_PEERS[2], 4, 5, 6
+ALL_CHUNKS = 0b1111
+
+
+def create_policy(rank, absent=(), is_catch_up=False):
+    record = build_next_record(create_ledger(ROSTER), present=ROSTER.bitmap & ~make_bitmap(absent))
+    return ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[rank]], record, is_catch_up)
+
+
+def is_importing(policy, now):
+    return bool(policy.split_sources({REMOTE: ALL_CHUNKS}, ALL_CHUNKS, (), now)[1])
+
+
+def test_number_of_importers_doubles_per_heartbeat_without_local_progress():
+    policies = [create_policy(rank) for rank in range(4)]
+    importer_counts = [sum(is_importing(policy, now) for policy in policies) for now in (0.0, 1.9, 2.1, 4.1)]
+    assert importer_counts == [1, 1, 2, 4]
+
+
+def test_absent_peer_gives_up_its_rank():
+    assert is_importing(create_policy(rank=1, absent=RANKED_PEERS[:1]), 0.0)
+    assert not is_importing(create_policy(rank=0, absent=RANKED_PEERS[:1]), 0.0)
+
+
+def test_progress_over_the_lan_postpones_the_import():
+    policy = create_policy(rank=1)
+    for now in range(20):
+        assert not is_importing(policy, now)
+        policy.note_progress(LOCAL, now)
+    assert is_importing(policy, 21.1)
+
+
+def test_delay_starts_at_the_first_remote_offer_of_a_missing_chunk():
+    policy = create_policy(rank=1)
+    assert policy.split_sources({REMOTE: 0b0001}, 0b1110, (), 0.0) == ({}, {})
+    assert [is_importing(policy, now) for now in (50.0, 52.1)] == [False, True]
+
+
+def test_catch_up_waits_for_the_links_inside_the_site():
+    policy = create_policy(rank=0, is_catch_up=True)
+    assert [is_importing(policy, now) for now in (0.0, 0.9, 1.0)] == [False, False, True]
+
+
+def test_importer_skips_chunks_that_the_site_has():
+    sources = {LOCAL: 0b0011, REMOTE: ALL_CHUNKS}
+    assert create_policy(rank=0).split_sources(sources, 0b0111, (), 0.0) == (
+        {LOCAL: 0b0011},
+        {REMOTE: 0b0100},
+    )
+
+
+def test_slow_and_avoided_sources_are_used_only_after_a_stall():
+    policy, sources = create_policy(rank=0), dict.fromkeys((REMOTE, OTHER_REMOTE, SLOW_REMOTE), ALL_CHUNKS)
+
+    def list_remote_sources(now):
+        return list(policy.split_sources(sources, ALL_CHUNKS, {OTHER_REMOTE}, now)[1])
+
+    assert list_remote_sources(0.0) == [REMOTE]
+    policy.note_progress(REMOTE, 2.0)
+    assert list_remote_sources(4.9) == [REMOTE]
+    assert list_remote_sources(5.1) == [REMOTE, OTHER_REMOTE, SLOW_REMOTE]

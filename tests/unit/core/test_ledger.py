@@ -1,0 +1,99 @@
+import msgspec
+import pytest
+
+from hubfleet.ledger.ledger import Ledger, Snapshot
+from hubfleet.ledger.record import EncodedRecord, ModelManifest, Rejection
+from hubfleet.ledger.settled import SettledKeys
+from tests.unit.core.builders import (
+    build_next_record,
+    commit_round,
+    create_ledger,
+    create_manifest,
+    create_roster,
+    create_update,
+)
+
+
+@pytest.fixture
+def ledger():
+    """Round 1, which includes the update of peer 0 for base round 0."""
+    return commit_round(create_ledger(create_roster(5)), create_manifest(0))
+
+
+def test_settling_closes_exactly_one_key_and_leaves_the_old_set_unchanged():
+    before = SettledKeys()
+    after = before.add([create_update(9)], round_number=1, max_staleness=5)
+    keys = [(peer_id, base_round) for peer_id in range(40) for base_round in range(2)]
+    assert [key for key in keys if not after.is_open(key)] == [(9, 0)]
+    assert before.is_open((9, 0))
+
+
+def test_key_cannot_be_settled_twice_in_one_round_or_in_two():
+    first, second = create_update(1), create_update(1, variant=1)
+    with pytest.raises(ValueError, match="already settled"):
+        SettledKeys().add([first, second], 1, 5)
+    with pytest.raises(ValueError, match="already settled"):
+        SettledKeys().add([first], 1, 5).add([second], 2, 5)
+
+
+@pytest.mark.parametrize("max_staleness", [0, 3])
+def test_key_is_open_up_to_max_staleness_and_its_bitmap_is_then_dropped(max_staleness):
+    settled, last_round = SettledKeys(), max_staleness + 1
+    for round_number in range(1, last_round):
+        settled = settled.add([], round_number, max_staleness)
+    assert settled.is_open((2, 0))
+    settled = settled.add([create_update(1)], last_round, max_staleness)
+    assert not settled.is_open((2, 0))
+    assert settled.bitmaps == {}
+    with pytest.raises(ValueError, match="outside the window"):
+        settled.add([create_update(2)], last_round + 1, max_staleness)
+
+
+def test_update_cannot_be_based_on_the_round_that_includes_it():
+    with pytest.raises(ValueError, match="outside the window"):
+        SettledKeys().add([create_update(1, base_round=3)], 3, 5)
+
+
+def test_digest_depends_on_the_keys_and_not_on_their_order():
+    updates = [create_update(1, base_round=0), create_update(2, base_round=1)]
+    digests = [SettledKeys().add(items, 2, 5).digest for items in (updates, updates[::-1], updates[:1])]
+    assert digests[0] == digests[1] != digests[2]
+
+
+def test_valid_record_settles_its_included_and_rejected_keys(ledger):
+    record = build_next_record(
+        ledger, create_manifest(1, 2), rejections=[Rejection(create_update(3), "invalid")]
+    )
+    settled = ledger.validate(record)
+    assert [peer_id for peer_id in range(5) if settled.is_open((peer_id, 0))] == [4]
+
+
+@pytest.mark.parametrize(
+    ("field", "value", "expected_message"),
+    [
+        ("round", 1, "does not follow"),
+        ("round", 3, "does not follow"),
+        ("parent_hash", b"another fork", "does not follow"),
+        ("roster_digest", create_roster(6).digest, "changes the roster or the model size"),
+        ("model", ModelManifest.from_model(bytes(72)), "changes the roster or the model size"),
+        ("batches", (), "commits to other settled keys"),
+        ("batches", (create_manifest(0, 1).batch,), "already settled"),
+        ("batches", (create_manifest(1, 2).batch, create_manifest(2, 3).batch), "already settled"),
+        ("batches", (create_manifest(1, base_round=2).batch,), "outside the window"),
+        ("rejections", (Rejection(create_update(1), "invalid"),), "already settled"),
+    ],
+    ids=range(10),
+)
+def test_record_with_one_wrong_field_is_invalid(ledger, field, value, expected_message):
+    body = build_next_record(ledger, create_manifest(1)).body
+    with pytest.raises(ValueError, match=expected_message):
+        ledger.validate(EncodedRecord.encode(msgspec.structs.replace(body, **{field: value})))
+
+
+def test_snapshot_must_match_its_record(ledger):
+    snapshot = msgspec.msgpack.decode(msgspec.msgpack.encode(ledger.to_snapshot()), type=Snapshot)
+    assert Ledger.from_snapshot(snapshot, ledger.roster) == ledger
+    with pytest.raises(ValueError, match="does not match"):
+        Ledger.from_snapshot(Snapshot(snapshot.commit, SettledKeys()), ledger.roster)
+    with pytest.raises(ValueError, match="does not match"):
+        Ledger.from_snapshot(snapshot, create_roster(6))

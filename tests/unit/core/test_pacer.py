@@ -1,0 +1,89 @@
+import asyncio
+import math
+from collections import deque
+from types import SimpleNamespace
+
+import pytest
+
+from hubfleet.transport.pacer import MAX_PIECE_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, TARGET_DELAY, Pacer
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr("hubfleet.transport.pacer.get_time", lambda: clock.now)
+    return clock
+
+
+def saturate_link(pacer, clock, bytes_per_second, piece_count=300):
+    """Keep the window full on a link with an unbounded FIFO queue. Return the delay of the last piece."""
+    queue, idle_time, delay = deque(), clock.now, None
+    for index in range(piece_count):
+        while pacer.has_room() and index + len(queue) < piece_count:
+            size = pacer.piece_bytes
+            idle_time = max(idle_time, clock.now) + size / bytes_per_second
+            queue.append((size, pacer.start(size), idle_time))
+        size, start_time, clock.now = queue.popleft()
+        pacer.finish(size, start_time, None)
+        delay = clock.now - start_time
+    return delay
+
+
+@pytest.mark.parametrize("bytes_per_second", [5e5, 2e6, 1e7])
+def test_window_converges_to_the_target_delay_and_measures_the_link(clock, bytes_per_second):
+    pacer = Pacer()
+    assert saturate_link(pacer, clock, bytes_per_second) == pytest.approx(TARGET_DELAY, rel=0.3)
+    assert pacer.saturated_bytes_per_second == pytest.approx(bytes_per_second, rel=0.2)
+
+
+def test_window_follows_the_link_rate_between_its_limits(clock):
+    pacer = Pacer()
+    saturate_link(pacer, clock, 2e4)
+    assert pacer.window_bytes == MIN_WINDOW_BYTES
+    assert pacer.saturated_bytes_per_second == pytest.approx(2e4, rel=0.2)
+    saturate_link(pacer, clock, 1e9)
+    assert (pacer.window_bytes, pacer.piece_bytes) == (MAX_WINDOW_BYTES, MAX_PIECE_BYTES)
+    assert pacer.saturated_bytes_per_second == math.inf
+
+
+def test_two_requests_are_allowed_whatever_their_size(clock):
+    pacer = Pacer()
+    pacer.start(MAX_WINDOW_BYTES)
+    assert pacer.has_room()
+    pacer.start(1)
+    assert not pacer.has_room()
+
+
+@pytest.mark.parametrize(("error", "expected_factor"), [(TimeoutError(), 2), (ConnectionError(), 1)])
+def test_only_a_timeout_doubles_the_extra_timeout(clock, error, expected_factor):
+    pacer = Pacer()
+    pacer.start(1000)
+    extra_timeout, window_bytes = pacer.get_extra_timeout(), pacer.window_bytes
+    pacer.finish(500, pacer.start(500), error)
+    assert pacer.get_extra_timeout() == expected_factor * extra_timeout > 0
+    assert pacer.window_bytes == window_bytes
+
+
+def test_reservations_are_granted_in_order_and_cancellation_releases_them():
+    pacer, granted = Pacer(), []
+
+    async def hold_reservation(index):
+        async with pacer.reserve(MAX_WINDOW_BYTES):
+            granted.append(index)
+            await asyncio.Event().wait()
+
+    async def run_ready_tasks():
+        for _ in range(10):
+            await asyncio.sleep(0)
+
+    async def run_script():
+        tasks = [asyncio.create_task(hold_reservation(index)) for index in range(5)]
+        await run_ready_tasks()
+        assert granted == [0, 1]
+        tasks[2].cancel()
+        tasks[0].cancel()
+        await run_ready_tasks()
+        assert granted == [0, 1, 3]
+
+    asyncio.run(run_script())
+    assert pacer.get_extra_timeout() == 0

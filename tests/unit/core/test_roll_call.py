@@ -1,0 +1,45 @@
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
+from hubfleet.consensus.roll_call import RollCall, split_entries
+from hubfleet.ledger.bitmap import list_bits
+
+TIMEOUT = 8.0
+
+
+def create_entry(peer_id, *flags):
+    return peer_id << FLAG_BIT_COUNT | sum(flags)
+
+
+def test_each_flag_has_its_own_bitmap():
+    bitmaps = split_entries(tuple(create_entry(peer_id, flag) for peer_id, flag in enumerate(Flag)))
+    assert [list_bits(bitmap) for bitmap in bitmaps] == [[0, 1, 2, 3], [0], [1], [2], [3]]
+
+
+def test_later_entry_of_a_merged_report_clears_health_but_not_a_promise_or_vote():
+    assert split_entries((create_entry(0, *Flag), create_entry(0))) == (1, 0, 0, 1, 1)
+
+
+def test_report_changes_only_the_peers_that_it_lists():
+    roll_call = RollCall(TIMEOUT)
+    assert roll_call.add((create_entry(0, *Flag), create_entry(1, *Flag)), now=0.0) == 0b11
+    assert roll_call.add((create_entry(1, Flag.HEALTHY),), now=1.0) == 0
+    assert (roll_call.get_healthy(1.0), roll_call.get_contributing(1.0)) == (0b11, 0b01)
+    roll_call.add((create_entry(0),), now=2.0)
+    assert (roll_call.get_heard(2.0), roll_call.get_healthy(2.0)) == (0b11, 0b10)
+
+
+def test_silent_peer_expires_after_the_timeout_while_another_reports_often():
+    roll_call = RollCall(TIMEOUT)
+    roll_call.add((create_entry(0, *Flag),), now=0.0)
+    for step in range(80):
+        roll_call.add((create_entry(1, *Flag),), now=step / 10)
+    getters = (roll_call.get_heard, roll_call.get_healthy, roll_call.get_contributing, roll_call.get_promised)
+    assert [get_bitmap(TIMEOUT) for get_bitmap in getters] == [0b11] * 4
+    assert [get_bitmap(TIMEOUT + 0.1) for get_bitmap in getters] == [0b10] * 4
+    assert roll_call.ever_heard == 0b11
+
+
+def test_report_without_a_promise_does_not_renew_the_promise():
+    roll_call = RollCall(TIMEOUT)
+    roll_call.add((create_entry(0, Flag.PROMISED),), now=0.0)
+    roll_call.add((create_entry(0, Flag.HEALTHY),), now=5.0)
+    assert (roll_call.get_heard(9.0), roll_call.get_promised(9.0)) == (1, 0)
