@@ -3,6 +3,7 @@
 import random
 from dataclasses import dataclass, field, replace
 from functools import cached_property
+from typing import Literal
 
 from hubfleet.ledger.roster import Member, Roster, Settings
 
@@ -14,6 +15,9 @@ class Site:
     peer_count: int
     uplink_mbit: float | None = None
     downlink_mbit: float | None = None
+    batch_bits: Literal[8, 32] = 32
+    roster_rate_factor: float = 1.0
+    """The roster states this multiple of the site's true link rates."""
 
 
 @dataclass(frozen=True)
@@ -62,9 +66,10 @@ class FleetConfig:
         for peer_id, site_index in enumerate(self.site_indexes):
             site = self.sites[site_index]
             rates = (site.uplink_mbit, site.downlink_mbit) if self.has_rates_in_roster else (None, None)
-            scaled_rates = [rate and rate / self.byte_scale for rate in rates]
+            scaled_rates = [rate and rate * site.roster_rate_factor / self.byte_scale for rate in rates]
             name = f"p{peer_id}"
-            members.append(Member(peer_id, name, f"s{site_index}", f"{name}.invalid:7000", *scaled_rates))
+            address = f"{name}.invalid:7000"
+            members.append(Member(peer_id, name, f"s{site_index}", address, *scaled_rates, site.batch_bits))
         return Roster(tuple(members), self.settings)
 
 
