@@ -183,6 +183,22 @@ def test_slow_sites_are_classified():
     ] == [("s3", True, True), ("s1", True, False), ("s2", False, True)]
 
 
+def test_batch_bits_of_one_row_applies_to_its_site(tmp_path):
+    rows = [ROWS[0], dataclasses.replace(ROWS[1], batch_bits=8), ROWS[2]]
+    create_fleet(rows, MODEL, Settings(), tmp_path / "fleet")
+    roster = PeerDirectory(tmp_path / "fleet/peers/c").read_genesis().roster
+    assert [member.batch_bits for member in roster.members] == [8, 8, 32]
+    with pytest.raises(ConfigurationError, match="row 3, column batch_bits: 16 is not 8 or 32"):
+        build_roster([*ROWS[:2], dataclasses.replace(ROWS[2], batch_bits=16)], Settings())
+
+
+@pytest.mark.parametrize(("batch_bits", "upload_seconds", "slow_site_count"), [(32, 320, 1), (8, 80, 0)])
+def test_batch_bits_scales_the_upload_time(batch_bits, upload_seconds, slow_site_count):
+    roster = build_site_roster([(2, 64, None, batch_bits), (640, 640), (640, 640)])
+    assert compute_link_bound(roster, 80 * 10**6) == pytest.approx(upload_seconds + 10)
+    assert len(find_slow_sites(roster, 80 * 10**6)) == slow_site_count
+
+
 def test_init_command_applies_options_and_reports_slow_sites(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(os, "sync", lambda: None)  # It would wait for the other tests' writes.

@@ -18,12 +18,17 @@ class SlowSite:
 def compute_link_bound(roster: Roster, model_size: int) -> float:
     """Return the seconds that one round takes at least, if model_size bytes cross each site link each way.
 
-    The hubs are assumed to be at the sites with the fastest downlinks, one per site.
+    The hubs are assumed to be at the sites with the fastest downlinks, one per site. A site with
+    batch_bits 8 uploads a quarter of model_size.
     """
     links = _get_site_links(roster)
     uplinks = [link.uplink_bytes_per_second for link in links]
     downlinks = sorted((link.downlink_bytes_per_second for link in links), reverse=True)
-    collect_seconds = max(1 / min(uplinks), len(links) / sum(downlinks[: roster.hub_count]))
+    model_copy_count = sum(link.batch_bits / 32 for link in links)
+    collect_seconds = max(
+        max(_compute_upload_seconds(link, 1) for link in links),
+        model_copy_count / sum(downlinks[: roster.hub_count]),
+    )
     spread_seconds = max(1 / min(downlinks), (len(links) - 1) / sum(uplinks))
     return model_size * (collect_seconds + spread_seconds)
 
@@ -35,13 +40,17 @@ def find_slow_sites(roster: Roster, model_size: int) -> list[SlowSite]:
     round_seconds = max(settings.round_period, settings.collect_timeout)
     slow_sites = []
     for link in _get_site_links(roster):
-        upload = model_size / link.uplink_bytes_per_second
+        upload = _compute_upload_seconds(link, model_size)
         download = model_size / link.downlink_bytes_per_second
         misses_round = upload > settings.collect_timeout or upload + download > round_seconds
         misses_catch_up = download > CATCH_UP_SECONDS
         if misses_round or misses_catch_up:
             slow_sites.append(SlowSite(link.site, upload, download, misses_round, misses_catch_up))
     return sorted(slow_sites, key=lambda site: -(site.upload_seconds + site.download_seconds))
+
+
+def _compute_upload_seconds(link: Member, model_size: int) -> float:
+    return model_size * link.batch_bits / 32 / link.uplink_bytes_per_second
 
 
 def _get_site_links(roster: Roster) -> list[Member]:
