@@ -60,6 +60,10 @@ Suspected, and not reproduced:
   an intact peer.
 - An isolated peer answers 422 instead of 503 for a base round that it has not heard of.
 
+One result met P4 but was unexpectedly slow. With one peer per site and about 0.6 s per round, a restarted peer stayed
+`recovering` for 26 s and 43 rounds. The likely cause is that the 1 s delay before a catch-up download starts again with
+each new round. Four dedicated runs waited only 4 to 17 rounds, so no violation was shown, but the code has no bound.
+
 ## Wrong guesses
 
 - That a peer could acknowledge an update whose second holder had declined it as a conflict. Holders decline only batches.
