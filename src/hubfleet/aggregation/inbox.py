@@ -16,7 +16,7 @@ from hubfleet.context import PeerContext
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
-from hubfleet.storage.durable import CorruptionError, publish_file, seal_value, unseal_value
+from hubfleet.storage.durable import CorruptionError, is_damage, publish_file, seal_value, unseal_value
 from hubfleet.storage.spare_files import SCRATCH_DIRECTORY, SpareFiles
 
 logger = logging.getLogger(__name__)
@@ -110,6 +110,8 @@ class Inbox:
                 digests = compute_block_digests(disk.read(path, 0, geometry.vector_size), geometry.block_size)
                 _check_original(manifest, digests)
             except OSError as error:
+                if not is_damage(error):
+                    raise
                 logger.warning(
                     "removing the damaged file %s, whose update has a second copy: %s", path, error
                 )
@@ -205,7 +207,7 @@ class Inbox:
         try:
             return await self._context.disk.run(compute_sum)
         except OSError as error:
-            if self.contains(current[0]):
+            if is_damage(error) and current and self.contains(current[0]):
                 logger.warning("dropping a vector that cannot be read: %s", error)
                 self.remove(current)
             raise

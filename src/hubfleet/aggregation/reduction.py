@@ -13,9 +13,9 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import MAX_PIECE_BYTES, MAX_WINDOW_BYTES, Pacer
+from hubfleet.transport.pacer import MAX_PIECE_BYTES, Pacer
 
-WORKER_COUNT = 2
+WORKER_COUNT = 3
 
 
 class Reduce(Message, frozen=True):
@@ -32,7 +32,6 @@ class Reduction:
     def __init__(self, context: PeerContext, inbox: Inbox) -> None:
         self._context = context
         self._inbox = inbox
-        self._pacer = Pacer(MAX_WINDOW_BYTES // 2)
         context.messenger.serve(Reduce, self._serve_reduce)
 
     async def gather_delta(self, plan: Plan, manifests: Sequence[Manifest]) -> Buffer:
@@ -48,24 +47,30 @@ class Reduction:
         )
         delta = np.empty(geometry.vector_size, np.uint8).data
 
-        async def gather_pieces(hub: int, hub_blocks: range, pieces: list[range]) -> None:
-            while pieces:
-                blocks = pieces.pop()
-                offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
-                request = Reduce(terms, hub_blocks.start, hub_blocks.stop, blocks.start, len(blocks))
-                async with self._pacer.reserve(size):
-                    _, data = await self._context.messenger.call(
-                        hub, request, bool, may_detour=True, extra_timeout=self._pacer.get_extra_timeout()
-                    )
-                if len(data) != size:
-                    raise ConnectionError(f"hub {hub} returned a sum of the wrong size")
-                delta[offset : offset + size] = data
+        async def gather_slice(hub: int, hub_blocks: range) -> None:
+            pacer, remaining = (
+                Pacer(),
+                hub_blocks,
+            )  # One pacer per hub, since any of them may have a slow link.
 
-        slices = [
-            (hub, blocks, geometry.split_blocks(blocks, MAX_PIECE_BYTES))
-            for hub, blocks in geometry.split_among_hubs(plan)
-        ]
-        await run_concurrently(gather_pieces(*item) for item in slices * WORKER_COUNT)
+            async def gather_pieces() -> None:
+                nonlocal remaining
+                while remaining:
+                    count = max(1, pacer.piece_bytes // geometry.block_size)
+                    blocks, remaining = remaining[:count], remaining[count:]
+                    offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
+                    request = Reduce(terms, hub_blocks.start, hub_blocks.stop, blocks.start, len(blocks))
+                    async with pacer.reserve(size):
+                        _, data = await self._context.messenger.call(
+                            hub, request, bool, may_detour=True, extra_timeout=pacer.get_extra_timeout()
+                        )
+                    if len(data) != size:
+                        raise ConnectionError(f"hub {hub} returned a sum of the wrong size")
+                    delta[offset : offset + size] = data
+
+            await run_concurrently(gather_pieces() for _ in range(WORKER_COUNT))
+
+        await run_concurrently(gather_slice(*item) for item in geometry.split_among_hubs(plan))
         return delta
 
     async def _serve_reduce(self, sender: int, request: Reduce, payload: Buffer) -> Reply:

@@ -112,7 +112,9 @@ class Transfers:
                 is_complete |= is_last
             return is_complete
 
-        if not any(await run_concurrently(send_pieces() for _ in range(WORKER_COUNT))):
+        # The slices of a batch travel side by side. With one piece each, a frozen hub cannot fill the window.
+        worker_count = 1 if purpose == Purpose.SLICE and len(blocks) < len(geometry.blocks) else WORKER_COUNT
+        if not any(await run_concurrently(send_pieces() for _ in range(worker_count))):
             raise RefusedError(f"peer {target} lost blocks that it had received")
         return []
 

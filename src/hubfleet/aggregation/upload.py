@@ -36,6 +36,15 @@ class Uploader:
         rate = min(member.uplink_bytes_per_second, self._transfers.measured_uplink_bytes_per_second)
         return self._inbox.geometry.vector_size * member.batch_bits / 32 / rate
 
+    def is_too_slow_for_hub(self) -> bool:
+        """Return whether the inventory overstates this link so much that a hub here would hold up the round."""
+        rate = self._transfers.measured_uplink_bytes_per_second
+        is_overstated = rate < self._context.member.uplink_bytes_per_second / 8
+        return (
+            is_overstated
+            and self._inbox.geometry.vector_size / rate > self._context.settings.collect_timeout / 4
+        )
+
     async def send_to_peer(
         self, entry: Entry, target: int, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:

@@ -150,7 +150,13 @@ class Follower:
     def _find_next_hop(self, target: int) -> int | None:
         """Route down the branch from which target reported, or else up towards the coordinator."""
         parent = self._echo_path.parent
-        return self._routes.get(target, parent.peer_id if parent else None)
+        neighbours = [peer_id for peer_id in self._links.get_peer_ids() if peer_id != target]
+        for next_hop in (self._routes.get(target), parent.peer_id if parent else None):
+            if next_hop in neighbours:
+                return next_hop
+        # If the route ended in a link to target that is now cut, any other neighbour may still have one.
+        is_cut = target in self._routes or (parent is not None and parent.peer_id == target)
+        return self._context.rng.choice(neighbours) if is_cut and neighbours else None
 
     def _on_votes(self, channel: Channel, message: Votes) -> None:
         if message.round == self._round:

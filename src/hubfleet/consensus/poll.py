@@ -9,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from hubfleet.context import PeerContext
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.links import Links
@@ -27,6 +27,8 @@ class PollResult(Message, frozen=True):
     """H: the highest round that any answering peer had voted in or seen committed."""
     nonces: frozenset[int]
     """The waiting peers that asked before this generation began."""
+    started: bytes
+    """Bitmap of the peers that any answering peer knows to have promised or voted."""
 
 
 class Poll(Message, frozen=True):
@@ -46,6 +48,7 @@ class PollEcho(Message, frozen=True):
     committed_round: RoundNumber = 0
     highest_round: RoundNumber = 0
     nonces: tuple[int, ...] = ()
+    started: bytes = b""
 
 
 def merge_echoes(first: PollEcho, second: PollEcho) -> PollEcho:
@@ -59,6 +62,7 @@ def merge_echoes(first: PollEcho, second: PollEcho) -> PollEcho:
         max(first.committed_round, second.committed_round),
         max(first.highest_round, second.highest_round),
         first.nonces + second.nonces,
+        encode_bitmap(decode_bitmap(first.started) | decode_bitmap(second.started)),
     )
 
 
@@ -66,6 +70,8 @@ def merge_echoes(first: PollEcho, second: PollEcho) -> PollEcho:
 class Answer:
     is_unused: bool
     highest_round: int
+    started: int
+    """From the record that the peer voted for, which the ledger may never hold."""
 
 
 @dataclass
@@ -76,6 +82,7 @@ class _Generation:
     nonces: frozenset[int]
     intact: int = 0
     unused: int = 0
+    started: int = 0
     committed_round: int = 0
     highest_round: int = 0
 
@@ -143,7 +150,10 @@ class Poller:
                     generation.committed_round = context.ledger.round
                     generation.highest_round = max(generation.highest_round, context.ledger.round)
                     result = PollResult(
-                        generation.committed_round, generation.highest_round, generation.nonces
+                        generation.committed_round,
+                        generation.highest_round,
+                        generation.nonces,
+                        encode_bitmap(generation.started),
                     )
                     nonces, self._next_nonces = frozenset(self._next_nonces - generation.nonces), set()
                     self._generation = _Generation(generation.number + 1 if nonces else 0, nonces)
@@ -154,7 +164,7 @@ class Poller:
     def _has_quorum(self) -> bool:
         """The answers count only against a ledger that is as new as any of them."""
         generation, ledger = self._generation, self._context.ledger
-        answered = generation.intact | generation.unused & ~ledger.started
+        answered = generation.intact | generation.unused & ~ledger.started & ~generation.started
         return ledger.round >= generation.committed_round and ledger.roster.is_quorum(answered)
 
     def _on_poll(self, channel: Channel, poll: Poll) -> None:
@@ -195,7 +205,14 @@ class Poller:
             intact, unused = ((), peers) if answer.is_unused else (peers, ())
             committed_round = self._context.ledger.round
             echo = PollEcho(
-                poll.id, poll.generation, intact, unused, committed_round, answer.highest_round, nonces
+                poll.id,
+                poll.generation,
+                intact,
+                unused,
+                committed_round,
+                answer.highest_round,
+                nonces,
+                encode_bitmap(answer.started),
             )
         self._echo_path.add(echo, ECHO_DELAY)
 
@@ -208,6 +225,7 @@ class Poller:
         if (echo.id, echo.generation) == (self._own_id, generation.number):
             self._next_nonces.update(echo.nonces)
             generation.intact |= make_bitmap(echo.intact)
+            generation.started |= decode_bitmap(echo.started)
             generation.unused |= make_bitmap(echo.unused)
             generation.committed_round = max(generation.committed_round, echo.committed_round)
             generation.highest_round = max(generation.highest_round, echo.highest_round)

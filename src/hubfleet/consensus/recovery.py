@@ -9,7 +9,7 @@ from hubfleet.consensus.poll import Answer, Poller
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.distribution.spread import ModelSpread
-from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time
@@ -74,7 +74,10 @@ class Recovery:
         state = self._state
         if state.fence:
             return None
-        return Answer(state.is_unused, self._context.ledger.round + (state.acceptor.vote is not None))
+        if state.acceptor.voted_record is None:
+            return Answer(state.is_unused, self._context.ledger.round, 0)
+        voted = EncodedRecord.decode(state.acceptor.voted_record)
+        return Answer(state.is_unused, voted.round, decode_bitmap(voted.body.started))
 
     def _advance(self) -> None:
         state, ledger, result = self._state, self._context.ledger, self.poller.result
@@ -82,7 +85,9 @@ class Recovery:
         if result is None or ledger.round < result.committed_round:
             return
         if not self.is_polled:
-            if state.is_unused and has_bit(ledger.started, self._context.peer_id):
+            if state.is_unused and has_bit(
+                ledger.started | decode_bitmap(result.started), self._context.peer_id
+            ):
                 # The poll may have counted this peer's own answer, so H must come from a new one.
                 self.set_fence("the provisioning bundle is unused, but the ledger shows this peer as started")
                 return

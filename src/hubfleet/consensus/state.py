@@ -7,14 +7,14 @@ import msgspec
 
 from hubfleet.consensus.paxos import Acceptor
 from hubfleet.context import PeerContext
-from hubfleet.distribution.round_store import RoundStore
+from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY, RoundStore
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.ledger import Ledger, Snapshot
 from hubfleet.ledger.record import Commit
 from hubfleet.runtime.tasks import Signal
 from hubfleet.storage.disk import Disk
-from hubfleet.storage.durable import replace_file, seal_value, unseal_value
+from hubfleet.storage.durable import is_damage, replace_file, seal_value, unseal_value
 
 logger = logging.getLogger(__name__)
 
@@ -84,14 +84,14 @@ class DurableState:
                 raise ConfigurationError("the data directory belongs to another peer or another fleet")
             ledger = Ledger.from_snapshot(state.snapshot, context.roster)
         except FileNotFoundError:
-            self.is_unused = await disk.run(lambda: disk.list_directory(".")) in (
-                [UNUSED_MARKER],
-                [f"{STATE_PATH}.tmp", UNUSED_MARKER],
-            )
+            names = await disk.run(lambda: disk.list_directory("."))
+            self.is_unused = UNUSED_MARKER in names and not {RECENT_DIRECTORY, ARCHIVE_DIRECTORY} & set(names)
             if not self.is_unused:
                 self.set_fence("the store is missing")
             return True
         except (OSError, ValueError) as error:
+            if isinstance(error, OSError) and not is_damage(error):
+                raise ConfigurationError(f"cannot read the state file: {error}") from error
             self.set_fence(f"the state file is damaged: {error}")
             return True
         context.adopt(ledger)
@@ -109,7 +109,7 @@ class DurableState:
 
     def report_error(self, error: OSError) -> None:
         if self.storage_error is None:
-            logger.error("cannot write to the data directory: %s", error)
+            logger.error("cannot use the data directory: %s", error)
         self.storage_error = str(error)
         self.request_save()  # The next success clears the error.
         self.changed.notify()

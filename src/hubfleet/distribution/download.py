@@ -89,7 +89,11 @@ class Download:
             except OSError as failure:
                 error = failure
                 is_busy = isinstance(failure, BusyError)
-                self._delay_source(source, BUSY_RETRY_DELAY if is_busy else self._context.heartbeat_interval)
+                self._delay_source(
+                    source,
+                    (BUSY_RETRY_DELAY if is_busy else self._context.heartbeat_interval)
+                    * self._context.rng.uniform(0.5, 2),
+                )
             pacer.finish(request.size, start_time, error)
             self._requested &= ~chunks
             self._request_counts[source] -= 1

@@ -1,6 +1,7 @@
 """Reads any saved round: from this peer's disk, or else from whichever peer holds it."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from itertools import chain, islice
 from typing import TypeVar
@@ -84,18 +85,25 @@ class History:
         buffer = ModelBuffer(manifest)
         chunk_count = max(1, MAX_PIECE_BYTES // 4 // manifest.chunk_size)
 
-        async def copy_missing_chunks(peer_id: int) -> bool | None:
-            while not buffer.is_complete:
-                request = buffer.build_request(commit.round, buffer.chunks.bit_length(), chunk_count)
-                _, data = await self.call(peer_id, request, bool)
-                if not buffer.write(request, data):
-                    await self.call(peer_id, VerifyRound(commit.round), bool)
-                    return None
-            return True
+        async def copy_next_chunks(peer_id: int) -> int | None:
+            """Return peer_id if it supplied them. Several peers may be asked for the same chunks at once."""
+            if buffer.is_complete:
+                return peer_id
+            request = buffer.build_request(commit.round, buffer.chunks.bit_length(), chunk_count)
+            _, data = await self.call(peer_id, request, bool)
+            if buffer.write(request, data):
+                return peer_id
+            await self.call(peer_id, VerifyRound(commit.round), bool)
+            return None
 
-        if await self._search(commit.round, hints, copy_missing_chunks, 1, max_width=1):
-            return buffer.data
-        raise UnavailableError(f"no holder of the model of round {commit.round} can be reached")
+        while not buffer.is_complete:
+            holders = await self._search(commit.round, hints, copy_next_chunks, 1)
+            if not holders:
+                raise UnavailableError(f"no holder of the model of round {commit.round} can be reached")
+            with contextlib.suppress(OSError):
+                while not buffer.is_complete and await copy_next_chunks(holders[0]) is not None:
+                    pass
+        return buffer.data
 
     async def find_holders(self, round_number: int) -> list[int]:
         """Return peers that verify their copy of round_number now."""
@@ -133,9 +141,8 @@ class History:
         hints: Sequence[int],
         ask: Callable[[int], Awaitable[ResultT | None]],
         result_count: int,
-        max_width: int = SEARCH_WIDTH,
     ) -> list[ResultT]:
-        """Ask peers, in ever wider groups, until result_count of them have answered or time is up."""
+        """Ask peers, the likeliest first and then in groups, until result_count of them have answered or time is up."""
 
         async def ask_safely(peer_id: int) -> ResultT | None:
             try:
@@ -150,7 +157,7 @@ class History:
             results += [
                 result for result in await run_concurrently(map(ask_safely, group)) if result is not None
             ]
-            width = min(2 * width, max_width)
+            width = SEARCH_WIDTH
         return results
 
     async def _serve_commit(self, sender: int, request: GetCommit, payload: Buffer) -> Reply:

@@ -19,6 +19,7 @@ from hubfleet.storage.disk import Disk, ResultT
 from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
+    is_damage,
     publish_file,
     replace_file,
     seal_value,
@@ -31,6 +32,7 @@ logger = logging.getLogger(__name__)
 RECENT_DIRECTORY = "rounds"
 ARCHIVE_DIRECTORY = "archive"
 CACHED_COMMIT_COUNT = 8
+READ_RETRY_SECONDS = 1.0
 _NAME_PATTERN = re.compile(r"(\d{10,15})(?:\.record|-([0-9a-f]{64})\.safetensors)")
 
 
@@ -49,6 +51,7 @@ class RoundStore:
         """The rounds with any file in rounds/."""
         self.archived_rounds: dict[int, None] = {}
         self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
+        self.report_error: Callable[[OSError], None] = lambda error: None
         self._disk = disk
         self._spare_files = SpareFiles(disk, "model", max_count=1)
         self._records: set[int] = set()
@@ -67,7 +70,7 @@ class RoundStore:
             except FileNotFoundError:
                 return []
 
-        recent, archived = await self._disk.run(
+        recent, archived = await self._retry_read(
             lambda: (list_names(RECENT_DIRECTORY), list_names(ARCHIVE_DIRECTORY))
         )
         for names, rounds in ((recent, self.recent_rounds), (archived, self.archived_rounds)):
@@ -128,6 +131,17 @@ class RoundStore:
         except FileNotFoundError:
             return self._disk.read(f"{ARCHIVE_DIRECTORY}/{name}", offset, size)
 
+    async def _retry_read(self, read: Callable[[], ResultT]) -> ResultT:
+        """Raise only an error that shows damage. Any other must not cost a copy or cause a fence."""
+        while True:
+            try:
+                return await self._disk.run(read)
+            except OSError as error:
+                if is_damage(error):
+                    raise
+                self.report_error(error)
+            await asyncio.sleep(READ_RETRY_SECONDS)
+
     async def read_commit(self, round_number: int, *, use_cache: bool = True) -> Commit | None:
         """Return the stored commit. A damaged one is forgotten, so that it is fetched again."""
         if use_cache and round_number in self._commits:
@@ -135,7 +149,7 @@ class RoundStore:
         if round_number not in self._records:
             return None
         try:
-            data = await self._disk.run(lambda: self._read(_name_record(round_number)))
+            data = await self._retry_read(lambda: self._read(_name_record(round_number)))
             commit = unseal_value(data, StoredCommit).to_commit()
             if commit.round != round_number:
                 raise CorruptionError(f"the file holds round {commit.round}")
@@ -182,7 +196,7 @@ class RoundStore:
         if not self.has_model(round_number, sha256):
             return None
         try:
-            return await self._disk.run(read)
+            return await self._retry_read(read)
         except OSError as error:
             if self.has_model(round_number, sha256):
                 logger.warning("the model of round %d is damaged: %s", round_number, error)

@@ -17,7 +17,7 @@ from hubfleet.transport.channel import Message
 # Links inside a site form clusters, and with uncapped frequencies each cluster locks in on its own hubs.
 # Above the cap the seed decides, so one set of hubs can displace another. See journal/hub-election.md.
 FREQUENCY_CAP = 2
-FILTERED_ATTEMPT_COUNT = 2  # Later attempts drop the filters, in case no peer that passes them can lead.
+FILTERED_ATTEMPT_COUNT = 3  # Later attempts drop the filters, in case no peer that passes them can lead.
 
 
 class Cache(Message, frozen=True):
@@ -27,7 +27,10 @@ class Cache(Message, frozen=True):
     hub_beats: tuple[int, ...]
     """The latest beat heard of each hub. Only the hub itself increases it, which proves that it is alive."""
     links: tuple[PeerId, ...]
+    """The sender's neighbours that have not withdrawn."""
     beat: int
+    is_withdrawn: bool = False
+    """The sender cannot lead, or has measured that its link is too slow for a hub."""
 
 
 def select_hubs(ranked: Iterable[int], roster: Roster, chosen: Sequence[int] = ()) -> list[int]:
@@ -62,6 +65,7 @@ class Election:
         self.previous_hubs: Collection[int] = ()
         self.hubs: dict[int, int] = {}
         """The frequency of each hub, in rank order."""
+        self.is_withdrawn = False
         self.cycle_count = 0
         self.beat = 0
         self._peer_id = peer_id
@@ -73,9 +77,8 @@ class Election:
         self._tie_breaks: dict[int, int] = {}
 
     @property
-    def ineligible(self) -> Collection[int]:
-        """The peers that are chosen only if there is nobody else."""
-        return self.previous_hubs if self.attempt < FILTERED_ATTEMPT_COUNT else ()
+    def is_filtered(self) -> bool:
+        return self.attempt < FILTERED_ATTEMPT_COUNT
 
     def note_evidence(self, sender: int, cache: Cache, now: float) -> None:
         """Record which peers cache shows to be alive."""
@@ -88,9 +91,12 @@ class Election:
     def run_cycle(self, caches: Iterable[tuple[int, Cache]], now: float) -> bool:
         """Choose hubs from the neighbours' caches. Return whether the set of hubs changed."""
         frequencies = Counter({self._peer_id: 0})
+        withdrawn = {self._peer_id} if self.is_withdrawn else set()
         for sender, cache in caches:
             is_current = (cache.round, cache.attempt) == (self.round, self.attempt)
             frequencies.update({sender, *cache.links, *(cache.hubs if is_current else ())})
+            if cache.is_withdrawn:
+                withdrawn.add(sender)
         self._evidence_times[self._peer_id] = now
         oldest_time = now - self._evidence_timeout
         candidates = [
@@ -98,20 +104,33 @@ class Election:
             for peer_id in frequencies
             if peer_id in self._roster.by_id and self._evidence_times.get(peer_id, now) >= oldest_time
         ]
-        ranked = self.rank_peers(candidates, frequencies)
-        hubs = select_hubs((peer_id for peer_id in ranked if peer_id not in self.ineligible), self._roster)
-        hubs = select_hubs(ranked, self._roster, hubs)
+        if self.is_filtered:
+            candidates = [peer_id for peer_id in candidates if peer_id not in withdrawn] or candidates
+        hubs = self.extend_hubs([], candidates, frequencies, self.is_filtered)
         has_changed = self.hubs.keys() != set(hubs)
         # Frequencies differ with a peer's neighbourhood, so only the seed can give all peers the same order.
-        self.hubs = {peer_id: frequencies[peer_id] for peer_id in self.rank_peers(hubs, Counter())}
+        self.hubs = {
+            peer_id: frequencies[peer_id] for peer_id in self._rank_peers(hubs, Counter(), self.is_filtered)
+        }
         self.cycle_count += 1
         return has_changed
 
-    def rank_peers(self, peer_ids: Iterable[int], frequencies: Counter[int]) -> list[int]:
+    def extend_hubs(
+        self,
+        hubs: Sequence[int],
+        candidates: Iterable[int],
+        frequencies: Counter[int],
+        is_filtered: bool = True,
+    ) -> list[int]:
+        """Fill hubs with the best candidates. The last round's hubs are chosen only if there is nobody else."""
+        ranked = self._rank_peers(candidates, frequencies, is_filtered)
+        eligible = (peer_id for peer_id in ranked if not is_filtered or peer_id not in self.previous_hubs)
+        return select_hubs(ranked, self._roster, select_hubs(eligible, self._roster, hubs))
+
+    def _rank_peers(self, peer_ids: Iterable[int], frequencies: Counter[int], is_filtered: bool) -> list[int]:
         """Sort by eligibility, then link capacity, then frequency, then the seeded tie-break."""
-        well_connected, ineligible = self._roster.well_connected, self.ineligible
-        if self.attempt >= FILTERED_ATTEMPT_COUNT:
-            well_connected = frozenset()
+        well_connected = self._roster.well_connected if is_filtered else ()
+        ineligible = self.previous_hubs if is_filtered else ()
 
         def get_rank(peer_id: int) -> tuple[bool, bool, int, int]:
             tie_break = self._tie_breaks.get(peer_id)
@@ -128,4 +147,6 @@ class Election:
 
     def build_cache(self, links: Iterable[int]) -> Cache:
         hub_beats = tuple(self._beats.get(peer_id, 0) for peer_id in self.hubs)
-        return Cache(self.round, self.attempt, tuple(self.hubs), hub_beats, tuple(links), self.beat)
+        return Cache(
+            self.round, self.attempt, tuple(self.hubs), hub_beats, tuple(links), self.beat, self.is_withdrawn
+        )

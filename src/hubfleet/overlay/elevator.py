@@ -1,7 +1,7 @@
 """Runs the elections of the open round and of the next one over the overlay links."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from hubfleet.context import PeerContext
 from hubfleet.overlay.election import Cache, Election
@@ -18,6 +18,7 @@ EVIDENCE_REFRESH_COUNT = 6  # A beat travels one hop per refresh.
 class Elevator:
     def __init__(self, context: PeerContext, links: Links) -> None:
         self.changed = Signal()
+        self.is_withdrawn: Callable[[], bool] = lambda: False
         self._context = context
         self._links = links
         self._elections: dict[int, Election] = {}
@@ -55,7 +56,7 @@ class Elevator:
             election = self._elections.get(self.current.round + 1, self.current)
             election.beat += 1
             self._run_cycle(election)
-            self._links.broadcast(election.build_cache(self._links.get_peer_ids()))
+            self._links.broadcast(self._build_cache(election))
 
     def _start(self, round_number: int, attempt: int, previous_hubs: Collection[int]) -> Election:
         context, record = self._context, self._context.ledger.record
@@ -63,13 +64,24 @@ class Elevator:
         evidence_timeout = EVIDENCE_REFRESH_COUNT * REFRESH_HEARTBEATS * context.heartbeat_interval
         election = Election(context.peer_id, context.roster, round_number, attempt, seed, evidence_timeout)
         election.previous_hubs = frozenset(previous_hubs)
+        election.is_withdrawn = self.is_withdrawn()
         self._elections[round_number] = election
         for channel, caches in self._caches.items():
             if (cache := caches.get(round_number)) and cache.attempt == attempt:
                 election.note_evidence(channel.peer_id, cache, get_time())
         self._run_cycle(election)
-        self._links.broadcast(election.build_cache(self._links.get_peer_ids()))
+        self._links.broadcast(self._build_cache(election))
         return election
+
+    def _build_cache(self, election: Election) -> Cache:
+        withdrawn = {
+            channel.peer_id
+            for channel, caches in self._caches.items()
+            if election.is_filtered and caches and caches[max(caches)].is_withdrawn
+        }
+        return election.build_cache(
+            peer_id for peer_id in self._links.get_peer_ids() if peer_id not in withdrawn
+        )
 
     def _set_previous_hubs(self, election: Election, hubs: Collection[int]) -> None:
         if election.previous_hubs != frozenset(hubs):
@@ -99,7 +111,7 @@ class Elevator:
     def _on_link_up(self, channel: Channel) -> None:
         self._caches[channel] = {}
         for election in self._elections.values():
-            channel.send(election.build_cache(self._links.get_peer_ids()))
+            channel.send(self._build_cache(election))
 
     def _on_link_down(self, channel: Channel) -> None:
         del self._caches[channel]
@@ -115,7 +127,7 @@ class Elevator:
         stale_rounds, self._stale_rounds = self._stale_rounds, {}
         for round_number in stale_rounds:
             if (election := self._elections.get(round_number)) and self._run_cycle(election):
-                self._links.broadcast(election.build_cache(self._links.get_peer_ids()))
+                self._links.broadcast(self._build_cache(election))
                 self.changed.notify()
 
     def _run_cycle(self, election: Election) -> bool:

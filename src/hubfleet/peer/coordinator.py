@@ -181,16 +181,14 @@ class Coordinator:
             return [own_id if hub == previous.coordinator else hub for hub in previous.hubs]
         present = self._ledger.record.present or self._ledger.roster.bitmap
         elected = [hub for hub in self._parts.elevator.current.hubs if has_bit(present, hub)]
+        if not self._parts.elevator.current.is_filtered:
+            elected = [hub for hub in elected if hub in self._ledger.roster.well_connected]
         hubs = select_hubs(elected, self._ledger.roster, [own_id])
         return self._add_hubs(hubs, present) if len(hubs) < self._ledger.roster.hub_count else hubs
 
     def _add_hubs(self, hubs: list[int], candidates: int) -> list[int]:
         election, roster = self._parts.elevator.current, self._ledger.roster
-        ranked = election.rank_peers(list_bits(candidates & roster.bitmap), Counter(election.hubs))
-        hubs = select_hubs(
-            (peer_id for peer_id in ranked if peer_id not in election.ineligible), roster, hubs
-        )
-        return select_hubs(ranked, roster, hubs)
+        return election.extend_hubs(hubs, list_bits(candidates & roster.bitmap), Counter(election.hubs))
 
     def _is_roll_call_over(self) -> bool:
         """The peers of the last roll call have all answered, or have had time to."""
@@ -205,7 +203,7 @@ class Coordinator:
             # Replacing a hub that is merely slow to answer would waste what was sent to it.
             healthy |= ~self._roll_call.ever_heard & ~self._lost_hubs
         kept = [hub for hub in self._hubs if has_bit(healthy, hub)]
-        if len(kept) < len(self._hubs) and self._is_roll_call_over():
+        if len(kept) < len(self._hubs):
             replacements = self._add_hubs(kept, self._roll_call.get_healthy(get_time()))[len(kept) :]
             logger.info("replacing hubs %s by %s", sorted(set(self._hubs) - set(kept)), replacements)
             self._hubs = [

@@ -31,6 +31,7 @@ class Parts:
         self.layout = layout
         self.store = store = RoundStore(context.disk)
         self.state = state = DurableState(context, store, fleet_id)
+        store.report_error = state.report_error
         self.links = links = Links(context)
         self.board = board = PlanBoard()
 
@@ -56,4 +57,7 @@ class Parts:
         self.courier = Courier(context, board, routes, inbox, transfers)
         self.site_wait = SiteWait(context, board, routes, uploader)
         self.relay = Relay(context, board, routes, inbox, transfers, uploader, self.site_wait)
+        self.elevator.is_withdrawn = lambda: (
+            bool(state.fence or state.storage_error) or uploader.is_too_slow_for_hub()
+        )
         self.reduction = Reduction(context, inbox)

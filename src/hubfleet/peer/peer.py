@@ -89,6 +89,10 @@ class Peer:
             return parts.spread.held
         return None
 
+    def _hears_quorum(self) -> bool:
+        recovery = self._parts.recovery
+        return recovery.is_polled and (self._parts.follower.hears_quorum() or recovery.is_poll_recent())
+
     def _is_contributing(self) -> bool:
         is_skipping = self._skipped_round >= self._context.ledger.round and not self._parts.courier.list_own()
         return self._parts.recovery.is_caught_up and not is_skipping
@@ -112,8 +116,7 @@ class Peer:
         reported = self._get_reported()
         state: Literal["recovering", "active", "isolated"] = "recovering"
         if reported:
-            hears_quorum = parts.follower.hears_quorum() or parts.recovery.is_poll_recent()
-            state = "active" if hears_quorum and parts.recovery.is_caught_up else "isolated"
+            state = "active" if self._hears_quorum() and parts.recovery.is_caught_up else "isolated"
         pulse = parts.follower.pulse if parts.follower.is_live else None
         hubs = list(pulse.hubs if pulse else parts.elevator.current.hubs if self._is_started else ())
         coordinator = pulse.coordinator if pulse else next(iter(hubs), None)
@@ -226,7 +229,7 @@ class Peer:
         Raises InvalidUpdateError, ConflictError or UnavailableError.
         """
         await self._wait_for_ledger()
-        if base_round > self._context.ledger.round and not self._parts.recovery.is_polled:
+        if base_round > self._context.ledger.round and not self._hears_quorum():
             raise UnavailableError(f"the peer hears no quorum, and does not know round {base_round}")
         return await self._updates.submit(base_round, sample_count, vector, metrics or {})
 

@@ -26,6 +26,9 @@ class RoundDriver:
         self._context = context = parts.context
         self._coordinator: Coordinator | None = None
         self._resigned_time = -math.inf
+        self._led_attempt = (
+            0  # The election at the latest pulse. All who miss the next pulse start the same new one.
+        )
         self._changed = Signal(context.ledger_changed, parts.follower.pulsed, parts.elevator.changed)
         parts.follower.deliver_report = self._on_report
         parts.follower.pulsed.subscribe(self._on_pulse)
@@ -53,7 +56,7 @@ class RoundDriver:
         while context.ledger is ledger and self._may_lead():
             now = get_time()
             if follower.is_live:
-                attempt, was_led = elevator.current.attempt, True
+                attempt, was_led = self._led_attempt, True
                 await self._changed.wait(follower.heard_time + follower.timeout - now)
                 continue
             if was_led or now - vacant_time > context.settings.request_timeout:
@@ -102,6 +105,7 @@ class RoundDriver:
         follower = self._parts.follower
         pulse = follower.pulse
         assert pulse is not None
+        self._led_attempt = self._parts.elevator.current.attempt
         if pulse.proposal:
             self._parts.board.publish(None)
         elif pulse.plan_id:

@@ -52,7 +52,10 @@ async def _find_damage(parts: Parts) -> str | None:
     damage = f"round {latest_round} is missing or damaged" if parts.spread.held_round < latest_round else None
     if state.acceptor.voted_record:
         record = EncodedRecord.decode(state.acceptor.voted_record)
-        if not store.has_model(record.round, record.body.model.sha256):
+        # Once the commit of that round is stored, the vote is obsolete and its model may be gone.
+        if not store.has_model(record.round, record.body.model.sha256) and not await store.read_commit(
+            record.round
+        ):
             damage = damage or f"the model voted for in round {record.round} is missing"
     return damage
 

@@ -1,5 +1,6 @@
 """Checksummed values and crash-safe file replacement. The functions block, so call them in Disk.run."""
 
+import errno
 import posixpath
 from collections.abc import Callable, Sequence
 from typing import TypeVar
@@ -14,10 +15,16 @@ ValueT = TypeVar("ValueT")
 
 STORE_VERSION = 1
 TEMPORARY_SUFFIX = ".tmp"
+_DAMAGE_ERRORS = (errno.ENOENT, errno.EISDIR, errno.ENOTDIR, errno.EIO, errno.EBADMSG)
 
 
 class CorruptionError(OSError):
     """Stored bytes are not those that were written."""
+
+
+def is_damage(error: OSError) -> bool:
+    """Tell lost data from a failure that says nothing about the file, such as EMFILE, ENOMEM or EACCES."""
+    return isinstance(error, CorruptionError) or error.errno in _DAMAGE_ERRORS
 
 
 def seal_value(value: object) -> bytes:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated, Any, TypeAlias, TypeVar
 
 import msgspec
@@ -32,6 +32,8 @@ Reply: TypeAlias = tuple[Any, Buffer]
 """A response and its payload."""
 
 MAX_DETOUR_HOPS = 16
+CONGESTED_REPLY_COUNT = 3
+CONGESTION_SECONDS = 1.0
 IDLE_TIMEOUT_FACTOR = 6  # An unused connection closes after this many request timeouts.
 _DECODE_ERRORS = (msgspec.DecodeError, ValueError, RecursionError)
 
@@ -51,6 +53,16 @@ class _Service:
     decoder: msgspec.msgpack.Decoder[Any]
     handler: Callable[[int, Any, Buffer], Awaitable[Reply]]
     free_slot_count: int
+    drain_times: list[float] = field(default_factory=list)
+    """When each reply that is still leaving was queued, oldest first."""
+
+    @property
+    def is_busy(self) -> bool:
+        """Further replies would only make those that the uplink is slow with time out."""
+        is_congested = len(self.drain_times) >= CONGESTED_REPLY_COUNT
+        return self.free_slot_count == 0 or (
+            is_congested and get_time() - self.drain_times[CONGESTED_REPLY_COUNT - 1] > CONGESTION_SECONDS
+        )
 
 
 class Messenger:
@@ -144,7 +156,7 @@ class Messenger:
         elif envelope.kind == Kind.REQUEST:
             if not channel.is_link and not self._find_pooled(channel.peer_id):
                 self._pool[channel.peer_id] = channel
-            if service.free_slot_count == 0:
+            if service.is_busy:
                 channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
                 return
             service.free_slot_count -= 1
@@ -172,8 +184,12 @@ class Messenger:
             response, payload = await service.handler(channel.peer_id, request, payload)
             channel.send_frame(encode_header(Kind.RESPONSE, request_id, response), payload)
             if len(payload):
-                async with asyncio.timeout(IDLE_TIMEOUT_FACTOR * self.request_timeout):
-                    await channel.connection.drain()
+                service.drain_times.append(start_time := get_time())
+                try:
+                    async with asyncio.timeout(IDLE_TIMEOUT_FACTOR * self.request_timeout):
+                        await channel.connection.drain()
+                finally:
+                    service.drain_times.remove(start_time)
         except OSError as error:
             channel.send_frame(encode_header(Kind.REFUSAL, request_id, str(error)))
         finally:
@@ -287,7 +303,7 @@ class Messenger:
             raise RefusedError(f"malformed forwarded request: {error!r}") from error
         if isinstance(request, Forward):
             raise RefusedError("a forwarded request cannot be nested")
-        if service.free_slot_count == 0:
+        if service.is_busy:
             raise BusyError(BUSY_REASON)
         response, payload = await service.handler(forward.origin, request, payload)
         return msgspec.msgpack.encode(response), payload
