@@ -52,10 +52,12 @@ One long poll per peer and round, on a kept connection. With 1,000 peers the har
 - Two polls could displace each other for ever. Each peer then sent over 100,000 messages a second, and no round
   committed again. It stalled 2 of the first 35 cluster tests. Restarting 5 of 12 peers together reproduced it within 15
   attempts in each of 3 runs, and 0 times in 100 once each poll message was flooded only once. It is now a test.
+- In the tests: once peers reused obsolete files, a peer on a full disk could store and rightly acknowledge an update. The
+  test now empties those spare files before it fills the disk, and keeps its assertions.
 - In the harness: an update acknowledged just after the load stopped was reported as dropped, in 1 of 6 runs of F1. The
   harness now joins its clients before it waits for the last updates.
 
 ## A long run
 `random.toml` with seed 1, on the first data path with the poll fix: 131 faults in 30 minutes on 100 peers, 480 rounds,
-47,261 updates, all included, and no violation. The longest commit gap was 31 s, while a 1,000-peer run was starting on
-the same machine. Reading the state of every update afterwards took about 2 minutes.
+47,261 updates, all included, and no violation. The longest commit gap was 31 s, with three overlapping faults and a
+1,000-peer run starting on the same machine. Reading the state of every update afterwards took about 2 minutes.
