@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.import_policy import ImportPolicy
-from hubfleet.distribution.model_buffer import ModelBuffer
+from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.ledger.record import EncodedRecord, RoundNumber
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import BusyError, Message
@@ -14,6 +14,7 @@ from hubfleet.transport.pacer import Pacer
 
 MAX_REQUESTS_PER_SOURCE = 2
 BUSY_RETRY_DELAY = 0.05
+SLOW_SOURCE_TIMEOUT_FACTOR = 12
 
 
 class VerifyRound(Message, frozen=True):
@@ -77,29 +78,39 @@ class Download:
         start_time = pacer.start(request.size)
 
         async def fetch_chunks() -> None:
-            messenger, error = self._context.messenger, None
-            try:
-                _, data = await messenger.call(source, request, bool, extra_timeout=pacer.get_extra_timeout())
-                if self.buffer.write(request, data):
-                    self.policy.note_progress(source, get_time())
-                    self.on_progress()
-                else:
-                    await messenger.call(source, VerifyRound(request.round), bool)
-                    self._delay_source(source, self._context.settings.failure_timeout)
-            except OSError as failure:
-                error = failure
-                is_busy = isinstance(failure, BusyError)
-                self._delay_source(
-                    source,
-                    (BUSY_RETRY_DELAY if is_busy else self._context.heartbeat_interval)
-                    * self._context.rng.uniform(0.5, 2),
-                )
-            pacer.finish(request.size, start_time, error)
+            # A source that is alive but slow keeps its request, since a restart would waste what it has
+            # sent. After the usual timeout, other sources may be asked for the same chunks.
+            timeout = self._context.settings.request_timeout + pacer.get_extra_timeout()
+            fetch = self._context.tasks.spawn(self._fetch(source, request))
+            await asyncio.wait([fetch], timeout=timeout)
+            pacer.finish(request.size, start_time, fetch.result() if fetch.done() else TimeoutError())
             self._requested &= ~chunks
+            if not fetch.done():
+                self._request_counts[source] += MAX_REQUESTS_PER_SOURCE
+                self._changed.notify()
+                await fetch
+                self._request_counts[source] -= MAX_REQUESTS_PER_SOURCE
             self._request_counts[source] -= 1
             self._changed.notify()
 
         self._context.tasks.spawn(fetch_chunks())
+
+    async def _fetch(self, source: int, request: ReadModel) -> OSError | None:
+        context = self._context
+        try:
+            extra_timeout = SLOW_SOURCE_TIMEOUT_FACTOR * context.settings.request_timeout
+            _, data = await context.messenger.call(source, request, bool, extra_timeout=extra_timeout)
+            if self.buffer.write(request, data):
+                self.policy.note_progress(source, get_time())
+                self.on_progress()
+            else:
+                await context.messenger.call(source, VerifyRound(request.round), bool)
+                self._delay_source(source, context.settings.failure_timeout)
+        except OSError as error:
+            delay = BUSY_RETRY_DELAY if isinstance(error, BusyError) else context.heartbeat_interval
+            self._delay_source(source, delay * context.rng.uniform(0.5, 2))
+            return error
+        return None
 
     def _delay_source(self, source: int, delay: float) -> None:
         self._retry_times[source] = get_time() + delay

@@ -30,7 +30,9 @@ class Cache(Message, frozen=True):
     """The sender's neighbours that have not withdrawn."""
     beat: int
     is_withdrawn: bool = False
-    """The sender cannot lead, or has measured that its link is too slow for a hub."""
+    """The sender cannot lead, or its site's link is too slow for a hub."""
+    has_slow_link: bool = False
+    """The sender itself has measured that, which tells its neighbours in the site."""
 
 
 def select_hubs(ranked: Iterable[int], roster: Roster, chosen: Sequence[int] = ()) -> list[int]:
@@ -65,7 +67,7 @@ class Election:
         self.previous_hubs: Collection[int] = ()
         self.hubs: dict[int, int] = {}
         """The frequency of each hub, in rank order."""
-        self.is_withdrawn = False
+        self.is_withdrawn = self.has_slow_link = False
         self.cycle_count = 0
         self.beat = 0
         self._peer_id = peer_id
@@ -148,5 +150,12 @@ class Election:
     def build_cache(self, links: Iterable[int]) -> Cache:
         hub_beats = tuple(self._beats.get(peer_id, 0) for peer_id in self.hubs)
         return Cache(
-            self.round, self.attempt, tuple(self.hubs), hub_beats, tuple(links), self.beat, self.is_withdrawn
+            self.round,
+            self.attempt,
+            tuple(self.hubs),
+            hub_beats,
+            tuple(links),
+            self.beat,
+            self.is_withdrawn,
+            self.has_slow_link,
         )

@@ -18,7 +18,8 @@ EVIDENCE_REFRESH_COUNT = 6  # A beat travels one hop per refresh.
 class Elevator:
     def __init__(self, context: PeerContext, links: Links) -> None:
         self.changed = Signal()
-        self.is_withdrawn: Callable[[], bool] = lambda: False
+        self.can_lead: Callable[[], bool] = lambda: True
+        self.has_slow_link: Callable[[], bool] = lambda: False
         self._context = context
         self._links = links
         self._elections: dict[int, Election] = {}
@@ -64,7 +65,12 @@ class Elevator:
         evidence_timeout = EVIDENCE_REFRESH_COUNT * REFRESH_HEARTBEATS * context.heartbeat_interval
         election = Election(context.peer_id, context.roster, round_number, attempt, seed, evidence_timeout)
         election.previous_hubs = frozenset(previous_hubs)
-        election.is_withdrawn = self.is_withdrawn()
+        election.has_slow_link = self.has_slow_link()
+        is_site_slow = election.has_slow_link or any(
+            caches and caches[max(caches)].has_slow_link and context.is_in_site(channel.peer_id)
+            for channel, caches in self._caches.items()
+        )
+        election.is_withdrawn = is_site_slow or not self.can_lead()
         self._elections[round_number] = election
         for channel, caches in self._caches.items():
             if (cache := caches.get(round_number)) and cache.attempt == attempt:

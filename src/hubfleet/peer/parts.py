@@ -57,7 +57,6 @@ class Parts:
         self.courier = Courier(context, board, routes, inbox, transfers)
         self.site_wait = SiteWait(context, board, routes, uploader)
         self.relay = Relay(context, board, routes, inbox, transfers, uploader, self.site_wait)
-        self.elevator.is_withdrawn = lambda: (
-            bool(state.fence or state.storage_error) or uploader.is_too_slow_for_hub()
-        )
+        self.elevator.can_lead = lambda: state.fence is None and state.storage_error is None
+        self.elevator.has_slow_link = uploader.is_too_slow_for_hub
         self.reduction = Reduction(context, inbox)

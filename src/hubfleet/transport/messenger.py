@@ -12,6 +12,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
 from hubfleet.transport.channel import (
     BUSY_REASON,
+    HARD_TIMEOUT_FACTOR,
     BusyError,
     Channel,
     Envelope,
@@ -186,7 +187,7 @@ class Messenger:
             if len(payload):
                 service.drain_times.append(start_time := get_time())
                 try:
-                    async with asyncio.timeout(IDLE_TIMEOUT_FACTOR * self.request_timeout):
+                    async with asyncio.timeout(HARD_TIMEOUT_FACTOR * self.request_timeout):
                         await channel.connection.drain()
                 finally:
                     service.drain_times.remove(start_time)

@@ -23,7 +23,7 @@ class Pacer:
         self.window_bytes = float(initial_window_bytes)
         self._bytes_per_second = 2e6
         self.saturated_bytes_per_second = math.inf
-        """The smoothed rate at which the window was last the limit."""
+        """The smoothed rate of the requests that met a queue. Infinite until one does."""
         self._in_flight_bytes = 0
         self._in_flight_count = 0
         self._queue: deque[object] = deque()
@@ -52,12 +52,12 @@ class Pacer:
         delay = max(get_time() - start_time, 1e-3)
         if error is None:
             self._bytes_per_second = max(MIN_BYTES_PER_SECOND, self._in_flight_bytes / delay)
-            if delay > TARGET_DELAY / 2 and self._in_flight_bytes >= self.window_bytes:
-                known = self.saturated_bytes_per_second
-                rate = self._in_flight_bytes / delay
+            known, rate = self.saturated_bytes_per_second, self._in_flight_bytes / delay
+            if delay > TARGET_DELAY / 2:
                 self.saturated_bytes_per_second = rate if known == math.inf else 0.9 * known + 0.1 * rate
-            elif self.window_bytes >= MAX_WINDOW_BYTES:
-                self.saturated_bytes_per_second = math.inf
+            else:
+                is_unlimited = self.window_bytes >= MAX_WINDOW_BYTES
+                self.saturated_bytes_per_second = math.inf if is_unlimited else max(known, rate)
             change = size * (TARGET_DELAY - delay) / max(TARGET_DELAY, delay)
             self.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, self.window_bytes + change))
         elif isinstance(error, TimeoutError):
