@@ -1,4 +1,4 @@
-"""The Disk interface on a FileSystem, with latency, a full disk, and crashes inside a run function."""
+"""The Disk interface on a FileSystem, with latency, a full disk, read errors, and crashes inside a run function."""
 
 import asyncio
 import errno
@@ -28,6 +28,8 @@ class VirtualDisk:
         self.extra_latency = 0.0
         """Added to latency. Once it is 0 again, no call that it delayed waits much longer."""
         self.is_full = False
+        self.read_errno: int | None = None
+        """While set, read raises an OSError with this errno. No content changes."""
         self._rng = rng
         self._is_inside_run = False
         self._remaining_operations = 0
@@ -90,6 +92,8 @@ class VirtualDisk:
 
     def read(self, path: str, offset: int = 0, size: int | None = None) -> bytes:
         self._begin_read()
+        if self.read_errno is not None:
+            raise make_os_error(self.read_errno, path)
         return self.files.get_file(path).data[offset : None if size is None else offset + size]
 
     def sync_file(self, path: str) -> None:

@@ -54,7 +54,7 @@ class FileSystem:
         self._durable_inodes: dict[str, Inode] = {}
         self._changes: dict[str, list[_NameChange]] = {}
         self._surviving_changes: dict[str, list[_NameChange]] = {}
-        """Unsynced changes that a power loss kept. They count as synced at the next sync of their directory."""
+        """Unsynced names of synced content that a power loss kept. The next directory sync reports them."""
 
     def find_inode(self, path: str) -> Inode | None:
         return self._directories.get(get_parent(path), {}).get(path)
@@ -112,7 +112,8 @@ class FileSystem:
         changes = self._changes.pop(path, [])
         for change in changes:
             self._commit_change(change)
-        for change in changes + self._surviving_changes.pop(path, []):
+        survivors = self._surviving_changes.pop(path, [])
+        for change in changes + [c for c in survivors if self.find_inode(c.path) is c.inode]:
             if change.inode and not change.inode.is_directory and self.read_durable(change.path) is not None:
                 self.on_durable(change.path)
 
@@ -141,7 +142,8 @@ class FileSystem:
         for change in changes:
             if rng.random() < keep_probability:
                 self._commit_change(change)
-                self._surviving_changes.setdefault(get_parent(change.path), []).append(change)
+                if change.inode and change.inode.data is change.inode.durable_data:
+                    self._surviving_changes.setdefault(get_parent(change.path), []).append(change)
         for inode in self._durable_inodes.values():
             if inode.data is not inode.durable_data:
                 inode.data = inode.durable_data = _select_surviving_content(inode, rng)

@@ -90,6 +90,7 @@ class Fleet:
         for host in self.hosts:
             host.cancel_pending_faults()
             host.set_disk_full(False)
+            host.set_read_errno(None)
             host.set_extra_disk_latency(0.0)
             host.resume()
             host.start()

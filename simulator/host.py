@@ -1,5 +1,6 @@
 """One machine: its disk, the peer process that runs on it, and the faults that it can suffer."""
 
+import errno
 import random
 from collections.abc import Callable
 from typing import TYPE_CHECKING
@@ -58,7 +59,8 @@ class Host:
 
     @property
     def is_healthy(self) -> bool:
-        return self.is_responsive and not self.disk.is_full and not self.disk.extra_latency
+        disk = self.disk
+        return self.is_responsive and not disk.is_full and not disk.extra_latency and disk.read_errno is None
 
     def get_status(self) -> StatusView:
         return self.loop.call_now(self.peer.get_status)
@@ -140,6 +142,13 @@ class Host:
         if is_full != self.disk.is_full:
             self.disk.is_full = is_full
             self._fleet.record_fault(self.name, f"has {'a full disk' if is_full else 'disk space'}")
+
+    def set_read_errno(self, code: int | None) -> None:
+        """Fail every read with the errno code, or none if code is None. The store still counts as intact."""
+        if code != self.disk.read_errno:
+            self.disk.read_errno = code
+            text = "can read again" if code is None else f"fails reads with {errno.errorcode[code]}"
+            self._fleet.record_fault(self.name, text)
 
     def set_extra_disk_latency(self, seconds: float) -> None:
         if seconds != self.disk.extra_latency:

@@ -123,3 +123,33 @@ def test_slow_call_ends_when_the_disk_is_fast_again():
     disk.extra_latency = 0.0
     scheduler.run_until(101.1)
     assert task.result() == OLD_CONTENT
+
+
+@pytest.mark.parametrize("is_content_synced", [True, False])
+def test_file_that_survives_a_power_loss_counts_as_durable_only_if_its_content_was_synced(is_content_synced):
+    survival_count = 0
+    for seed in range(50):
+        files, durable_paths = create_disk().files, []
+        files.on_durable = durable_paths.append
+        files.create("a/new")
+        files.write("a/new", 0, NEW_CONTENT)
+        if is_content_synced:
+            files.sync_file("a/new")
+        files.lose_power(random.Random(seed))
+        assert durable_paths == []
+        files.sync_directory("a")
+        has_survived = files.find_inode("a/new") is not None
+        assert durable_paths == (["a/new"] if has_survived and is_content_synced else [])
+        survival_count += has_survived
+    assert survival_count > 0
+
+
+def test_restored_copy_does_not_count_as_a_file_that_survived_a_power_loss():
+    for seed in range(50):
+        files, durable_paths = create_disk().files, []
+        files.on_durable = durable_paths.append
+        files.create("a/new")
+        files.lose_power(random.Random(seed))
+        files.replace_files({"a/new": OLD_CONTENT})
+        files.sync_directory("a")
+        assert durable_paths == []
