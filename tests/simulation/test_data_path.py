@@ -251,22 +251,22 @@ def test_only_the_site_with_batch_bits_8_sends_quantized_pieces_and_only_over_it
 
 
 @pytest.mark.parametrize(
-    ("roster_uplink_mbit", "has_rates_in_roster", "learning_time"),
+    ("roster_uplink_mbit", "has_rates_in_roster", "learning_time", "seed"),
     [
-        pytest.param(0.4, True, 0.0, id="true"),
-        pytest.param(0.04, True, 0.0, id="too low"),
-        pytest.param(10.0, True, 0.0, id="too high"),
-        pytest.param(100.0, True, 300.0, id="as high as the other sites"),
-        pytest.param(0.4, False, 300.0, id="missing"),
+        pytest.param(0.4, True, 0.0, 0, id="true"),
+        pytest.param(0.04, True, 0.0, 0, id="too low"),
+        pytest.param(10.0, True, 0.0, 0, id="too high"),
+        *(pytest.param(100.0, True, 300.0, seed, id=f"as high as the other sites-{seed}") for seed in SEEDS),
+        *(pytest.param(0.4, False, 300.0, seed, id=f"missing-{seed}") for seed in SEEDS),
     ],
 )
 def test_slow_site_contributes_at_its_link_rate_and_delays_no_round_past_the_collect_timeout(
-    roster_uplink_mbit, has_rates_in_roster, learning_time
+    roster_uplink_mbit, has_rates_in_roster, learning_time, seed
 ):
     """The 2 MiB vector is not scaled, so that the pacer sees the true piece sizes.
 
     A site that the roster shows as fast can be elected until it has measured its link. During
-    learning_time only the promises are checked.
+    learning_time a round may therefore also wait for one slice and one model on the slow uplink.
     """
     uplink_mbit, collect_timeout, duration = 0.4, 15.0, 450.0
     config = create_config(
@@ -281,9 +281,16 @@ def test_slow_site_contributes_at_its_link_rate_and_delays_no_round_past_the_col
         has_rates_in_roster=has_rates_in_roster,
     )
     upload_seconds = 4 * config.coordinate_count / (uplink_mbit * 125_000)
-    with Simulation(config) as simulation:
+    with Simulation(config, seed) as simulation:
         simulation.start_all()
         simulation.run_for(learning_time)
+        learning_times = [
+            0.0,
+            *(report.time for report in simulation.history.reports.values()),
+            learning_time,
+        ]
+        learning_gap = max(later - earlier for earlier, later in itertools.pairwise(learning_times))
+        assert learning_gap <= collect_timeout + 2 * upload_seconds
         first_round = simulation.history.latest_round + 1 if learning_time else 0
         simulation.run_for(duration)
 
@@ -294,6 +301,13 @@ def test_slow_site_contributes_at_its_link_rate_and_delays_no_round_past_the_col
             for earlier, later in itertools.pairwise([*commit_times, learning_time + duration])
         ]
         assert max(gaps) <= collect_timeout + simulation.settings.heartbeat_interval
+        included_peers = {
+            update.peer
+            for view in simulation.history.views.values()
+            if view.round < first_round
+            for update in view.updates
+        }
+        assert not learning_time or included_peers == set(simulation.hosts_by_name)
         slow_batches = set()
         for view in simulation.history.views.values():
             keys = list_included_keys(simulation, view)
