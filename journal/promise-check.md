@@ -6,7 +6,7 @@ the HTTP API, signals and the files under `data/`. It was followed by reading `c
 `distribution`, and by one scenario for each suspicion that could be staged.
 
 All figures are from real processes on loopback, with the default heartbeat, on 4 cores of a heavily loaded VM. The
-commits checked were f7de64b and e1f85cf. The scripts are not in the repository.
+commits checked were f7de64b, e1f85cf and, after the fixes, a79de5e. The scripts are not in the repository.
 
 ## What was checked
 
@@ -51,7 +51,7 @@ Every one came from reading the code. The random faults found none.
 | 6 | With a period of 60 s, two rounds were 7 s apart across a fleet restart. | The opening time is not stored. |
 | 7 | A restored hard-link backup was not fenced. | The old state file keeps its identity. |
 
-Findings 4, 6 and 7 are stated as limits in `docs/guarantees.md`. Findings 1, 2, 3 and 5 are defects, and were open at e1f85cf.
+Findings 4, 6 and 7 are stated as limits in `docs/guarantees.md`. Findings 1, 2, 3 and 5 were defects, and are fixed below.
 
 Suspected, and not reproduced:
 
@@ -63,6 +63,51 @@ Suspected, and not reproduced:
 One result met P4 but was unexpectedly slow. With one peer per site and about 0.6 s per round, a restarted peer stayed
 `recovering` for 26 s and 43 rounds. The likely cause is that the 1 s delay before a catch-up download starts again with
 each new round. Four dedicated runs waited only 4 to 17 rounds, so no violation was shown, but the code has no bound.
+
+## Fixes
+
+| finding | fix |
+| --- | --- |
+| 1 | A start fences only for the latest round or the voted model. A damaged file leaves the disk with its round. |
+| 2 | Only a checksum mismatch, a missing file or `EIO` is damage. Other errors keep the file, and the read is retried. |
+| 3 | Holders are asked concurrently, and the download continues from one that answered. |
+| 5 | A bundle is unused if it has the marker and no store. Other entries do not matter. |
+| fence after a kill | A vote whose round has a stored commit no longer needs its model. Checked by reading only. |
+| 422 when isolated | The answer is 503 unless the peer hears a quorum. Checked by reading only. |
+
+`tests/simulation/test_regressions.py` has a scenario for each of 1, 2, 3 and 5, which fails on e1f85cf. For 2 the simulator's
+disk gained reads that fail and then succeed.
+
+## Repeat after the fixes: no violation
+
+Seed 14145 on a79de5e. All 17 scenarios passed, including those for findings 1, 2, 3 and 5. Simulator tests shared the 4 cores,
+so the times are not comparable with the first run.
+
+| peers | sites | faults | rounds | acknowledged | longest gap | longest catch-up |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 2 | 3 | 9 | 26 | 22 s | 3.6 s |
+| 5, 2 submitting | 5 | 8 | 60 | 102 | 24 s | 13.3 s |
+| 5, `max-staleness` 2 | 1 | 9 | 55 | 236 | 23 s | 13.7 s |
+| 7, 4 MB | 3 | 7 | 19 | 130 | 28 s | 10.2 s |
+| 12 | 4 | 8 | 42 | 481 | 26 s | 14.3 s |
+
+Findings 4, 6 and 7 are unchanged. Under fast rounds the restarted peer waited 33 rounds, still inside P4. With a 4 MB model,
+a 0.5 s collect timeout and `max-staleness` 2, 5 of 30 updates expired and were reported so.
+
+## Review of two changed fault tests
+
+Both were looser than their promise, and were tightened. These figures are simulated.
+
+- **Files that survive a power loss.** A surviving name counted as a durable copy even if its content had never been synced,
+  and the list of survivors outlived a restore. It now needs synced content and the same inode.
+- **A slow site with a missing or overstated rate.** The test ran one seed, and checked only P1 to P5 in its first 300 s. It now
+  runs two, and in that time requires an update of every peer, and no gap above the collect timeout plus two uploads of the model (99 s).
+
+That found two defects which loopback cannot show. Both were open at a79de5e.
+
+- With seed 1 and an overstated rate, no round committed for 600 s, without any fault (P5). The slow peer had measured its link,
+  but stayed a hub of the running round, succeeded the coordinator, and voted for a model that no quorum then obtained.
+- In 1 of 4 seeds, a new coordinator replaced its dead predecessor by a slow peer after 100 ms, although a fast one was eligible.
 
 ## Wrong guesses
 
