@@ -57,12 +57,15 @@ def restore_old_copy(context: FaultContext) -> Steps:
 
 
 def restore_unused_bundle(context: FaultContext) -> Steps:
-    """Only a peer that a committed record lists as started can be told from a first start."""
+    """This can be told from a first start only if every quorum has a peer whose ledger lists it as started."""
     fleet, host = context.fleet, context.select_targets()[0]
-    bitmaps = (
-        store.read_started_bitmap(other.disk.files, fleet.history.latest_round) for other in fleet.hosts
+    latest_round = fleet.history.latest_round
+    unaware_count = 1 + sum(
+        not has_bit(store.read_started_bitmap(other.disk.files, latest_round), host.id)
+        for other in fleet.hosts
+        if other is not host
     )
-    if any(has_bit(bitmap, host.id) for bitmap in bitmaps) and can_destroy_disk(fleet, host):
+    if unaware_count < fleet.roster.quorum_size and can_destroy_disk(fleet, host):
         host.restore_unused_bundle()
         yield from _restart_damaged_hosts(context, [host])
 

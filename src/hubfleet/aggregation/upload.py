@@ -40,9 +40,9 @@ class Uploader:
         """Return whether the inventory overstates this link so much that a hub here would hold up the round."""
         rate = self._transfers.measured_uplink_bytes_per_second
         is_overstated = rate < self._context.member.uplink_bytes_per_second / 8
-        return (
-            is_overstated
-            and self._inbox.geometry.vector_size / rate > self._context.settings.collect_timeout / 4
+        settings = self._context.settings
+        return is_overstated and self._inbox.geometry.vector_size / rate > max(
+            settings.collect_timeout / 4, settings.failure_timeout
         )
 
     async def send_to_peer(

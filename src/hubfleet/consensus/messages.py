@@ -62,6 +62,8 @@ class Report(Message, frozen=True):
     open_milliseconds: int | None = None
     """The longest that any of these peers has known the round to be open."""
     archived_rounds: tuple[RoundNumber, ...] = ()
+    slow_peers: tuple[PeerId, ...] = ()
+    """Peers that have measured a link too slow for a hub."""
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
 
@@ -78,6 +80,7 @@ def merge_reports(first: Report, second: Report) -> Report:
         max(filter(None, (first.higher_ballot, second.higher_ballot)), default=None),
         max(open_times, default=None),
         first.archived_rounds + second.archived_rounds,
+        first.slow_peers + second.slow_peers,
         first.is_awaited or second.is_awaited,
     )
 

@@ -30,6 +30,7 @@ class Voter:
         archive: Archive,
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
+        self.is_site_slow: Callable[[], bool] = lambda: False
         self._context = context
         self._follower = follower
         self._state = state
@@ -149,6 +150,7 @@ class Voter:
             higher_ballot=None if acceptor.can_accept(pulse.ballot) else acceptor.promised,
             open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
             archived_rounds=tuple(self._archive.confirmed_rounds),
+            slow_peers=(self._context.peer_id,) if self.is_site_slow() else (),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == pulse.round,
         )
 

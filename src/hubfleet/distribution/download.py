@@ -42,20 +42,30 @@ class Download:
         self._changed = changed
         self._requested = 0
         self._request_counts: Counter[int] = Counter()
+        self._slow_sources: set[int] = set()
         self._retry_times: dict[int, float] = {}
         # Peers start at different chunks, so that they have something to give each other.
         self._first_chunk = context.rng.randrange(len(buffer.manifest.chunk_digests))
 
     def request_chunks(self, sources: dict[int, int], pacer: Pacer) -> None:
         """Start as many requests as flow control allows. sources maps peers to bitmaps of their chunks."""
-        now = get_time()
+        now, plentiful = get_time(), 0
+        for peer_id, chunks in sources.items():
+            if peer_id not in self._slow_sources:
+                plentiful |= chunks
+        # A slow source is asked only for what no other has, since its uplink is what everyone waits for.
+        sources = {
+            item: chunks & ~plentiful if item in self._slow_sources else chunks
+            for item, chunks in sources.items()
+        }
         while pacer.has_room():
             needed = self.buffer.all_chunks & ~self.buffer.chunks & ~self._requested
             candidates = [
                 peer_id
                 for peer_id, chunks in sources.items()
                 if chunks & needed
-                and self._request_counts[peer_id] < MAX_REQUESTS_PER_SOURCE
+                and self._request_counts[peer_id]
+                < (1 if peer_id in self._slow_sources else MAX_REQUESTS_PER_SOURCE)
                 and self._retry_times.get(peer_id, now) <= now
             ]
             if not candidates:
@@ -86,6 +96,7 @@ class Download:
             pacer.finish(request.size, start_time, fetch.result() if fetch.done() else TimeoutError())
             self._requested &= ~chunks
             if not fetch.done():
+                self._slow_sources.add(source)
                 self._request_counts[source] += MAX_REQUESTS_PER_SOURCE
                 self._changed.notify()
                 await fetch

@@ -56,7 +56,8 @@ class ModelSpread:
         self._download: Download | None = None
         self._cached: ModelBuffer | None = None
         self._adverts: dict[Channel, dict[tuple[int, bytes], int]] = {}
-        self._advert = Advert(())
+        self._advert = self._remote_advert = Advert(())
+        self._remote_advert_timer = Debouncer(self._send_remote_advert)
         self._remote_advert_time = -math.inf
         self._advert_timer = Debouncer(self._advertise)
         self._served_times: dict[int, float] = {}
@@ -211,9 +212,16 @@ class ModelSpread:
         is_fast = context.member.uplink_bytes_per_second >= context.roster.min_source_bytes_per_second
         if is_partial and not (is_fast and now - self._remote_advert_time > REMOTE_ADVERT_INTERVAL):
             self._links.broadcast(advert, is_in_site_only=True)
+            if is_fast:
+                self._remote_advert_timer.schedule(REMOTE_ADVERT_INTERVAL)
         else:
-            self._remote_advert_time = now
+            self._remote_advert_time, self._remote_advert = now, advert
             self._links.broadcast(advert)
+
+    def _send_remote_advert(self) -> None:
+        if not set(self._advert.models) <= set(self._remote_advert.models):
+            self._remote_advert_time, self._remote_advert = get_time(), self._advert
+            self._links.broadcast(self._advert)
 
     def _on_advert(self, channel: Channel, advert: Advert) -> None:
         if channel in self._adverts:

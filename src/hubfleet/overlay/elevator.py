@@ -1,6 +1,7 @@
 """Runs the elections of the open round and of the next one over the overlay links."""
 
 import asyncio
+import itertools
 from collections.abc import Callable, Collection
 
 from hubfleet.context import PeerContext
@@ -39,6 +40,20 @@ class Elevator:
             round_number, 0, self._context.ledger.record.body.hubs
         )
 
+    def is_site_slow(self) -> bool:
+        """Return whether this peer, or a neighbour in its site, has measured a link too slow for a hub."""
+        return self.has_slow_link() or any(
+            caches and caches[max(caches)].has_slow_link and self._context.is_in_site(channel.peer_id)
+            for channel, caches in self._caches.items()
+        )
+
+    def _update_withdrawal(self, election: Election) -> bool:
+        """Return whether anything changed."""
+        known = election.has_slow_link, election.is_withdrawn
+        election.has_slow_link = self.has_slow_link()
+        election.is_withdrawn = self.is_site_slow() or not self.can_lead()
+        return known != (election.has_slow_link, election.is_withdrawn)
+
     def elect_next(self, current_hubs: Collection[int]) -> None:
         """Elect the hubs of the next round while current_hubs work, so that rotation adds no latency."""
         round_number = self._context.ledger.round + 2
@@ -52,9 +67,11 @@ class Elevator:
         self._start(self.current.round, self.current.attempt + 1, self.current.previous_hubs)
 
     async def run(self) -> None:
-        while True:
-            await asyncio.sleep(REFRESH_HEARTBEATS * self._context.heartbeat_interval)
+        for heartbeat_count in itertools.count(1):
+            await asyncio.sleep(self._context.heartbeat_interval)
             election = self._elections.get(self.current.round + 1, self.current)
+            if not self._update_withdrawal(election) and heartbeat_count % REFRESH_HEARTBEATS:
+                continue
             election.beat += 1
             self._run_cycle(election)
             self._links.broadcast(self._build_cache(election))
@@ -65,12 +82,7 @@ class Elevator:
         evidence_timeout = EVIDENCE_REFRESH_COUNT * REFRESH_HEARTBEATS * context.heartbeat_interval
         election = Election(context.peer_id, context.roster, round_number, attempt, seed, evidence_timeout)
         election.previous_hubs = frozenset(previous_hubs)
-        election.has_slow_link = self.has_slow_link()
-        is_site_slow = election.has_slow_link or any(
-            caches and caches[max(caches)].has_slow_link and context.is_in_site(channel.peer_id)
-            for channel, caches in self._caches.items()
-        )
-        election.is_withdrawn = is_site_slow or not self.can_lead()
+        self._update_withdrawal(election)
         self._elections[round_number] = election
         for channel, caches in self._caches.items():
             if (cache := caches.get(round_number)) and cache.attempt == attempt:
@@ -110,6 +122,7 @@ class Elevator:
         election = self._elections.get(cache.round)
         if election and cache.attempt > election.attempt:
             self._start(cache.round, cache.attempt, election.previous_hubs)
+            self.changed.notify()
         elif election and cache.attempt == election.attempt:
             election.note_evidence(channel.peer_id, cache, get_time())
             self._schedule_cycle(election)

@@ -11,7 +11,7 @@ from hubfleet.aggregation.manifest import merge_metrics
 from hubfleet.consensus.messages import Flag, Pulse, Report
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
-from hubfleet.ledger.bitmap import has_bit, list_bits
+from hubfleet.ledger.bitmap import has_bit, list_bits, make_bitmap
 from hubfleet.ledger.record import ModelManifest, UpdateKey
 from hubfleet.overlay.election import select_hubs
 from hubfleet.overlay.plan import Plan, compute_shares
@@ -47,6 +47,7 @@ class Coordinator:
         self._is_outbid = False
         self._open_time = parts.follower.open_time
         self._deadline = math.inf
+        self._slow_peers = 0
         self._archived_rounds: set[int] = set()
         self._hubs = self._choose_first_hubs(previous)
         self._shares = (
@@ -89,6 +90,7 @@ class Coordinator:
             return
         now = get_time()
         self._promises.add(self._roll_call.add(report.entries, now), report.latest_vote)
+        self._slow_peers |= make_bitmap(report.slow_peers)
         self._archived_rounds.update(report.archived_rounds)
         if report.is_awaited and self._plan_id:
             self._deadline = min(self._deadline, now + self._context.settings.request_timeout)
@@ -128,6 +130,7 @@ class Coordinator:
             now - self._quorum_time > follower.timeout
             or not self._parts.recovery.is_voter
             or self._is_stalled()
+            or self._is_too_slow()
         ):
             logger.info("resigning as coordinator of round %d", self._ledger.round + 1)
             return Outcome.RESIGNED
@@ -194,17 +197,30 @@ class Coordinator:
         """The peers of the last roll call have all answered, or have had time to."""
         expected = self._ledger.record.present or self._ledger.roster.bitmap
         has_expired = get_time() - self._start_time > self._context.heartbeat_interval
-        return has_expired or not expected & ~self._roll_call.ever_heard
+        return has_expired or not expected & ~self._roll_call.ever_heard & ~self._lost_hubs
+
+    def _list_hub_candidates(self) -> int:
+        """Return the bitmap of the healthy peers, without the slow ones if enough remain."""
+        healthy = self._roll_call.get_healthy(get_time())
+        fast = healthy & ~self._slow_peers
+        return fast if fast.bit_count() >= len(self._hubs) else healthy
+
+    def _is_too_slow(self) -> bool:
+        """Every model starts from the coordinator's uplink, so it leaves the round to a faster peer."""
+        own_id = self._context.peer_id
+        is_excluded = has_bit(self._slow_peers, own_id) and not has_bit(self._list_hub_candidates(), own_id)
+        return is_excluded and self._proposal is None and self._parts.elevator.current.is_filtered
 
     def _replace_lost_hubs(self) -> None:
         """Each replacement takes the index of a lost hub, so the other hubs keep what they have received."""
-        healthy = self._roll_call.get_healthy(get_time()) | 1 << self._context.peer_id
+        candidates = self._list_hub_candidates()
+        healthy = candidates | 1 << self._context.peer_id
         if get_time() - self._start_time < self._context.settings.request_timeout:
             # Replacing a hub that is merely slow to answer would waste what was sent to it.
             healthy |= ~self._roll_call.ever_heard & ~self._lost_hubs
         kept = [hub for hub in self._hubs if has_bit(healthy, hub)]
-        if len(kept) < len(self._hubs):
-            replacements = self._add_hubs(kept, self._roll_call.get_healthy(get_time()))[len(kept) :]
+        if len(kept) < len(self._hubs) and self._is_roll_call_over():
+            replacements = self._add_hubs(kept, candidates)[len(kept) :]
             logger.info("replacing hubs %s by %s", sorted(set(self._hubs) - set(kept)), replacements)
             self._hubs = [
                 hub if hub in kept else replacements.pop()

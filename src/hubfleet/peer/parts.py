@@ -59,4 +59,5 @@ class Parts:
         self.relay = Relay(context, board, routes, inbox, transfers, uploader, self.site_wait)
         self.elevator.can_lead = lambda: state.fence is None and state.storage_error is None
         self.elevator.has_slow_link = uploader.is_too_slow_for_hub
+        self.voter.is_site_slow = self.elevator.is_site_slow
         self.reduction = Reduction(context, inbox)

@@ -64,6 +64,10 @@ class RoundDriver:
                     elevator.elect_again()
                 has_lost_coordinator = was_led
                 vacant_time, attempt, was_led = now, elevator.current.attempt, False
+            elif elevator.current.attempt != attempt:
+                # Another peer began a new attempt. Its hubs get their full time, or peers whose timers
+                # differ would cut each other's attempts short for ever.
+                vacant_time, attempt = now, elevator.current.attempt
             rank = self._get_rank(follower.pulse if has_lost_coordinator else None)
             turn_time = math.inf
             if rank is not None:
@@ -77,7 +81,7 @@ class RoundDriver:
     def _get_rank(self, lost: Pulse | None) -> int | None:
         own_id, election = self._context.peer_id, self._parts.elevator.current
         successors = [hub for hub in lost.hubs if hub != lost.coordinator][:SUCCESSOR_COUNT] if lost else []
-        if own_id in successors:
+        if own_id in successors and not self._parts.elevator.is_site_slow():
             return successors.index(own_id)
         if own_id not in election.hubs:
             return None

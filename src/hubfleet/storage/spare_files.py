@@ -27,6 +27,7 @@ class SpareFiles:
                 spare_path = f"{SCRATCH_DIRECTORY}/{self._name}-{next(self._numbers)}"
                 disk.rename(path, spare_path)
                 # Otherwise a power loss could bring the old name back with new content.
+                disk.sync_directory(SCRATCH_DIRECTORY)
                 disk.sync_directory(posixpath.dirname(path))
                 self._paths.append(spare_path)
                 return

@@ -66,6 +66,7 @@ class Channel:
         self.connection = connection
         self.peer_id = connection.peer_id
         self.is_open = True
+        self.has_timed_out = False
         self.is_link = False
         """An overlay link carries control traffic only, so that it never queues behind bulk traffic."""
         self.sent_time = self.received_time = get_time()
@@ -112,7 +113,10 @@ class Channel:
                 timer = loop.call_later(remaining, check_timeout)
             elif not future.done():
                 future.set_exception(TimeoutError(f"peer {self.peer_id} did not answer in {timeout:.1f} s"))
-                self.close()
+                # Another request may allow more time, for a large reply that this one was queued behind.
+                self.has_timed_out = True
+                if all(other.done() for other in self._pending.values()):
+                    self.close()
 
         timer = loop.call_later(timeout, check_timeout)
         try:

@@ -121,7 +121,8 @@ class Messenger:
             await asyncio.sleep(self.request_timeout / 4)
             now = get_time()
             for channel in list(self._channels.values()):
-                if channel.served_request_count and now - channel.sent_time > self.request_timeout / 4:
+                # A requester says so too: its reply may still be queued when the other end is done with it.
+                if channel.is_busy and now - channel.sent_time > self.request_timeout / 4:
                     channel.send_keepalive()
                 elif (
                     not channel.is_busy
@@ -255,7 +256,7 @@ class Messenger:
 
     def _find_pooled(self, peer_id: int) -> Channel | None:
         channel = self._pool.get(peer_id)
-        return channel if channel and channel.is_open else None
+        return channel if channel and channel.is_open and not channel.has_timed_out else None
 
     def _start_dial(self, peer_id: int) -> tuple[asyncio.Task[Channel | None], float]:
         """Return the dial in progress to peer_id, and its start time."""
