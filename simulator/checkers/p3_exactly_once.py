@@ -116,16 +116,19 @@ class ExactlyOnceChecker(Checker):
 
     def check_model(self, host: Host, view: RoundView, model: Buffer) -> None:
         """Compare the weights with an independent computation of the aggregation formula."""
-        expected = self._weights
+        expected, magnitude = self._weights, np.abs(self._weights)
         total_sample_count = sum(update.sample_count for update in view.updates)
         for update in view.updates:
             if submission := self.history.find_submission(
                 update.peer, update.base_round, update.sample_count
             ):
                 weight = update.sample_count / math.sqrt(view.round - update.base_round)
-                expected[submission.coordinate] += weight * submission.value / total_sample_count
+                term = weight * submission.value / total_sample_count
+                expected[submission.coordinate] += term
+                magnitude[submission.coordinate] += abs(term)
         self._weights = safetensors.numpy.load(bytes(model))[TENSOR_NAME].astype(np.float64)
-        is_close = np.isclose(self._weights, expected, rtol=1e-5, atol=0.0)
+        # Rounding errors scale with the terms, which may nearly cancel when a coordinate is used again.
+        is_close = np.abs(self._weights - expected) <= 1e-6 * magnitude
         if not is_close.all():
             index = int(is_close.argmin())
             self.report_violation(

@@ -23,6 +23,9 @@ class Collector:
         self._ledger = ledger
         self._owners: dict[UpdateKey, bytes] = {}
 
+    def has_key(self, key: UpdateKey) -> bool:
+        return key in self._owners
+
     def add(self, manifest: Manifest) -> list[UpdateKey]:
         """Accept manifest, or return the keys that are settled, invalid or in another accepted batch."""
         ledger = self._ledger

@@ -67,6 +67,11 @@ class Inbox:
     def list_complete(self, *purposes: Purpose) -> list[Entry]:
         return [entry for entry in self.entries.values() if entry.is_complete and entry.purpose in purposes]
 
+    def list_owners(self, base_round: int) -> tuple[int, ...]:
+        """Return the peers whose original for base_round is held here."""
+        manifests = (entry.manifest for entry in self.list_complete(Purpose.ORIGINAL))
+        return tuple(manifest.updates[0].peer for manifest in manifests if manifest.base_round == base_round)
+
     def is_open(self, manifest: Manifest) -> bool:
         """Return whether every update of manifest can still be included."""
         return all(map(self._context.ledger.settled.is_open, manifest.keys))

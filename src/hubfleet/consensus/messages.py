@@ -64,6 +64,8 @@ class Report(Message, frozen=True):
     archived_rounds: tuple[RoundNumber, ...] = ()
     slow_peers: tuple[PeerId, ...] = ()
     """Peers that have measured a link too slow for a hub."""
+    expiring_owners: tuple[PeerId, ...] = ()
+    """The owners of held updates that this round is the last to be able to include."""
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
 
@@ -81,6 +83,7 @@ def merge_reports(first: Report, second: Report) -> Report:
         max(open_times, default=None),
         first.archived_rounds + second.archived_rounds,
         first.slow_peers + second.slow_peers,
+        first.expiring_owners + second.expiring_owners,
         first.is_awaited or second.is_awaited,
     )
 

@@ -31,6 +31,7 @@ class Voter:
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
         self.is_site_slow: Callable[[], bool] = lambda: False
+        self.list_owners: Callable[[int], tuple[int, ...]] = lambda base_round: ()
         self._context = context
         self._follower = follower
         self._state = state
@@ -151,6 +152,7 @@ class Voter:
             open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
             archived_rounds=tuple(self._archive.confirmed_rounds),
             slow_peers=(self._context.peer_id,) if self.is_site_slow() else (),
+            expiring_owners=self.list_owners(pulse.round - 1 - self._context.settings.max_staleness),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == pulse.round,
         )
 

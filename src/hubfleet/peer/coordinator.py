@@ -23,6 +23,7 @@ from hubfleet.transport.channel import RefusedError
 logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without a new vote, or without a finished sum, before resigning.
+EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the deadline, for an update in its last round.
 MAX_EXTENSION_SECONDS = 60.0  # How far the replacement of hubs can move the collect deadline.
 
 
@@ -48,6 +49,7 @@ class Coordinator:
         self._open_time = parts.follower.open_time
         self._deadline = math.inf
         self._slow_peers = 0
+        self._expiring_owners: set[int] = set()
         self._archived_rounds: set[int] = set()
         self._hubs = self._choose_first_hubs(previous)
         self._shares = (
@@ -91,6 +93,7 @@ class Coordinator:
         now = get_time()
         self._promises.add(self._roll_call.add(report.entries, now), report.latest_vote)
         self._slow_peers |= make_bitmap(report.slow_peers)
+        self._expiring_owners.update(report.expiring_owners)
         self._archived_rounds.update(report.archived_rounds)
         if report.is_awaited and self._plan_id:
             self._deadline = min(self._deadline, now + self._context.settings.request_timeout)
@@ -233,6 +236,10 @@ class Coordinator:
     def _should_close(self) -> bool:
         assert self._open_time is not None
         now, contributors = get_time(), self._collector.contributors
+        last_base_round = self._ledger.round - self._context.settings.max_staleness
+        if not all(self._collector.has_key((owner, last_base_round)) for owner in self._expiring_owners):
+            # Closing now would reject an update of which a copy is alive (promise P3).
+            return now >= self._deadline + EXPIRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
         is_complete = contributors and not self._roll_call.get_contributing(now) & ~contributors
         return now >= self._deadline or bool(
             now >= self._open_time and is_complete and self._is_roll_call_over()

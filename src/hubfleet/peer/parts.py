@@ -60,4 +60,5 @@ class Parts:
         self.elevator.can_lead = lambda: state.fence is None and state.storage_error is None
         self.elevator.has_slow_link = uploader.is_too_slow_for_hub
         self.voter.is_site_slow = self.elevator.is_site_slow
+        self.voter.list_owners = inbox.list_owners
         self.reduction = Reduction(context, inbox)
