@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import math
+from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -23,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 MAX_CANDIDATE_COUNT = 4
 SITE_SOURCE_HEARTBEATS = 0.1
+CATCH_UP_HEARTBEATS = 0.25
 
 
 class Committed(Message, frozen=True):
@@ -103,12 +106,22 @@ class RecordExchange:
         context = self._context
         while True:
             try:
-                if sources := [
-                    item for item, number in self._latest_rounds.items() if number > context.ledger.round
-                ]:
-                    await self._fetch_ledger(self._choose_source(sources))
+                if sources := self._list_later_sources():
+                    # One round behind is the usual lag of a moment. Further behind, a whole site may be.
+                    is_far = max(self._latest_rounds.values()) > context.ledger.round + 1
+                    key = context.ledger.record.hash
+                    if not (
+                        is_far
+                        and await self._wait_for_site_source(
+                            key, self._list_later_sources, CATCH_UP_HEARTBEATS
+                        )
+                    ):
+                        await self._fetch_ledger(self._choose_source(sources))
                 elif (record_hash := self._requested_hash) and (sources := self._list_sources(record_hash)):
-                    if not await self._wait_for_site_source(record_hash):
+                    list_sources = partial(self._list_sources, record_hash)
+                    if not await self._wait_for_site_source(
+                        record_hash, list_sources, SITE_SOURCE_HEARTBEATS
+                    ):
                         await self._fetch_candidate(self._choose_source(sources), record_hash)
                 else:
                     await self.changed.wait()
@@ -116,24 +129,31 @@ class RecordExchange:
                 logger.debug("fetching a record failed: %s", error)
                 await asyncio.sleep(context.heartbeat_interval / 100)
 
+    def _list_later_sources(self) -> list[Channel]:
+        return [
+            channel for channel, number in self._latest_rounds.items() if number > self._context.ledger.round
+        ]
+
     def _list_sources(self, record_hash: bytes) -> list[Channel]:
         if record_hash in self._candidates:
             return []
         return [channel for channel, hashes in self._offered_hashes.items() if record_hash in hashes]
 
-    async def _wait_for_site_source(self, record_hash: bytes) -> bool:
+    async def _wait_for_site_source(
+        self, record_hash: bytes, list_sources: Callable[[], list[Channel]], heartbeat_count: float
+    ) -> bool:
         """Leave the site's link to the round's importer for a moment. Return whether this waited."""
         context, ledger = self._context, self._context.ledger
 
         def is_done() -> bool:
-            sources = self._list_sources(record_hash)
+            sources = list_sources()
             return not sources or any(context.is_in_site(channel.peer_id) for channel in sources)
 
         if self._awaited_hash == record_hash or is_done():
             return False
         self._awaited_hash = record_hash
         rank = get_site_rank(context.roster, context.member, ledger.round + 1, ledger.record.present)
-        delay = SITE_SOURCE_HEARTBEATS * context.heartbeat_interval * math.log2(1 + rank)
+        delay = heartbeat_count * context.heartbeat_interval * math.log2(1 + rank)
         await self.changed.wait_until(is_done, delay)
         return True
 

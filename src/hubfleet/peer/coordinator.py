@@ -50,6 +50,7 @@ class Coordinator:
         self._deadline = math.inf
         self._slow_peers = 0
         self._expiring_owners: set[int] = set()
+        self._on_time = self._ledger.record.present or context.roster.bitmap
         self._archived_rounds: set[int] = set()
         self._hubs = self._choose_first_hubs(previous)
         self._shares = (
@@ -233,6 +234,15 @@ class Coordinator:
             self._shares = self._shares[: len(self._hubs)]
             self._start_plan()
 
+    def _list_awaited(self) -> int:
+        """A peer that returns in mid-round may contribute, but the others do not wait for it."""
+        assert self._open_time is not None
+        now = get_time()
+        contributing = self._roll_call.get_contributing(now)
+        if now < max(self._open_time, self._start_time) + self._context.settings.failure_timeout:
+            self._on_time |= contributing
+        return contributing & self._on_time
+
     def _should_close(self) -> bool:
         assert self._open_time is not None
         now, contributors = get_time(), self._collector.contributors
@@ -240,7 +250,7 @@ class Coordinator:
         if not all(self._collector.has_key((owner, last_base_round)) for owner in self._expiring_owners):
             # Closing now would reject an update of which a copy is alive (promise P3).
             return now >= self._deadline + EXPIRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
-        is_complete = contributors and not self._roll_call.get_contributing(now) & ~contributors
+        is_complete = not self._list_awaited() & ~contributors and contributors
         return now >= self._deadline or bool(
             now >= self._open_time and is_complete and self._is_roll_call_over()
         )
