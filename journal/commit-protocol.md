@@ -37,6 +37,8 @@ highest id displaces the others.
 | A finished poll with a high id and a running poll with a low id displaced each other for ever: over 100,000 messages a second per peer, and no more commits. | 2 of 35 real-process tests; my first 200-peer run hung at a load average of 690. | Remember the latest sequence number of each poll. |
 | An unused bundle that turned out to be wiped took H from a poll that could include its own answer. | Reading the code against the model. | Poll again after the fence. |
 | H ignored the ledger that the answers were counted against. | The model check. It needs a roster change. | H is at least that ledger's round. |
+| A wiped peer whose H was a round with votes but no commit stayed silent for the whole collect timeout (P4). | 1 simulator seed in 10,000. | Its report asks the coordinator to close the round. |
+| An unused bundle voted again, although a record that others had voted for listed it as started. | 1 seed in 10,000. | Poll answers carry the started peers of the voted record. |
 | Round 2 always took a second longer. | A simulated timeline. Peers still fetching round 1 began the delay of rule S8 and sat it out. | The delay ends when its reason does. |
 
 ## Not built yet

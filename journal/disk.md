@@ -66,3 +66,11 @@ so the number alone would miss a file that was deleted and restored from a backu
 reboot and `st_ctime` changes with `chown`, so either would fence a healthy peer. On file systems without
 generations the identity is the inode number alone, which is weaker. A backup made of hard links keeps the
 identity on any file system.
+
+## Reuse, as built
+With 200 real peers the machine wrote about 1.1 GB/s and was half idle in I/O wait, so `SpareFiles` now keeps one obsolete model
+and two obsolete updates per peer. One run each, 1M floats, other jobs running: about 2.0 s per round before, 1.6 s after.
+A relay's copies of its children's updates are still mostly new files, since the role rotates.
+
+The first version synced only the directory that the file left. In 8 or more of 10,000 simulator seeds a power loss undid the rename
+and brought the old name back with new content, so both directories are synced. A file with a second hard link is never reused.

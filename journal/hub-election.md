@@ -48,8 +48,15 @@ but the best-linked peers would win every round.
 
 ## Filters can stall a fleet
 Preferring fast links came before the tie-break. A simulator seed had 5 peers, one hub, and one fast peer, which was
-wiped and therefore fenced. It won all 117 attempts and could not lead. From the third attempt of a round, the
-election now ignores link rates and last round's hubs.
+wiped and therefore fenced. It won all 117 attempts and could not lead. From the fourth attempt of a round, the
+election now ignores link rates and last round's hubs, and a peer that cannot lead withdraws.
+
+That fix caused the next fault. Each peer that noticed a dead coordinator started one attempt more than it had last
+heard of, so one failover ran through several, the filters dropped, and a 10 Mbit/s site became a hub: a round of 207 s
+instead of 93 s on real processes. Peers now count from the attempt at their last pulse, and replacements are always filtered.
+
+One seed in 10,000 then showed attempts cutting each other short for ever, because peers' timers had different phases.
+Joining an attempt now restarts the timer.
 
 ## Liveness evidence
 A hub's own counter travels with its cache entry, and the entry expires when the counter stops. Refreshing that

@@ -103,7 +103,7 @@ Both were looser than their promise, and were tightened. These figures are simul
 - **A slow site with a missing or overstated rate.** The test ran one seed, and checked only P1 to P5 in its first 300 s. It now
   runs two, and in that time requires an update of every peer, and no gap above the collect timeout plus two uploads of the model (99 s).
 
-That found two defects which loopback cannot show. Both were open at a79de5e.
+That found two defects which loopback cannot show. Both were open at a79de5e and are fixed in af0e3e5 (see `slow-links.md`).
 
 - With seed 1 and an overstated rate, no round committed for 600 s, without any fault (P5). The slow peer had measured its link,
   but stayed a hub of the running round, succeeded the coordinator, and voted for a model that no quorum then obtained.

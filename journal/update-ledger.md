@@ -23,6 +23,10 @@ A key is refused in three places: by relays (to save bytes), by the coordinator'
 which recomputes the settled set and compares digests. Holders keep the original, fsynced, until its key is no longer
 open, and do not need to know which way it was settled.
 
+One simulator seed in 10,000 expired an update whose holders were connected: the window was 4 rounds, and slow disks on its
+path made it miss each. Going around slow relays was rejected, because on a slow link every child would then upload a
+copy of its own. Instead holders report an update in its last round, and the coordinator waits a bounded time for it.
+
 A batch is a float32 mean, accumulated in float64. Sending float64 would double the bytes on the slowest links. The
 record lists batches as a tree, which fixes the order of summation. The largest difference from an independent float64
 computation was 1.6e-8, over 12 rounds of 100 real peers with 1M floats.

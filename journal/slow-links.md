@@ -1,0 +1,36 @@
+# Slow links, and link rates that are missing or wrong
+
+## Problem
+A site that needs longer than a round for one upload must still contribute, and must delay nobody. The inventory's
+rates may be absent or false, so nothing may depend on them for progress.
+
+## A batch that outlasts its round
+Slices are useless once the hubs rotate. Options:
+
+- Keep sending to the old hubs, which forward their slices to the new ones. That is a second transfer path, and one
+  old hub's failure loses its slice.
+- **Chosen:** send the whole batch to one hub, the carrier, which treats it like any relay's input. A one-peer site needs
+  the same path anyway, since its second durable copy has to cross its link and must not cross it twice.
+
+With real processes (`slow-site.toml`: 16 s per upload, a 6 s collect timeout), the site was in every third round, and no
+round took over 7.2 s.
+
+## Flow control
+A window of half a second of the measured rate, over all connections, keeps the modem's queue short. With 4 s queues on
+200 real peers, no peer was falsely presumed dead for long enough to lose an update from its round.
+
+## What failed
+All simulated: 8 peers, a 2 MiB model, one site at 0.4 Mbit/s that the roster shows as fast, so that it is elected.
+
+| step | result |
+| --- | --- |
+| First version | No commit for 600 s in 2 of 4 runs. Six peers asked the slow coordinator for chunks at once, each timed out, and started again. |
+| Slow peers withdraw from later elections; hubs' sums are paced per hub | Gaps of 280 to 310 s. The chunks still timed out. |
+| A chunk request outlives its timeout, and other sources are merely asked as well | Seed 0 passed, and I took it as fixed. A reviewer ran seed 1, which still stalled. |
+| Requesters send keepalives. My guess was that the server closed the connection as idle | No gain: 7 of 24 runs stalled. Kept, since that close is possible. |
+| A small request that times out no longer closes a connection on which a large reply is due | 0 of 24 stalled; gaps up to 187 s. This was the cause. |
+| A slow hub is replaced, and a slow coordinator resigns, in the running round | No gap above 25 s in the first 7 rounds of 16 runs. |
+
+## Left as it is
+Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s
+in one simulated run. The link is fully used, but a batch cannot mix base rounds, whose weights differ.
