@@ -120,6 +120,8 @@ class FileSystem:
     def rename(self, source: str, target: str) -> None:
         inode = self.get_file(source)
         if source != target:
+            if get_parent(target) == SCRATCH_DIRECTORY:
+                inode.is_corrupt = False  # Its content no longer matters, so it excuses no later fence.
             self._link(target, inode, source)
             del self._directories[get_parent(source)][source]
             if get_parent(target) == SCRATCH_DIRECTORY:  # The file is retired, to be overwritten.
