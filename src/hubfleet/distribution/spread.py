@@ -64,7 +64,7 @@ class ModelSpread:
         self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
         self._wan_pacer = Pacer()
         context.messenger.subscribe(Advert, self._on_advert)
-        context.messenger.serve(ReadModel, self._serve_model, UPLOAD_SLOT_COUNT)
+        context.messenger.serve(ReadModel, self._serve_model, UPLOAD_SLOT_COUNT, sheds_load=True)
         store.changed.subscribe(self._on_store_changed)
         links.up_callbacks.append(self._on_link_up)
         links.down_callbacks.append(self._on_link_down)

@@ -54,13 +54,14 @@ class _Service:
     decoder: msgspec.msgpack.Decoder[Any]
     handler: Callable[[int, Any, Buffer], Awaitable[Reply]]
     free_slot_count: int
+    sheds_load: bool
     drain_times: list[float] = field(default_factory=list)
     """When each reply that is still leaving was queued, oldest first."""
 
     @property
     def is_busy(self) -> bool:
         """Further replies would only make those that the uplink is slow with time out."""
-        is_congested = len(self.drain_times) >= CONGESTED_REPLY_COUNT
+        is_congested = self.sheds_load and len(self.drain_times) >= CONGESTED_REPLY_COUNT
         return self.free_slot_count == 0 or (
             is_congested and get_time() - self.drain_times[CONGESTED_REPLY_COUNT - 1] > CONGESTION_SECONDS
         )
@@ -103,13 +104,15 @@ class Messenger:
         request_type: type[MessageT],
         handler: Callable[[int, MessageT, Buffer], Awaitable[Reply]],
         slot_count: int = 1024,
+        sheds_load: bool = False,
     ) -> None:
         """Answer request_type with handler(sender, request, payload), which declines by raising OSError.
 
-        A slot is taken until the reply has left. Without a free slot, the answer is "busy".
+        A slot is taken until the reply has left. Without a free slot, the answer is "busy". With
+        sheds_load, for requests that another peer can serve, so it is while earlier replies leave slowly.
         """
         self._services[request_type.__name__] = _Service(
-            msgspec.msgpack.Decoder(request_type), handler, slot_count
+            msgspec.msgpack.Decoder(request_type), handler, slot_count, sheds_load
         )
 
     async def start(self) -> None:

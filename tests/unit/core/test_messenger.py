@@ -1,0 +1,47 @@
+"""Which requests a peer declines while its uplink is slow with earlier replies."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from hubfleet.runtime.tasks import TaskOwner
+from hubfleet.transport import messenger as messenger_module
+from hubfleet.transport.channel import Envelope, Kind, Message, encode_header
+from hubfleet.transport.messenger import CONGESTED_REPLY_COUNT, Messenger
+
+
+class Read(Message, frozen=True):
+    pass
+
+
+class BlockedConnection:
+    peer_id = 1
+
+    def __init__(self):
+        self.sent_kinds = []
+
+    def send(self, header, payload=b""):
+        self.sent_kinds.append(msgspec.msgpack.decode(header, type=Envelope).kind)
+
+    async def drain(self):
+        await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize(("sheds_load", "expected_kind"), [(True, Kind.REFUSAL), (False, Kind.RESPONSE)])
+def test_slow_replies_make_only_a_load_shedding_service_busy(monkeypatch, sheds_load, expected_kind):
+    """A hub that declined the coordinator's request for its sum made the round start again without end."""
+    monkeypatch.setattr(messenger_module, "CONGESTION_SECONDS", -1.0)
+
+    async def serve_read(sender, request, payload):
+        return True, b"data"
+
+    async def send_requests():
+        messenger, connection = Messenger(0, None, TaskOwner(), lambda _: "peer:1", 5.0), BlockedConnection()
+        messenger.serve(Read, serve_read, sheds_load=sheds_load)
+        for request_id in range(CONGESTED_REPLY_COUNT + 1):
+            messenger.on_frame(connection, encode_header(Kind.REQUEST, request_id, Read()), b"")
+            await asyncio.sleep(0)
+        return connection.sent_kinds
+
+    assert asyncio.run(send_requests()) == [Kind.RESPONSE] * CONGESTED_REPLY_COUNT + [expected_kind]
