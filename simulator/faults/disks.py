@@ -59,9 +59,8 @@ def restore_old_copy(context: FaultContext) -> Steps:
 def restore_unused_bundle(context: FaultContext) -> Steps:
     """This can be told from a first start only if every quorum has a peer whose ledger lists it as started."""
     fleet, host = context.fleet, context.select_targets()[0]
-    latest_round = fleet.history.latest_round
     unaware_count = 1 + sum(
-        not has_bit(store.read_started_bitmap(other.disk.files, latest_round), host.id)
+        not _has_started_record(other, host.id, fleet.history.latest_round)
         for other in fleet.hosts
         if other is not host
     )
@@ -82,6 +81,14 @@ def flip_bit(context: FaultContext) -> Steps:
         if context.rng.random() < 0.7:
             host.kill()
             yield from _restart_damaged_hosts(context, [host])
+
+
+def _has_started_record(host: Host, peer_id: int, latest_round: int) -> bool:
+    """Return whether any record on host lists peer_id as started. A lagging host lacks latest_round."""
+    return any(
+        has_bit(store.read_started_bitmap(host.disk.files, round_number), peer_id)
+        for round_number in range(latest_round, -1, -1)
+    )
 
 
 def _restart_damaged_hosts(context: FaultContext, hosts: list[Host]) -> Steps:
