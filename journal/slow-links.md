@@ -31,6 +31,10 @@ All simulated: 8 peers, a 2 MiB model, one site at 0.4 Mbit/s that the roster sh
 | A small request that times out no longer closes a connection on which a large reply is due | 0 of 24 stalled; gaps up to 187 s. This was the cause. |
 | A slow hub is replaced, and a slow coordinator resigns, in the running round | No gap above 25 s in the first 7 rounds of 16 runs. |
 
+One of those steps made any request "busy" while earlier replies were leaving slowly. The simulator passed it, but with 200 real peers and
+wrong rates a slow hub declined the coordinator's request for its sum, and the round was collected again for many minutes. Only
+model chunks, which another peer can serve, are declined now.
+
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s
 in one simulated run. The link is fully used, but a batch cannot mix base rounds, whose weights differ.
