@@ -119,3 +119,12 @@ That found two defects which loopback cannot show. Both were open at a79de5e and
 
 Faults that are each healed before the next one miss damage that stays on disk, unless a later restart is required to be
 fence-free. A disk model also needs reads that fail and then succeed.
+
+## After the last fixes
+
+All 17 scenarios passed on the source of a7a29e1 with a fresh seed. Two runs just before it were not clean:
+
+- In three scenarios, the peers that were paused at one instant never ran again. That instant was, to within a second, when the shell that had
+  started the check exited; peers paused at other times recovered, as did 18 paused coordinators in a separate trial. So the orphaned process
+  group is the likely cause, and the check now runs detached. The mechanism was not confirmed.
+- One run pinned about 50 peers to a single core by mistake, and they did not answer within 60 s of starting.
