@@ -25,7 +25,7 @@ SEEDS = range(2)
 
 
 def get_voted_record(host):
-    data = host.peer._parts.state.acceptor.voted_record
+    data = host.peer.parts.state.acceptor.voted_record
     return data and EncodedRecord.decode(data)
 
 
@@ -200,7 +200,7 @@ def test_fenced_peer_whose_highest_round_is_the_open_round_reports_within_60_sec
         simulation.run_until(
             lambda: wiped.get_status().round is not None, CATCH_UP_TIMEOUT_SECONDS, f"a round on {wiped}"
         )
-        assert wiped.peer._parts.state.fence.highest_round == wiped.get_status().round == 1
+        assert wiped.peer.parts.state.fence.highest_round == wiped.get_status().round == 1
         simulation.finish()
 
 

@@ -3,14 +3,14 @@
 import asyncio
 import hmac
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from http import HTTPStatus
 
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from hubfleet.api.routes import PUBLIC_PATHS, Routes, create_json_response
+from hubfleet.api.routes import PUBLIC_PATHS, create_json_response
 from hubfleet.api.schema import ErrorBody, UnauthorizedError
 from hubfleet.errors import HubfleetError
 
@@ -22,10 +22,10 @@ logger = logging.getLogger(__name__)
 
 
 @asynccontextmanager
-async def serve_api(routes: Routes, token: str, host: str, port: int) -> AsyncIterator[int]:
+async def serve_api(routes: Iterable[web.RouteDef], token: str, host: str, port: int) -> AsyncIterator[int]:
     """Serve routes until the context exits, and yield the bound port. Raises OSError if binding fails."""
     application = web.Application(middlewares=[_convert_errors, _create_token_check(token)])
-    application.add_routes(routes.list_definitions())
+    application.add_routes(routes)
     runner = web.AppRunner(application, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
     await runner.setup()
     try:

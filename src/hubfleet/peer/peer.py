@@ -49,7 +49,7 @@ class Peer:
         self._read_initial_model = read_initial_model
         self._network = network
         self._context = context = PeerContext(peer_id, Ledger.from_genesis(genesis), network, disk, rng)
-        self._parts = parts = Parts(context, self.layout, genesis.fleet_id)
+        self.parts = parts = Parts(context, self.layout, genesis.fleet_id)
         self._driver = RoundDriver(parts)
         self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.routes, parts.history)
         self._is_started = False
@@ -68,7 +68,7 @@ class Peer:
             self._network.close()
 
     async def _start(self) -> None:
-        context, parts = self._context, self._parts
+        context, parts = self._context, self.parts
         await open_store(parts, self._read_initial_model)
         await context.messenger.start()
         for part in (
@@ -84,22 +84,22 @@ class Peer:
 
     def _get_reported(self) -> Commit | None:
         """Return the round that rules S7 and S8 let this peer report."""
-        parts = self._parts
+        parts = self.parts
         if parts.recovery.is_caught_up or (self._has_given_up_polling and parts.state.fence is None):
             return parts.spread.held
         return None
 
     def _hears_quorum(self) -> bool:
-        recovery = self._parts.recovery
-        return recovery.is_polled and (self._parts.follower.hears_quorum() or recovery.is_poll_recent())
+        recovery = self.parts.recovery
+        return recovery.is_polled and (self.parts.follower.hears_quorum() or recovery.is_poll_recent())
 
     def _is_contributing(self) -> bool:
-        is_skipping = self._skipped_round >= self._context.ledger.round and not self._parts.courier.list_own()
-        return self._parts.recovery.is_caught_up and not is_skipping
+        is_skipping = self._skipped_round >= self._context.ledger.round and not self.parts.courier.list_own()
+        return self.parts.recovery.is_caught_up and not is_skipping
 
     def _is_contributing_to(self, base_round: int) -> bool:
         """Return whether a relay should wait for this peer's update for base_round."""
-        parts = self._parts
+        parts = self.parts
         pending = {entry.manifest.base_round: entry for entry in parts.courier.list_own()}
         if base_round in pending:
             return parts.courier.is_in_transit(pending[base_round])
@@ -112,7 +112,7 @@ class Peer:
         return [self._context.roster.by_id[peer_id].name for peer_id in peer_ids]
 
     def get_status(self) -> StatusView:
-        context, parts = self._context, self._parts
+        context, parts = self._context, self.parts
         reported = self._get_reported()
         state: Literal["recovering", "active", "isolated"] = "recovering"
         if reported:
@@ -152,13 +152,13 @@ class Peer:
         )
 
     def get_overlay(self) -> OverlayView:
-        hubs = self._parts.elevator.current.hubs if self._is_started else {}
+        hubs = self.parts.elevator.current.hubs if self._is_started else {}
         frequencies = [HubFrequency(*item) for item in zip(self._get_names(hubs), hubs.values(), strict=True)]
-        return OverlayView(self._get_names(self._parts.links.get_peer_ids()), frequencies)
+        return OverlayView(self._get_names(self.parts.links.get_peer_ids()), frequencies)
 
     def get_traffic(self) -> TrafficView:
         counters = self._context.messenger.counters
-        served_bytes = self._parts.spread.catch_up_served_bytes
+        served_bytes = self.parts.spread.catch_up_served_bytes
         return TrafficView(
             counters.sent_bytes, counters.received_bytes, counters.sent_message_count, served_bytes
         )
@@ -171,10 +171,10 @@ class Peer:
 
     async def _fetch_commit(self, round_number: int) -> Commit:
         self._check_committed(round_number)
-        return await self._parts.history.fetch_commit(round_number)
+        return await self.parts.history.fetch_commit(round_number)
 
     def _check_committed(self, round_number: int) -> None:
-        latest_round = max(self._context.ledger.round, self._parts.spread.held_round)
+        latest_round = max(self._context.ledger.round, self.parts.spread.held_round)
         if not self._is_started or not 0 <= round_number <= latest_round:
             raise NotFoundError(f"this peer does not know round {round_number} to be committed")
 
@@ -205,21 +205,21 @@ class Peer:
 
     async def get_model(self, round_number: int) -> Buffer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
-        return await self._parts.history.fetch_model(await self._fetch_commit(round_number))
+        return await self.parts.history.fetch_model(await self._fetch_commit(round_number))
 
     async def get_holders(self, round_number: int) -> list[str]:
         """Raises NotFoundError."""
         self._check_committed(round_number)
-        return self._get_names(await self._parts.history.find_holders(round_number))
+        return self._get_names(await self.parts.history.find_holders(round_number))
 
     async def _wait_for_ledger(self) -> None:
         """After a start, the stored ledger may be far behind, and answers from it would mislead."""
 
         def is_current() -> bool:
-            return self._parts.recovery.is_polled or self._has_given_up_polling
+            return self.parts.recovery.is_polled or self._has_given_up_polling
 
         if not await self._changed.wait_until(is_current, self._context.settings.request_timeout):
-            raise UnavailableError(self._parts.state.storage_error or "the peer is recovering")
+            raise UnavailableError(self.parts.state.storage_error or "the peer is recovering")
 
     async def submit_update(
         self, base_round: int, sample_count: int, vector: Buffer, metrics: Mapping[str, float] | None = None
@@ -242,7 +242,7 @@ class Peer:
         """Return the base round to train on: above after_round, once no own update is unsettled."""
         while True:
             base_round = await self.wait_for_round(after_round + 1)
-            if not self._parts.courier.list_own() and self._context.ledger.settled.is_open(
+            if not self.parts.courier.list_own() and self._context.ledger.settled.is_open(
                 (self._context.peer_id, base_round)
             ):
                 return base_round
@@ -251,4 +251,4 @@ class Peer:
     def skip_round(self, base_round: int) -> None:
         """Tell the fleet not to wait for an update of this peer for base_round."""
         self._skipped_round = max(self._skipped_round, base_round)
-        self._parts.voter.report_changes()
+        self.parts.voter.report_changes()

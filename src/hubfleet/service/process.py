@@ -100,7 +100,7 @@ async def _serve_peer(
 
         metrics = PeerMetrics(peer, get_trainer_error)
         peer.latency_tracker = LatencyTracker(peer, metrics)
-        routes = Routes(peer, disk, get_trainer_error, metrics.registry)
+        routes = Routes(peer, disk, get_trainer_error, metrics.registry).list_definitions()
         token = directory.read_token()
         with _explain_bind_error("api_address", config.api_address):
             await resources.enter_async_context(serve_api(routes, token, *parse_address(config.api_address)))

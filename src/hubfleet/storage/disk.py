@@ -21,6 +21,9 @@ class Disk(Protocol):
         Calls may run concurrently and finish in any order. Cancellation may not stop the function.
         """
 
+    def get_free_bytes(self) -> int:
+        """Return the space that this peer can still write."""
+
     def make_directory(self, path: str) -> None:
         """Create a directory unless it exists."""
 

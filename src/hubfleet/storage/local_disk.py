@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import shutil
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -35,6 +36,9 @@ class LocalDisk:
     def close(self) -> None:
         """Block until the work passed to run has finished, and stop the threads."""
         self._pool.close()
+
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self._root).free
 
     def make_directory(self, path: str) -> None:
         Path(self._resolve_path(path)).mkdir(mode=0o700, exist_ok=True)

@@ -1,0 +1,164 @@
+"""The coordinator's collect phase: what a round includes, when it closes, and the next model."""
+
+import asyncio
+import logging
+import math
+from dataclasses import dataclass
+
+from hubfleet.aggregation.collector import Collector, Submit
+from hubfleet.aggregation.manifest import merge_metrics
+from hubfleet.consensus.messages import Report
+from hubfleet.consensus.roll_call import RollCall
+from hubfleet.ledger.record import Batch, ModelManifest, Rejection, UpdateKey
+from hubfleet.overlay.plan import Plan
+from hubfleet.peer.hub_plan import HubPlan
+from hubfleet.peer.parts import Parts
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import RefusedError
+
+logger = logging.getLogger(__name__)
+
+EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the deadline, for an update in its last round.
+MAX_EXTENSION_SECONDS = 60.0  # How far the replacement of hubs can move the collect deadline.
+
+
+@dataclass(frozen=True)
+class RoundContent:
+    manifest: ModelManifest
+    model: Buffer | None
+    """None if the round leaves the model unchanged."""
+    batches: list[Batch]
+    rejections: list[Rejection]
+    metrics: dict[str, float]
+
+
+class Collection:
+    def __init__(self, parts: Parts, roll_call: RollCall, hub_plan: HubPlan, changed: Signal) -> None:
+        """changed is notified when advance has something new to act on."""
+        self.open_time = parts.follower.open_time
+        self.deadline = math.inf
+        self.plan_id = 0
+        """0 until phase 1 has shown that the ballot may choose its value."""
+        self.content: RoundContent | None = None
+        """The result, once the round is closed and combined."""
+        self._parts = parts
+        self._context = context = parts.context
+        self._ledger = context.ledger
+        self._roll_call = roll_call
+        self._hub_plan = hub_plan
+        self._changed = changed
+        self._expiring_owners: set[int] = set()
+        self._on_time = self._ledger.record.present or context.roster.bitmap
+        self._collector = Collector(self._ledger)
+        self._combining: asyncio.Task[None] | None = None
+
+    def on_report(self, report: Report) -> None:
+        now = get_time()
+        self._expiring_owners.update(report.expiring_owners)
+        if report.is_awaited and self.plan_id:
+            self.deadline = min(self.deadline, now + self._context.settings.request_timeout)
+        if report.open_milliseconds is not None and not self.plan_id:
+            self.open_time = min(self.open_time or math.inf, now - report.open_milliseconds / 1000)
+
+    def on_submit(self, request: Submit) -> list[UpdateKey]:
+        if not self.plan_id or request.plan_id != self.plan_id or self._combining:
+            raise RefusedError("the plan is not collecting updates")
+        self._changed.notify()
+        return self._collector.add(request.manifest)
+
+    def open(self) -> None:
+        """Count the round as open from now, unless it opened earlier or is due later."""
+        if self.open_time is None:
+            self.open_time = get_time()
+
+    def advance(self) -> None:
+        """Call after open, and only while the ballot may choose its value."""
+        assert self.open_time is not None
+        if not self.plan_id:
+            self.deadline = self.open_time + self._context.settings.collect_timeout
+            self._start_plan(limit=math.inf)
+        if self._hub_plan.replace_lost_hubs():
+            self._start_plan()
+        if self._combining is None and self._should_close():
+            self._combining = self._context.tasks.spawn(self._combine())
+
+    def cancel(self) -> None:
+        if self._combining:
+            self._combining.cancel()
+        self._combining = None
+
+    def _start_plan(self, limit: float | None = None) -> None:
+        """Forget all submissions, and leave the senders time to repeat them."""
+        assert self.open_time is not None
+        settings, roster = self._context.settings, self._ledger.roster
+        if limit is None:
+            limit = self.open_time + settings.collect_timeout + MAX_EXTENSION_SECONDS
+        slice_seconds = (
+            self._ledger.record.body.model.size
+            / len(self._hub_plan.hubs)
+            / roster.slowest_uplink_bytes_per_second
+        )
+        repair_seconds = min(settings.collect_timeout, settings.request_timeout + 1.5 * slice_seconds)
+        self.deadline = max(self.deadline, min(get_time() + repair_seconds, limit))
+        self.plan_id = 1 + self._context.rng.getrandbits(31)
+        self._collector = Collector(self._ledger)
+        self.cancel()
+
+    def _list_awaited(self) -> int:
+        """A peer that returns in mid-round may contribute, but the others do not wait for it."""
+        assert self.open_time is not None
+        now = get_time()
+        contributing = self._roll_call.get_contributing(now)
+        if now < max(self.open_time, self._hub_plan.start_time) + self._context.settings.failure_timeout:
+            self._on_time |= contributing
+        return contributing & self._on_time
+
+    def _should_close(self) -> bool:
+        assert self.open_time is not None
+        now, contributors = get_time(), self._collector.contributors
+        last_base_round = self._ledger.round - self._context.settings.max_staleness
+        if not all(self._collector.has_key((owner, last_base_round)) for owner in self._expiring_owners):
+            # Closing now would reject an update of which a copy is alive (promise P3).
+            return now >= self.deadline + EXPIRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
+        is_complete = not self._list_awaited() & ~contributors and contributors
+        return now >= self.deadline or bool(
+            now >= self.open_time and is_complete and self._hub_plan.is_roll_call_over()
+        )
+
+    async def _combine(self) -> None:
+        """Compute the next model from what was accepted."""
+        ledger, accepted = self._ledger, self._collector.accepted
+        manifest, model = ledger.record.body.model, None
+        try:
+            if accepted:
+                model, manifest = await self._compute_model()
+        except OSError as error:
+            logger.info("collecting round %d again: %s", ledger.round + 1, error)
+            await asyncio.sleep(self._context.heartbeat_interval / 4)
+            self._combining = None
+            self._start_plan()
+        else:
+            metrics = {name: mean for name, (mean, _) in merge_metrics(accepted).items()}
+            self.content = RoundContent(manifest, model, [item.batch for item in accepted], [], metrics)
+        self._changed.notify()
+
+    async def _compute_model(self) -> tuple[Buffer, ModelManifest]:
+        parts, ledger = self._parts, self._ledger
+        parent = ledger.record.body.model
+        plan = Plan(
+            ledger.round + 1,
+            self._context.peer_id,
+            tuple(self._hub_plan.hubs),
+            self._hub_plan.shares,
+            self.plan_id,
+        )
+        delta = await parts.reduction.gather_delta(plan, self._collector.accepted)
+        while (previous_model := await parts.spread.read_model(ledger.round, parent)) is None:
+            await parts.store.changed.wait(self._context.heartbeat_interval)
+
+        def apply_delta() -> tuple[Buffer, ModelManifest]:
+            model = parts.layout.apply_delta(previous_model, delta)
+            return model, ModelManifest.from_model(model, parent.chunk_size)
+
+        return await self._context.disk.run(apply_delta)

@@ -1,0 +1,89 @@
+"""The coordinator's choice of hubs, and their replacement when they fail."""
+
+import logging
+from collections import Counter
+
+from hubfleet.consensus.messages import Pulse, Report
+from hubfleet.consensus.roll_call import RollCall
+from hubfleet.ledger.bitmap import has_bit, list_bits, make_bitmap
+from hubfleet.overlay.election import select_hubs
+from hubfleet.overlay.plan import compute_shares
+from hubfleet.peer.parts import Parts
+from hubfleet.runtime.tasks import get_time
+
+logger = logging.getLogger(__name__)
+
+
+class HubPlan:
+    def __init__(self, parts: Parts, roll_call: RollCall, previous: Pulse | None) -> None:
+        """previous is the last pulse of an earlier coordinator of this round, whose live hubs are kept."""
+        self.start_time = get_time()
+        self._parts = parts
+        self._context = context = parts.context
+        self._ledger = context.ledger
+        self._roll_call = roll_call
+        self._slow_peers = 0
+        self._lost_hubs = 1 << previous.coordinator if previous and previous.plan_id else 0
+        self.hubs = self._choose_first_hubs(previous)
+        self.shares = (
+            previous.shares if previous and previous.plan_id else compute_shares(self.hubs, context.roster)
+        )
+
+    def on_report(self, report: Report) -> None:
+        self._slow_peers |= make_bitmap(report.slow_peers)
+
+    def _choose_first_hubs(self, previous: Pulse | None) -> list[int]:
+        own_id = self._context.peer_id
+        if previous and previous.plan_id and own_id in previous.hubs:
+            return list(previous.hubs)
+        if previous and previous.plan_id:
+            return [own_id if hub == previous.coordinator else hub for hub in previous.hubs]
+        present = self._ledger.record.present or self._ledger.roster.bitmap
+        elected = [hub for hub in self._parts.elevator.current.hubs if has_bit(present, hub)]
+        if not self._parts.elevator.current.is_filtered:
+            elected = [hub for hub in elected if hub in self._ledger.roster.well_connected]
+        hubs = select_hubs(elected, self._ledger.roster, [own_id])
+        return self._add_hubs(hubs, present) if len(hubs) < self._ledger.roster.hub_count else hubs
+
+    def _add_hubs(self, hubs: list[int], candidates: int) -> list[int]:
+        election, roster = self._parts.elevator.current, self._ledger.roster
+        return election.extend_hubs(hubs, list_bits(candidates & roster.bitmap), Counter(election.hubs))
+
+    def is_roll_call_over(self) -> bool:
+        """The peers of the last roll call have all answered, or have had time to."""
+        expected = self._ledger.record.present or self._ledger.roster.bitmap
+        has_expired = get_time() - self.start_time > self._context.heartbeat_interval
+        return has_expired or not expected & ~self._roll_call.ever_heard & ~self._lost_hubs
+
+    def _list_hub_candidates(self) -> int:
+        """Return the bitmap of the healthy peers, without the slow ones if enough remain."""
+        healthy = self._roll_call.get_healthy(get_time())
+        fast = healthy & ~self._slow_peers
+        return fast if fast.bit_count() >= len(self.hubs) else healthy
+
+    def is_too_slow(self) -> bool:
+        """Every model starts from the coordinator's uplink, so it leaves the round to a faster peer."""
+        own_id = self._context.peer_id
+        is_excluded = has_bit(self._slow_peers, own_id) and not has_bit(self._list_hub_candidates(), own_id)
+        return is_excluded and self._parts.elevator.current.is_filtered
+
+    def replace_lost_hubs(self) -> bool:
+        """Return whether the hubs changed.
+
+        Each replacement takes the index of a lost hub, so the other hubs keep what they have received.
+        """
+        candidates = self._list_hub_candidates()
+        healthy = candidates | 1 << self._context.peer_id
+        if get_time() - self.start_time < self._context.settings.request_timeout:
+            # Replacing a hub that is merely slow to answer would waste what was sent to it.
+            healthy |= ~self._roll_call.ever_heard & ~self._lost_hubs
+        kept = [hub for hub in self.hubs if has_bit(healthy, hub)]
+        if len(kept) < len(self.hubs) and self.is_roll_call_over():
+            replacements = self._add_hubs(kept, candidates)[len(kept) :]
+            logger.info("replacing hubs %s by %s", sorted(set(self.hubs) - set(kept)), replacements)
+            self.hubs = [
+                hub if hub in kept else replacements.pop() for hub in self.hubs if hub in kept or replacements
+            ]
+            self.shares = self.shares[: len(self.hubs)]
+            return True
+        return False
