@@ -170,8 +170,10 @@ class VirtualConnection:
             self._scheduler.call_later(
                 MIN_RETRANSMIT_SECONDS, self._retransmit, MIN_RETRANSMIT_SECONDS, deadline
             )
-        else:
+        elif self.remote.is_closed:
             self._deliver(frame)
+        else:
+            self.remote._interface.loop.run_callback(self.remote._receive, frame)
 
     def _retransmit(self, interval: float, deadline: float) -> None:
         if not self._stalled:

@@ -12,6 +12,7 @@ from simulator.filesystem import FileSystem, make_os_error
 ResultT = TypeVar("ResultT")
 
 SLOW_DISK_POLL_SECONDS = 1.0
+DEFAULT_FREE_BYTES = 2**40
 
 
 class _ProcessCrash(BaseException):
@@ -28,6 +29,9 @@ class VirtualDisk:
         self.extra_latency = 0.0
         """Added to latency. Once it is 0 again, no call that it delayed waits much longer."""
         self.is_full = False
+        self.free_bytes = DEFAULT_FREE_BYTES
+        """The result of get_free_bytes unless is_full. Writes neither reduce it nor fail because of it."""
+        self.on_write: Callable[[str, int], None] = lambda path, size: None
         self.read_errno: int | None = None
         """While set, read raises an OSError with this errno. No content changes."""
         self._rng = rng
@@ -82,6 +86,10 @@ class VirtualDisk:
         self.get_identity(path)
         return 1
 
+    def get_free_bytes(self) -> int:
+        self._begin_read()
+        return 0 if self.is_full else self.free_bytes
+
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         self._begin_change()
         data = b"".join(buffers)
@@ -89,6 +97,7 @@ class VirtualDisk:
             self.files.write(path, offset, data[: self._rng.randrange(len(data))])
             raise make_os_error(errno.ENOSPC, path)
         self.files.write(path, offset, data)
+        self.on_write(path, len(data))
 
     def read(self, path: str, offset: int = 0, size: int | None = None) -> bytes:
         self._begin_read()

@@ -10,6 +10,7 @@ import os
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import lru_cache
 
 from hubfleet.storage.spare_files import SCRATCH_DIRECTORY
 
@@ -103,7 +104,8 @@ class FileSystem:
 
     def sync_file(self, path: str) -> None:
         inode = self.get_file(path)
-        inode.durable_data = inode.data
+        if inode.durable_data is not inode.data:
+            inode.data = inode.durable_data = _intern_content(inode.data)
         if self._durable_inodes.get(path) is inode:
             self.on_durable(path)
 
@@ -204,6 +206,12 @@ class FileSystem:
                 self._directories[get_parent(path)][path] = self._durable_inodes[path] = inode
                 if inode.is_directory:
                     self._directories[path] = {}
+
+
+@lru_cache(maxsize=256)
+def _intern_content(data: bytes) -> bytes:
+    """Return one object for equal contents, since every peer stores the same models and records."""
+    return data
 
 
 def _select_surviving_content(inode: Inode, rng: random.Random) -> bytes:

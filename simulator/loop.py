@@ -8,9 +8,10 @@ Callbacks take no virtual time.
 import asyncio
 import contextvars
 import itertools
+import math
 from collections import deque
 from collections.abc import Callable, Coroutine
-from heapq import heappop, heappush
+from heapq import heapify, heappop, heappush
 from typing import Any, TypeVar
 
 from simulator.violation import Violation
@@ -21,12 +22,19 @@ TIMER_LATENESS_SECONDS = 1e-6
 """Keeps time() at or above a timer's deadline despite rounding in the clock conversion."""
 MAX_CONSECUTIVE_STEPS = 1_000_000
 MAX_CANCEL_ATTEMPTS = 16
+BUCKETS_PER_SECOND = 64
+
+_Event = tuple[float, int, Callable[..., object], tuple[Any, ...]]
 
 _set_running_loop = asyncio._set_running_loop
 
 
 class Scheduler:
-    """The global clock and event queue. Events with equal times run in the order of scheduling."""
+    """The global clock and event queue. Events with equal times run in the order of scheduling.
+
+    Only the events of the current time bucket are in a heap. Later ones wait unsorted, so that the cost
+    of an event does not grow with the pending timeouts of thousands of peers.
+    """
 
     def __init__(self, max_events_per_second: int = 1_000_000) -> None:
         """More than max_events_per_second in one virtual second is a violation, which bounds memory."""
@@ -34,17 +42,27 @@ class Scheduler:
         self.step_count = 0
         self.violation: Violation | None = None
         self.runnable_loops: deque[VirtualLoop] = deque()
-        self._events: list[tuple[float, int, Callable[..., object], tuple[Any, ...]]] = []
+        self._events: list[_Event] = []
+        self._current_bucket = 0
+        self._later_events: dict[int, list[_Event]] = {}
+        self._later_buckets: list[int] = []
         self._sequence = itertools.count()
         self._max_events_per_second = max_events_per_second
         self._event_count = 0
         self._count_start_time = 0.0
 
     def call_at(self, time: float, function: Callable[..., object], *args: Any) -> None:
-        heappush(self._events, (time, next(self._sequence), function, args))
+        event, bucket = (time, next(self._sequence), function, args), int(time * BUCKETS_PER_SECOND)
+        if bucket <= self._current_bucket:
+            heappush(self._events, event)
+        elif (events := self._later_events.get(bucket)) is not None:
+            events.append(event)
+        else:
+            self._later_events[bucket] = [event]
+            heappush(self._later_buckets, bucket)
 
     def call_later(self, delay: float, function: Callable[..., object], *args: Any) -> None:
-        heappush(self._events, (self.now + delay, next(self._sequence), function, args))
+        self.call_at(self.now + delay, function, *args)
 
     def report_violation(self, checker: str, message: str) -> None:
         """Make run_until raise after the current event. Only the first violation is kept."""
@@ -60,6 +78,10 @@ class Scheduler:
                     runnable_loops.popleft().run_ready_callbacks()
                 if self.violation is not None:
                     raise self.violation
+                if not events and self._later_buckets:
+                    self._current_bucket = heappop(self._later_buckets)
+                    events += self._later_events.pop(self._current_bucket)
+                    heapify(events)
                 if not events or events[0][0] > deadline:
                     break
                 self.now, _, function, args = heappop(events)
@@ -118,6 +140,7 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         self._step_action: Callable[[], object] = lambda: None
         # Strong references: otherwise the garbage collector would run the finally blocks of a killed process.
         self._tasks: dict[asyncio.Task[Any], None] = {}
+        self._max_task_count = 0
 
     def time(self) -> float:
         return self._clock_offset + self._clock_rate * self._scheduler.now
@@ -130,6 +153,11 @@ class VirtualLoop(asyncio.AbstractEventLoop):
             self._scheduler.runnable_loops.append(self)
         return handle
 
+    def run_callback(self, callback: Any, *args: Any) -> None:
+        """Like call_soon as the last action of a scheduler event, without the detour through the scheduler."""
+        self._ready.append(Handle(callback, args, self._context))
+        self.run_ready_callbacks()
+
     def call_later(self, delay: float, callback: Any, *args: Any, context: Any = None) -> Any:
         return self.call_at(self.time() + delay, callback, *args, context=context)
 
@@ -137,7 +165,8 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         handle = Handle(callback, args, self._context if context is None else context)
         handle.deadline = when
         time = max((when - self._clock_offset) / self._clock_rate, self._scheduler.now)
-        self._scheduler.call_at(time + TIMER_LATENESS_SECONDS, self._fire_timer, handle)
+        if time < math.inf:
+            self._scheduler.call_at(time + TIMER_LATENESS_SECONDS, self._fire_timer, handle)
         return handle
 
     def create_future(self) -> asyncio.Future[Any]:
@@ -145,8 +174,9 @@ class VirtualLoop(asyncio.AbstractEventLoop):
 
     def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:
         task = asyncio.Task(coro, loop=self, **options)
-        if len(self._tasks) % 64 == 63:
+        if len(self._tasks) >= self._max_task_count:
             self._tasks = {pending: None for pending in self._tasks if not pending.done()}
+            self._max_task_count = 2 * len(self._tasks) + 8
         self._tasks[task] = None
         return task
 

@@ -3,10 +3,11 @@
 import asyncio
 import itertools
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.bitmap import list_bits, make_bitmap
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.network import FrameHandler
 from simulator.bandwidth import SharedLink
@@ -56,6 +57,7 @@ class VirtualNetwork:
         self._site_latencies = [config.wan_latency * rng.uniform(0.2, 0.8) for _ in config.sites]
         self._cuts: dict[int, list[tuple[int, int]]] = {}
         self._cut_ids = itertools.count()
+        self._is_batching = False
 
     def get_latency(self, source_id: int, destination_id: int) -> float:
         source_site, destination_site = self._site_indexes[source_id], self._site_indexes[destination_id]
@@ -79,7 +81,7 @@ class VirtualNetwork:
 
         A peer on no side reaches all. With is_one_way, only traffic to a later side is lost. Cuts add up.
         """
-        bitmaps = [make_bitmap(side) for side in sides]
+        bitmaps = [_make_side_bitmap(side) for side in sides]
         pairs = itertools.combinations(bitmaps, 2) if is_one_way else itertools.permutations(bitmaps, 2)
         cut_id = next(self._cut_ids)
         self._cuts[cut_id] = list(pairs)
@@ -89,6 +91,16 @@ class VirtualNetwork:
     def heal(self, cut_id: int) -> None:
         self._cuts.pop(cut_id, None)
         self._update_blocked()
+
+    @contextmanager
+    def batch_changes(self) -> Iterator[None]:
+        """Apply the partition and heal calls of the block together, at its end. Time must not advance in it."""
+        self._is_batching = True
+        try:
+            yield
+        finally:
+            self._is_batching = False
+            self._update_blocked()
 
     def get_cut_ids(self) -> list[int]:
         return list(self._cuts)
@@ -131,12 +143,22 @@ class VirtualNetwork:
         return pairs
 
     def _update_blocked(self) -> None:
-        self.blocked = [0] * len(self.blocked)
+        if self._is_batching:
+            return
+        merged: dict[int, int] = {}  # The cuts of all hosts without power have the same sources.
         for sources, destinations in itertools.chain.from_iterable(self._cuts.values()):
-            for source_id in range(len(self.blocked)):
-                if sources >> source_id & 1:
-                    self.blocked[source_id] |= destinations & ~(1 << source_id)
+            merged[sources] = merged.get(sources, 0) | destinations
+        self.blocked = [0] * len(self.blocked)
+        for sources, destinations in merged.items():
+            for source_id in list_bits(sources):
+                self.blocked[source_id] |= destinations & ~(1 << source_id)
         self.on_change()
+
+
+def _make_side_bitmap(side: Iterable[int]) -> int:
+    if isinstance(side, range) and side.step == 1:
+        return (1 << len(side)) - 1 << side.start
+    return make_bitmap(side)
 
 
 class _DiscardingHandler:

@@ -153,3 +153,11 @@ def test_restored_copy_does_not_count_as_a_file_that_survived_a_power_loss():
         files.replace_files({"a/new": OLD_CONTENT})
         files.sync_directory("a")
         assert durable_paths == []
+
+
+def test_free_bytes_are_settable_and_zero_on_a_full_disk():
+    disk = create_disk()
+    disk.free_bytes = 1234
+    assert disk.run_now(disk.get_free_bytes) == 1234
+    disk.is_full = True
+    assert disk.run_now(disk.get_free_bytes) == 0

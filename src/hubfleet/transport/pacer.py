@@ -16,12 +16,13 @@ MIN_WINDOW_BYTES = 128 * 2**10
 MAX_WINDOW_BYTES = 8 * 2**20
 MAX_PIECE_BYTES = 2**20
 MIN_BYTES_PER_SECOND = 16_000
+INITIAL_BYTES_PER_SECOND = 2e6
 
 
 class Pacer:
-    def __init__(self, initial_window_bytes: int = 2 * MIN_WINDOW_BYTES) -> None:
-        self.window_bytes = float(initial_window_bytes)
-        self._bytes_per_second = 2e6
+    def __init__(self, initial_window_bytes: int | None = None) -> None:
+        self.window_bytes = float(initial_window_bytes or 2 * MIN_WINDOW_BYTES)
+        self._bytes_per_second = INITIAL_BYTES_PER_SECOND
         self.saturated_bytes_per_second = math.inf
         """The smoothed rate of the requests that met a queue. Infinite until one does."""
         self._in_flight_bytes = 0
