@@ -5,18 +5,17 @@ import itertools
 import os
 import secrets
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
-import tomli_w
 
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
+from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.model.files import validate_model
-from hubfleet.provisioning.credentials import CertificateAuthority
-from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
+from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.peer_directory import PeerConfig
 from hubfleet.provisioning.validation import InventoryRow, validate_rows, validate_settings
 from hubfleet.transport.address import ALL_INTERFACES, is_ip_address, parse_address
 
@@ -24,7 +23,6 @@ STAGING_NAME = ".incomplete"
 _FLEET_ID_BYTES = 16
 _API_PORT_RANGES = (range(20000, 32768), range(1024, 20000), range(32768, 65536))
 """In order of preference. Linux's ephemeral ports start at 32768."""
-_SECRET_MODE, _PUBLIC_MODE, _IMMUTABLE_MODE = 0o600, 0o644, 0o444
 
 
 def create_fleet(
@@ -36,11 +34,14 @@ def create_fleet(
     """
     roster = build_roster(rows, settings)
     validate_model(model)
-    configs = _build_configs(rows)
+    configs = build_configs(rows, range(len(rows)))
     genesis = Genesis.create(secrets.token_bytes(_FLEET_ID_BYTES), roster, model)
     try:
         with _stage_fleet(output_directory) as staging_directory:
-            _write_fleet(staging_directory, configs, genesis, model)
+            admin = AdminDirectory(staging_directory / "admin")
+            admin.create(genesis, model)
+            for config in configs:
+                admin.issue_peer_directory(staging_directory / "peers" / config.name, config)
     except OSError as error:
         raise ConfigurationError(f"cannot write the fleet to {output_directory}: {error}") from error
 
@@ -68,27 +69,30 @@ def build_roster(rows: Sequence[InventoryRow], settings: Settings) -> Roster:
     return msgspec.msgpack.decode(Roster(members, settings).encoded, type=Roster)
 
 
-def _build_configs(rows: Sequence[InventoryRow]) -> list[PeerConfig]:
+def build_configs(
+    rows: Sequence[InventoryRow], peer_ids: Iterable[int], used_addresses: Iterable[str] = ()
+) -> list[PeerConfig]:
+    """A default api_address has a port that neither rows nor used_addresses have."""
     used_ports = {
         parse_address(address)[1]
-        for row in rows
-        for address in (row.address, row.api_address, row.listen_address)
+        for address in itertools.chain(
+            used_addresses, *((row.address, row.api_address, row.listen_address) for row in rows)
+        )
         if address
     }
     free_ports = [port for port in itertools.chain(*_API_PORT_RANGES) if port not in used_ports]
     if not free_ports:
         raise ConfigurationError("the inventory uses every port, so none is left for api_address")
-    # Ports repeat only in a fleet that could not run on one machine anyway.
-    api_ports = itertools.cycle(free_ports)
+    # Ports follow the ids, and repeat only in a fleet that could not run on one machine anyway.
     return [
         PeerConfig(
             name=row.name,
             site=row.site,
             peer_id=peer_id,
             listen_address=row.listen_address or _choose_listen_address(row.address),
-            api_address=row.api_address or f"127.0.0.1:{next(api_ports)}",
+            api_address=row.api_address or f"127.0.0.1:{free_ports[peer_id % len(free_ports)]}",
         )
-        for peer_id, row in enumerate(rows)
+        for peer_id, row in zip(peer_ids, rows, strict=True)
     ]
 
 
@@ -129,33 +133,3 @@ def _stage_fleet(output_directory: Path) -> Iterator[Path]:
 def _remove_if_empty(directory: Path) -> None:
     with contextlib.suppress(OSError):
         directory.rmdir()
-
-
-def _write_fleet(directory: Path, configs: Sequence[PeerConfig], genesis: Genesis, model: bytes) -> None:
-    authority = CertificateAuthority.create(genesis.fleet_id)
-    authority_certificate = authority.encode_certificate()
-    admin = PeerDirectory(directory / "admin")  # The files that peers also have are named alike.
-    admin.path.mkdir(mode=0o700)
-    _write_file(admin.path / "ca.key", authority.encode_key(), _SECRET_MODE)
-    _write_file(admin.ca_path, authority_certificate, _PUBLIC_MODE)
-    _write_file(admin.genesis_path, msgspec.msgpack.encode(genesis), _IMMUTABLE_MODE)
-    _write_file(admin.initial_model_path, model, _IMMUTABLE_MODE)
-    (directory / "peers").mkdir()
-    for config in configs:
-        peer = PeerDirectory(directory / "peers" / config.name)
-        credentials = authority.issue_credentials(config.peer_id)
-        peer.path.mkdir(mode=0o700)
-        _write_file(peer.config_path, tomli_w.dumps(msgspec.to_builtins(config)).encode(), _PUBLIC_MODE)
-        _write_file(peer.ca_path, authority_certificate, _PUBLIC_MODE)
-        _write_file(peer.certificate_path, credentials.encode_certificate(), _PUBLIC_MODE)
-        _write_file(peer.key_path, credentials.encode_key(), _SECRET_MODE)
-        _write_file(peer.token_path, secrets.token_hex(32).encode(), _SECRET_MODE)
-        os.link(admin.genesis_path, peer.genesis_path)
-        os.link(admin.initial_model_path, peer.initial_model_path)
-        peer.data_path.mkdir(mode=0o700)
-        _write_file(peer.data_path / UNUSED_MARKER, b"", _SECRET_MODE)
-
-
-def _write_file(path: Path, data: bytes, mode: int) -> None:
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-        file.write(data)

@@ -2,7 +2,9 @@
 
 import contextlib
 import fcntl
+import logging
 import os
+import stat
 import tomllib
 from collections.abc import Iterator
 from functools import cached_property
@@ -14,7 +16,11 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import PeerId
+from hubfleet.provisioning.files import SECRET_MODE
 from hubfleet.transport.address import parse_address
+from hubfleet.transport.credentials import CertificateKeyring, Credentials, read_certificate
+
+logger = logging.getLogger(__name__)
 
 
 class PeerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -61,6 +67,10 @@ class PeerDirectory:
             raise ConfigurationError(f"{self.token_path} is empty")
         return token
 
+    def read_keyring(self) -> CertificateKeyring:
+        credentials = Credentials.read(self.certificate_path, self.key_path)
+        return CertificateKeyring(read_certificate(self.ca_path), credentials)
+
     def read_genesis(self) -> Genesis:
         with _translate_errors(self.genesis_path):
             return msgspec.msgpack.decode(self.genesis_path.read_bytes(), type=Genesis)
@@ -84,6 +94,20 @@ class PeerDirectory:
             yield
         finally:
             os.close(descriptor)
+
+
+def restrict_secret_mode(path: Path) -> None:
+    """Set mode 0600 on a key or token that a copy has left open to other users."""
+    with _translate_errors(path):
+        mode = stat.S_IMODE(path.stat().st_mode)
+    if mode & 0o077:
+        try:
+            path.chmod(SECRET_MODE)
+        except OSError as error:
+            raise ConfigurationError(
+                f"{path} has mode {mode:04o}, and cannot be given mode 0600: {error.strerror}"
+            ) from error
+        logger.warning("%s had mode %04o, so other users may have read it; it now has mode 0600", path, mode)
 
 
 @contextlib.contextmanager

@@ -4,12 +4,13 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from typing import Annotated, Any, TypeAlias, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 import msgspec
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
+from hubfleet.transport.admission import Admission, Denied
 from hubfleet.transport.channel import (
     BUSY_REASON,
     HARD_TIMEOUT_FACTOR,
@@ -24,6 +25,8 @@ from hubfleet.transport.channel import (
     decode_response,
     encode_header,
 )
+from hubfleet.transport.detour import DetourSigner, Forward, ForwardReply
+from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.network import Connection, Network
 
 logger = logging.getLogger(__name__)
@@ -32,21 +35,10 @@ MessageT = TypeVar("MessageT", bound=Message)
 Reply: TypeAlias = tuple[Any, Buffer]
 """A response and its payload."""
 
-MAX_DETOUR_HOPS = 16
 CONGESTED_REPLY_COUNT = 3
 CONGESTION_SECONDS = 1.0
 IDLE_TIMEOUT_FACTOR = 6  # An unused connection closes after this many request timeouts.
 _DECODE_ERRORS = (msgspec.DecodeError, ValueError, RecursionError)
-
-
-class Forward(Message, frozen=True):
-    """A request that passes from peer to peer until one of them can reach target."""
-
-    origin: int
-    target: int
-    hops_left: Annotated[int, msgspec.Meta(le=MAX_DETOUR_HOPS)]
-    type_name: str
-    request: bytes
 
 
 @dataclass
@@ -75,9 +67,11 @@ class Messenger:
         tasks: TaskOwner,
         get_address: Callable[[int], str | None],
         request_timeout: float,
+        keyring: Keyring,
     ) -> None:
         """get_address returns None for a peer that is not enrolled."""
         self.counters = TrafficCounters()
+        self.admission = admission = Admission(tasks, get_address)
         self.request_timeout = request_timeout
         self.find_next_hop: Callable[[int], int | None] = lambda target: None
         self.close_callbacks: list[Callable[[Channel], None]] = []
@@ -94,7 +88,9 @@ class Messenger:
         ] = {}
         self._services: dict[str, _Service] = {}
         self._envelope_decoder = msgspec.msgpack.Decoder(Envelope)
+        self._signer = DetourSigner(peer_id, keyring, lambda *identity: admission.get_access(*identity))
         self.serve(Forward, self._serve_forward)
+        self.subscribe(Denied, admission.on_denied)
 
     def subscribe(self, message_type: type[MessageT], handler: Callable[[Channel, MessageT], None]) -> None:
         self._subscriptions[message_type.__name__] = msgspec.msgpack.Decoder(message_type), handler
@@ -136,14 +132,16 @@ class Messenger:
     # Receiving
 
     def on_frame(self, connection: Connection, header: Buffer, payload: Buffer) -> None:
-        channel = self._get_channel(connection)
-        if not channel.is_open or self._get_address(channel.peer_id) is None:
-            channel.close()
+        channel = self.get_channel(connection)
+        is_member = self.admission.check_channel(channel)
+        if not channel.is_open:
             return
         channel.received_time = get_time()
         self.counters.received_bytes += len(header) + len(payload)
         try:
             envelope = self._envelope_decoder.decode(header)
+            if not is_member and envelope.kind in (Kind.NOTIFICATION, Kind.REQUEST):
+                return
             if envelope.kind == Kind.NOTIFICATION:
                 decoder, handler = self._subscriptions[envelope.type_name]
                 message = decoder.decode(envelope.body)
@@ -157,11 +155,14 @@ class Messenger:
             channel.close()
             return
         if envelope.kind == Kind.NOTIFICATION:
-            handler(channel, message)
+            if self.admission.admit_message(channel):
+                handler(channel, message)
+            else:
+                channel.close()  # The protocols recover from a lost connection, but not from a gap in one.
         elif envelope.kind == Kind.REQUEST:
             if not channel.is_link and not self._find_pooled(channel.peer_id):
                 self._pool[channel.peer_id] = channel
-            if service.is_busy:
+            if service.is_busy or not self.admission.admit_message(channel):
                 channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
                 return
             service.free_slot_count -= 1
@@ -171,15 +172,17 @@ class Messenger:
     def on_close(self, connection: Connection) -> None:
         if channel := self._channels.pop(connection, None):
             channel.close()
+            self.admission.remove_channel(channel)
             if self._pool.get(channel.peer_id) is channel:
                 del self._pool[channel.peer_id]
             for callback in self.close_callbacks:
                 callback(channel)
 
-    def _get_channel(self, connection: Connection) -> Channel:
+    def get_channel(self, connection: Connection) -> Channel:
         channel = self._channels.get(connection)
         if channel is None:
             channel = self._channels[connection] = Channel(connection, self.counters)
+            self.admission.add_channel(channel)
         return channel
 
     async def _answer(
@@ -209,7 +212,10 @@ class Messenger:
         if address is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
         async with asyncio.timeout(self.request_timeout):
-            return self._get_channel(await self._network.connect(peer_id, address))
+            channel = self.get_channel(await self._network.connect(peer_id, address))
+        if not self.admission.check_channel(channel):
+            raise ConnectionError(f"the roster does not accept the certificate of peer {peer_id}")
+        return channel
 
     async def call(
         self,
@@ -230,10 +236,12 @@ class Messenger:
             return reply
         if not may_detour or await self._is_reachable(peer_id):
             return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
-        encoded = msgspec.msgpack.encode(request)
-        forward = Forward(self._peer_id, peer_id, MAX_DETOUR_HOPS, type(request).__name__, encoded)
-        body, payload = await self._call_next_hop(forward, payload, extra_timeout)
-        return decode_response(body, response_type), payload
+        if self._get_address(peer_id) is None:
+            raise ConnectionError(f"peer {peer_id} is not enrolled")
+        forward = self._signer.sign_request(peer_id, request, payload)
+        forward_reply, payload = await self._call_next_hop(forward, payload, extra_timeout)
+        self._signer.verify_reply(forward, forward_reply, payload)
+        return decode_response(forward_reply.response, response_type), payload
 
     async def _call_directly(
         self,
@@ -289,18 +297,19 @@ class Messenger:
 
     async def _call_next_hop(
         self, forward: Forward, payload: Buffer, extra_timeout: float
-    ) -> tuple[bytes, Buffer]:
+    ) -> tuple[ForwardReply, Buffer]:
         next_hop = self.find_next_hop(forward.target)
         if next_hop is None or forward.hops_left <= 0:
             raise ConnectionError(f"no route to peer {forward.target}")
         forward = msgspec.structs.replace(forward, hops_left=forward.hops_left - 1)
-        return await self._call_directly(next_hop, forward, bytes, payload, extra_timeout)
+        return await self._call_directly(next_hop, forward, ForwardReply, payload, extra_timeout)
 
     async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
         if forward.target != self._peer_id:
             if await self._is_reachable(forward.target):
-                return await self._call_directly(forward.target, forward, bytes, payload, 0.0)
+                return await self._call_directly(forward.target, forward, ForwardReply, payload, 0.0)
             return await self._call_next_hop(forward, payload, 0.0)
+        origin = self._signer.verify_request(forward, payload)
         try:
             service = self._services[forward.type_name]
             request = service.decoder.decode(forward.request)
@@ -311,4 +320,5 @@ class Messenger:
         if service.is_busy:
             raise BusyError(BUSY_REASON)
         response, payload = await service.handler(forward.origin, request, payload)
-        return msgspec.msgpack.encode(response), payload
+        self._signer.verify_access(origin)  # The roster may have changed while the handler ran.
+        return self._signer.sign_reply(forward, response, payload), payload

@@ -4,7 +4,7 @@ from typing import Protocol
 
 from hubfleet.runtime.buffers import Buffer
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 MAX_HEADER_BYTES = 8 * 2**20
 MAX_PAYLOAD_BYTES = 4 * 2**20
 
@@ -15,6 +15,10 @@ class Connection(Protocol):
     @property
     def peer_id(self) -> int:
         """The id in the certificate of the other end."""
+
+    @property
+    def key_generation(self) -> int:
+        """The generation in the certificate of the other end."""
 
     def send(self, header: bytes, payload: Buffer = b"") -> None:
         """Queue one frame. Never raises: a closed or overflowing connection reports on_close.

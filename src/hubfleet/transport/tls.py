@@ -7,17 +7,24 @@ import os
 import resource
 import socket
 import ssl
+from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
+from hubfleet.transport.keyring import Identity
 from hubfleet.transport.network import Connection, FrameHandler
 from hubfleet.transport.tls_connection import TLS_RECORD_BYTES, TlsConnection
-from hubfleet.transport.tls_identity import create_context, get_peer_id
+from hubfleet.transport.tls_identity import create_context, get_remote_identity
 
 MAX_INBOUND_CONNECTIONS = 2048
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
+FAILED_HANDSHAKES_PER_SECOND = 20
+FAILED_HANDSHAKE_BURST_SIZE = 200
+"""For each remote host. Successful handshakes are not counted, since a whole site may share one address."""
 _NEXT_ADDRESS_TIMEOUT_SECONDS = 2.0
 """How long one address of a host name is tried while it has further addresses."""
 _ACCEPT_RETRY_SECONDS = 1.0
@@ -37,6 +44,10 @@ _SOCKET_OPTIONS = (
 _logger = logging.getLogger(__name__)
 
 
+class _PeerConnection(TlsConnection):
+    key_generation: int
+
+
 class TlsNetwork:
     """Implements network.Network."""
 
@@ -50,20 +61,29 @@ class TlsNetwork:
         max_inbound_connections: int = MAX_INBOUND_CONNECTIONS,
         handshake_timeout: float = HANDSHAKE_TIMEOUT_SECONDS,
     ) -> None:
+        self.on_accept: Callable[[Connection], object] = lambda connection: None
+        """Is told of each inbound connection before its first frame, which may never come."""
         self._listen_address = listen_address
-        self._server_context = create_context(ca_path, certificate_path, key_path, is_server=True)
-        self._client_context = create_context(ca_path, certificate_path, key_path, is_server=False)
+        self._credential_paths = ca_path, certificate_path, key_path
+        self.load_credentials()
         # Half of the descriptors stay available for the disk, the API and outbound connections.
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_inbound_connections = min(max_inbound_connections, descriptor_limit // 2)
         self._handshake_timeout = handshake_timeout
         self._receive_buffer = memoryview(bytearray(TLS_RECORD_BYTES))
         self._listeners: list[socket.socket] = []
-        self._handshakes: set[asyncio.Task[None]] = set()
+        self._handshakes: dict[asyncio.Task[None], str] = {}
+        """The remote host of each inbound handshake, oldest first."""
+        self._failure_limiter = RateLimiter(FAILED_HANDSHAKES_PER_SECOND, FAILED_HANDSHAKE_BURST_SIZE)
         self._inbound: set[TlsConnection] = set()
         self._outbound: set[TlsConnection] = set()
         self._next_warning_time = 0.0
         self._is_closed = False
+
+    def load_credentials(self) -> None:
+        """Read the certificate and the key again. Open connections keep those that they began with."""
+        self._server_context = create_context(*self._credential_paths, is_server=True)
+        self._client_context = create_context(*self._credential_paths, is_server=False)
 
     async def listen(self, handler: FrameHandler) -> None:
         self._handler = handler
@@ -83,10 +103,12 @@ class TlsNetwork:
             await self._dial_address(address), do_handshake_on_connect=False
         )
         try:
-            remote_id = await self._authenticate(tls_socket)
-            if remote_id != peer_id:
-                raise ConnectionError(f"{address} has the certificate of peer {remote_id}, not {peer_id}")
-            return self._add_connection(tls_socket, peer_id, self._outbound)
+            identity = await self._authenticate(tls_socket)
+            if identity.peer_id != peer_id:
+                raise ConnectionError(
+                    f"{address} has the certificate of peer {identity.peer_id}, not {peer_id}"
+                )
+            return self._add_connection(tls_socket, identity, self._outbound)
         except BaseException as error:
             tls_socket.close()
             if isinstance(error, ssl.SSLCertVerificationError):
@@ -138,19 +160,34 @@ class TlsNetwork:
             self._loop.remove_reader(listener.fileno())
             self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._start_accepting, listener)
             return
-        if len(self._inbound) + len(self._handshakes) >= self._max_inbound_connections:
+        if reason := self._make_room(endpoint[0]):
             tcp_socket.close()
-            self._log_warning(
-                f"refused {endpoint[0]}: reached the limit of {self._max_inbound_connections} "
-                "inbound connections"
-            )
+            self._log_warning(f"refused {endpoint[0]}: {reason}")
             return
         tcp_socket.setblocking(False)
         task = self._loop.create_task(self._serve_handshake(tcp_socket, endpoint[0]))
-        self._handshakes.add(task)
-        task.add_done_callback(self._handshakes.discard)
+        self._handshakes[task] = endpoint[0]
+        task.add_done_callback(lambda _: self._handshakes.pop(task, None))
         # A task that is cancelled before its first step runs no cleanup. A no-op after wrap_socket.
         task.add_done_callback(lambda _: tcp_socket.close())
+
+    def _make_room(self, remote_host: str) -> str | None:
+        """Return why a new connection is refused, if it is.
+
+        At the limit, the oldest handshake of the host with the most is ended, so that a client without a
+        certificate cannot keep members out by occupying every slot.
+        """
+        if self._failure_limiter.get_delay(remote_host, self._loop.time()):
+            return f"over {FAILED_HANDSHAKES_PER_SECOND} of its handshakes failed per second"
+        if len(self._inbound) + len(self._handshakes) < self._max_inbound_connections:
+            return None
+        if not self._handshakes:
+            return f"reached the limit of {self._max_inbound_connections} inbound connections"
+        ((busiest_host, _),) = Counter(self._handshakes.values()).most_common(1)
+        task = next(task for task, host in self._handshakes.items() if host == busiest_host)
+        del self._handshakes[task]
+        task.cancel()
+        return None
 
     async def _serve_handshake(self, tcp_socket: socket.socket, remote_host: str) -> None:
         try:
@@ -158,14 +195,20 @@ class TlsNetwork:
                 tcp_socket, server_side=True, do_handshake_on_connect=False
             )
             try:
-                self._add_connection(tls_socket, await self._authenticate(tls_socket), self._inbound)
+                identity = await self._authenticate(tls_socket)
+                connection = self._add_connection(tls_socket, identity, self._inbound)
             except BaseException:
                 tls_socket.close()
                 raise
         except (ssl.SSLEOFError, ssl.SSLZeroReturnError, ConnectionResetError, BrokenPipeError) as error:
             _logger.debug("%s disconnected during the TLS handshake: %s", remote_host, error)
         except OSError as error:
+            if isinstance(error, ssl.SSLError):
+                self._failure_limiter.record_event(remote_host, self._loop.time())
             self._log_warning(f"refused {remote_host}: {error}")
+        else:
+            if connection in self._inbound:
+                self.on_accept(connection)
 
     async def _dial_address(self, address: str) -> socket.socket:
         try:
@@ -196,14 +239,14 @@ class TlsNetwork:
             raise
         return tcp_socket
 
-    async def _authenticate(self, tls_socket: ssl.SSLSocket) -> int:
-        """Run the TLS handshake and return the remote peer id. Later bytes stay in the kernel."""
+    async def _authenticate(self, tls_socket: ssl.SSLSocket) -> Identity:
+        """Run the TLS handshake and return the remote identity. Later bytes stay in the kernel."""
         try:
             async with asyncio.timeout(self._handshake_timeout):
                 while True:
                     try:
                         tls_socket.do_handshake()
-                        return get_peer_id(tls_socket)
+                        return get_remote_identity(tls_socket)
                     except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
                         is_write = isinstance(error, ssl.SSLWantWriteError)
                     await self._wait_until_ready(tls_socket, is_write)
@@ -220,13 +263,14 @@ class TlsNetwork:
             (loop.remove_writer if is_write else loop.remove_reader)(descriptor)
 
     def _add_connection(
-        self, tls_socket: ssl.SSLSocket, peer_id: int, connections: set[TlsConnection]
-    ) -> TlsConnection:
+        self, tls_socket: ssl.SSLSocket, identity: Identity, connections: set[TlsConnection]
+    ) -> _PeerConnection:
         if self._is_closed:
             raise ConnectionAbortedError("the network is closed")
-        connection = TlsConnection(
-            tls_socket, peer_id, self._handler, self._receive_buffer, connections.discard
+        connection = _PeerConnection(
+            tls_socket, identity.peer_id, self._handler, self._receive_buffer, connections.discard
         )
+        connection.key_generation = identity.key_generation
         connections.add(connection)
         connection.start()
         return connection

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.transport.keyring import Identity
 
 _COMMON_NAME_PATTERN = re.compile(r"peer-(0|[1-9][0-9]{0,4})")
 
@@ -14,15 +15,22 @@ def format_common_name(peer_id: int) -> str:
     return f"peer-{peer_id}"
 
 
-def get_peer_id(tls_socket: ssl.SSLSocket) -> int:
-    """Return the id in the verified certificate of the remote end. Raises ConnectionError without one."""
-    certificate: Any = tls_socket.getpeercert() or {}
-    attributes = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
-    common_name = attributes.get("commonName", "")
+def parse_identity(common_name: str, generation_qualifier: str | None) -> Identity:
+    """Raises ValueError. A certificate of release 0.1.0 has no generation qualifier."""
     match = _COMMON_NAME_PATTERN.fullmatch(common_name)
     if not match:
-        raise ConnectionError(f"the certificate's common name {common_name!r} is not a peer id")
-    return int(match[1])
+        raise ValueError(f"the certificate's common name {common_name!r} is not a peer id")
+    return Identity(int(match[1]), int(generation_qualifier or 0))
+
+
+def get_remote_identity(tls_socket: ssl.SSLSocket) -> Identity:
+    """Return who holds the verified certificate of the remote end. Raises ConnectionError without one."""
+    certificate: Any = tls_socket.getpeercert() or {}
+    attributes = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
+    try:
+        return parse_identity(attributes.get("commonName", ""), attributes.get("generationQualifier"))
+    except ValueError as error:
+        raise ConnectionError(str(error)) from error
 
 
 def create_context(ca_path: Path, certificate_path: Path, key_path: Path, is_server: bool) -> ssl.SSLContext:

@@ -1,0 +1,23 @@
+"""Creates the files of a peer directory, with their final mode from the start."""
+
+import errno
+import os
+import shutil
+from pathlib import Path
+
+SECRET_MODE, PUBLIC_MODE, IMMUTABLE_MODE = 0o600, 0o644, 0o444
+
+
+def write_file(path: Path, data: bytes, mode: int) -> None:
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+        file.write(data)
+
+
+def link_or_copy(source: Path, destination: Path) -> None:
+    """Create a hard link. Only a destination on another file system gets a copy."""
+    try:
+        os.link(source, destination)
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        shutil.copy(source, destination)

@@ -1,0 +1,120 @@
+"""Applies the roster's decision, and the limits for one peer, to the channels of a messenger."""
+
+
+import enum
+import logging
+import math
+from collections.abc import Awaitable, Callable
+from typing import Annotated
+
+import msgspec
+
+from hubfleet.runtime.rate_limit import RateLimiter
+from hubfleet.runtime.tasks import TaskOwner, get_time
+from hubfleet.transport.channel import Channel, Message
+
+logger = logging.getLogger(__name__)
+
+MAX_CONNECTIONS_PER_PEER = 16
+MESSAGES_PER_SECOND = 5000
+MESSAGE_BURST_SIZE = 20_000
+DENIAL_SECONDS = 60.0
+"""How long a Denied message is reported, and the least time between two log entries about one."""
+
+
+class Access(enum.Enum):
+    """What the roster says about a certificate of this fleet."""
+
+    MEMBER = enum.auto()
+    UNKNOWN = enum.auto()
+    """The id may belong to a later roster. The peer is served nothing, but can be asked for that roster."""
+    DENIED = enum.auto()
+    """The peer was removed, or its certificate was superseded."""
+
+
+class Denied(Message, frozen=True):
+    """The last message to a peer that is locked out, so that its operator learns the cause."""
+
+    reason: Annotated[str, msgspec.Meta(max_length=200)]
+
+
+class Admission:
+    def __init__(self, tasks: TaskOwner, get_address: Callable[[int], str | None]) -> None:
+        self.get_access: Callable[[int, int], Access] = lambda peer_id, key_generation: (
+            Access.DENIED if get_address(peer_id) is None else Access.MEMBER
+        )
+        """Takes a certificate's peer id and key generation. It is called for every frame."""
+        self.on_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
+        """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
+        self.denied_connection_count = 0
+        self.rate_limited_message_count = 0
+        self._tasks = tasks
+        self._get_address = get_address
+        self._channels: dict[int, list[Channel]] = {}
+        self._rate_limiter = RateLimiter(MESSAGES_PER_SECOND, MESSAGE_BURST_SIZE)
+        self._unknown_channel: Channel | None = None
+        self._denial: tuple[str, float] = "", -math.inf
+
+    @property
+    def denial_reason(self) -> str | None:
+        """Why another peer has recently locked this one out. It is that peer's claim, not a committed fact."""
+        reason, time = self._denial
+        return reason if get_time() - time < DENIAL_SECONDS else None
+
+    def add_channel(self, channel: Channel) -> None:
+        """A restarted peer leaves dead connections behind, so the limit closes the longest silent one."""
+        channels = self._channels.setdefault(channel.peer_id, [])
+        open_channels = [item for item in channels if item.is_open]
+        channels.append(channel)
+        if self.check_channel(channel) and len(open_channels) >= MAX_CONNECTIONS_PER_PEER:
+            min(open_channels, key=lambda item: item.received_time).close()
+
+    def remove_channel(self, channel: Channel) -> None:
+        self._channels[channel.peer_id].remove(channel)
+        if not self._channels[channel.peer_id]:
+            del self._channels[channel.peer_id]
+
+    def check_channel(self, channel: Channel) -> bool:
+        """Return whether the other end is a member. Otherwise the channel closes, at once if it is DENIED."""
+        access = self.get_access(channel.peer_id, getattr(channel.connection, "key_generation", 0))
+        if access is Access.MEMBER or not channel.is_open:
+            return channel.is_open
+        if access is Access.DENIED:
+            self.denied_connection_count += 1
+            if self._get_address(channel.peer_id) is None:
+                channel.send(Denied("this peer was removed from the roster"))
+            else:
+                channel.send(Denied("this peer's certificate was superseded by a later one"))
+            channel.close()
+        elif self._unknown_channel is None and self.on_unknown_peer:
+            self._unknown_channel = channel
+            self._tasks.spawn(self._ask_unknown_peer(channel, self.on_unknown_peer))
+        elif channel is not self._unknown_channel:
+            channel.close()
+        return False
+
+    def close_unauthorized(self) -> None:
+        """Apply a new roster to the open channels: links, pooled ones, and those that never sent a frame."""
+        for channels in list(self._channels.values()):
+            for channel in list(channels):
+                self.check_channel(channel)
+
+    def admit_message(self, channel: Channel) -> bool:
+        """Return whether a request or notification is within the rate limit of its sender."""
+        is_admitted = self._rate_limiter.admit_event(channel.peer_id, channel.received_time)
+        self.rate_limited_message_count += not is_admitted
+        return is_admitted
+
+    def on_denied(self, channel: Channel, message: Denied) -> None:
+        if self.denial_reason is None:
+            logger.error("locked out by peer %d: %r", channel.peer_id, message.reason)
+            self._denial = message.reason, get_time()
+
+    async def _ask_unknown_peer(self, channel: Channel, ask: Callable[[Channel], Awaitable[None]]) -> None:
+        try:
+            await ask(channel)
+        except OSError as error:
+            logger.debug("peer %d, which is not in the roster, did not answer: %s", channel.peer_id, error)
+        finally:
+            channel.close()
+            self._unknown_channel = None

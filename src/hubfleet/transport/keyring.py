@@ -1,0 +1,44 @@
+"""Signatures as a peer sees them. Certificates implement them in production, keyed hashes in simulation."""
+
+from typing import Annotated, NamedTuple, Protocol
+
+import msgspec
+
+SIGNATURE_BYTES = 64
+MAX_CERTIFICATE_BYTES = 1024
+
+
+class Identity(NamedTuple):
+    """What a certificate says about its holder."""
+
+    peer_id: int
+    key_generation: int
+    """Higher in each later certificate of the peer. The roster names the lowest one that it accepts."""
+
+
+class Signature(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A member's signature, with the certificate that verifies it."""
+
+    certificate: Annotated[bytes, msgspec.Meta(max_length=MAX_CERTIFICATE_BYTES)]
+    value: Annotated[bytes, msgspec.Meta(max_length=SIGNATURE_BYTES)]
+
+
+class Keyring(Protocol):
+    """purpose names the kind of data, so that a signature of one kind is never valid for another."""
+
+    def sign(self, purpose: str, data: bytes) -> Signature:
+        """Sign with this peer's key."""
+
+    def find_signer(self, purpose: str, data: bytes, signature: Signature) -> Identity | None:
+        """Return who signed data, or None if the signature is invalid or of another fleet.
+
+        The caller checks the result against the roster.
+        """
+
+    def verify_admin(self, purpose: str, data: bytes, signature: bytes) -> bool:
+        """Return whether this fleet's admin key signed data."""
+
+
+def encode_signed_data(purpose: str, data: bytes) -> bytes:
+    """The prefix separates these bytes from a certificate or a TLS handshake, which the same keys sign."""
+    return b"hubfleet\0" + purpose.encode() + b"\0" + data
