@@ -1,0 +1,141 @@
+"""Runs the small fleets under tests/fixtures, each of which was written by a released version."""
+
+import errno
+import secrets
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from hubfleet import Client
+
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
+SITE_BY_PEER = {"a": "north", "b": "north", "c": "south", "d": "west"}
+HOST_BY_PEER = {name: f"127.86.1.{index + 1}" for index, name in enumerate(SITE_BY_PEER)}
+PEER_PORT, API_PORT = 7461, 7462
+"""Below the range of hubfleet.cluster.ports, so no other test is given them."""
+TIMEOUT_SECONDS = 60.0
+
+
+def create_tensors(*seed: int) -> dict[str, np.ndarray]:
+    """Return multiples of 1/8 that depend on seed alone, not on a version of NumPy's generators."""
+    values = (np.arange(28) * (3 + sum(seed)) + 5 * seed[-1]) % 17 - 8
+    values = values.astype(np.float32) / 8
+    return {"dense.weight": values[:24].reshape(4, 6), "dense.bias": values[24:]}
+
+
+def create_delta(name: str, base_round: int) -> dict[str, np.ndarray]:
+    return create_tensors(list(SITE_BY_PEER).index(name), base_round)
+
+
+def get_sample_count(name: str) -> int:
+    return 3 ** list(SITE_BY_PEER).index(name)
+
+
+def build_command(*arguments: object) -> list[str]:
+    return [sys.executable, "-m", "hubfleet", *map(str, arguments)]
+
+
+class StoredFleet:
+    """One `hubfleet run` process per peer of directory."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.clients = {name: Client.from_peer_directory(directory / "peers" / name) for name in SITE_BY_PEER}
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            self._processes[name] = subprocess.Popen(build_command("run", self.directory / "peers" / name))
+
+    def stop(self, *names: str) -> None:
+        """Stop names, or by default every running peer."""
+        processes = [self._processes.pop(name) for name in names or list(self._processes)]
+        for process in processes:
+            process.terminate()
+        for process in processes:
+            process.wait()
+
+    def submit_update(self, name: str, base_round: int) -> str:
+        return self.clients[name].submit_update(
+            create_delta(name, base_round),
+            base_round=base_round,
+            sample_count=get_sample_count(name),
+            metrics={"loss": 1 / (1 + base_round)},
+            timeout=TIMEOUT_SECONDS,
+        )
+
+    def wait_for_round(self, round_number: int) -> None:
+        for client in self.clients.values():
+            client.wait_for_round(round_number, TIMEOUT_SECONDS)
+
+
+@contextmanager
+def open_fleet(directory: Path) -> Iterator[StoredFleet]:
+    """The roster fixes the addresses, so concurrent callers take turns. The lock ends with its process."""
+    with socket.socket(socket.AF_UNIX) as lock:
+        while True:
+            try:
+                lock.bind("\0hubfleet-stored-fleet")
+                break
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+                time.sleep(0.1)
+        fleet = StoredFleet(directory)
+        try:
+            yield fleet
+        finally:
+            fleet.stop()
+
+
+def copy_fixture(fixture_directory: Path, output_directory: Path) -> None:
+    """Copy a fixture, and add what git does not hold: private keys, tokens and file modes."""
+    shutil.copytree(fixture_directory, output_directory)
+    authority_key = _generate_key(output_directory / "admin" / "ca.key")
+    _reissue_certificate(output_directory / "admin" / "ca.crt", authority_key, authority_key)
+    (output_directory / "admin").chmod(0o700)
+    for peer_directory in (output_directory / "peers").iterdir():
+        peer_directory.chmod(0o700)
+        shutil.copy(output_directory / "admin" / "ca.crt", peer_directory)
+        key = _generate_key(peer_directory / "peer.key")
+        _reissue_certificate(peer_directory / "peer.crt", key, authority_key)
+        _write_secret(peer_directory / "api.token", secrets.token_hex(32).encode())
+
+
+def _write_secret(path: Path, data: bytes) -> None:
+    path.touch(0o600)
+    path.write_bytes(data)
+
+
+def _generate_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    key = ec.generate_private_key(ec.SECP256R1())
+    encoding = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    _write_secret(path, key.private_bytes(*encoding))
+    return key
+
+
+def _reissue_certificate(
+    path: Path, key: ec.EllipticCurvePrivateKey, authority_key: ec.EllipticCurvePrivateKey
+) -> None:
+    """Replace only the key and the signature, so that the certificate keeps the format of its release."""
+    original = x509.load_pem_x509_certificate(path.read_bytes())
+    builder = x509.CertificateBuilder(
+        original.issuer,
+        original.subject,
+        key.public_key(),
+        original.serial_number,
+        original.not_valid_before_utc.replace(tzinfo=None),
+        original.not_valid_after_utc.replace(tzinfo=None),
+        list(original.extensions),
+    )
+    path.write_bytes(builder.sign(authority_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))

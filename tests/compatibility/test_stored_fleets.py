@@ -1,0 +1,90 @@
+"""This version opens the stores of every release, serves their history and continues it."""
+
+import hashlib
+import json
+import subprocess
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from tests.cluster.workload import wait_until
+from tests.compatibility.stored_fleet import (
+    FIXTURE_DIRECTORY,
+    SITE_BY_PEER,
+    StoredFleet,
+    build_command,
+    copy_fixture,
+    create_delta,
+    create_tensors,
+    get_sample_count,
+    open_fleet,
+)
+
+FIXTURE_NAMES = ["store-v1"]
+
+
+def verify_stored_rounds(fleet: StoredFleet, expected_rounds: list[dict]) -> None:
+    for client in fleet.clients.values():
+        for expected in expected_rounds:
+            actual = msgspec.to_builtins(client.get_round(expected["round"]))
+            actual["voters"] = expected["voters"]  # Each peer reports the quorum that it saw.
+            assert {key: actual[key] for key in expected} == expected
+            model = client.get_model_file(expected["round"])
+            assert hashlib.sha256(model).hexdigest() == expected["model_hash"]
+            for update in expected["updates"]:
+                state = client.get_update_status(update["update_id"])
+                assert (state.state, state.round) == ("committed", expected["round"])
+
+
+def verify_weights(fleet: StoredFleet, last_round: int) -> None:
+    client, expected = fleet.clients["d"], create_tensors(0)
+    for round_number in range(1, last_round + 1):
+        updates = client.get_round(round_number).updates
+        total_sample_count = sum(get_sample_count(update.peer) for update in updates)
+        for update in updates:
+            for name, values in create_delta(update.peer, update.base_round).items():
+                expected[name] = expected[name] + update.weight * values / total_sample_count
+        for name, values in safetensors.numpy.load(client.get_model_file(round_number)).items():
+            np.testing.assert_allclose(values, expected[name], atol=1e-5)
+
+
+def test_every_fixture_is_tested() -> None:
+    assert sorted(path.name for path in FIXTURE_DIRECTORY.glob("store-*")) == FIXTURE_NAMES
+
+
+@pytest.mark.parametrize("fixture_name", FIXTURE_NAMES)
+def test_stored_fleet_keeps_its_history_and_continues(tmp_path: Path, fixture_name: str) -> None:
+    directory = tmp_path / "fleet"
+    copy_fixture(FIXTURE_DIRECTORY / fixture_name, directory)
+    expected = json.loads((directory / "expected.json").read_text())
+    stored_round, unsettled = expected["rounds"][-1]["round"], expected["unsettled_update"]
+    assert list(directory.glob("peers/*/data/archive/*.safetensors"))
+
+    with open_fleet(directory) as fleet:
+        fleet.start(*SITE_BY_PEER)
+        clients = fleet.clients.values()
+        wait_until(lambda: all(client.get_status().is_voter for client in clients), "every peer votes")
+        fleet.wait_for_round(stored_round)
+        assert {client.get_status().round for client in clients} == {stored_round}
+        verify_stored_rounds(fleet, expected["rounds"])
+        assert fleet.clients["c"].get_update_status(unsettled["update_id"]).state == "deferred"
+
+        update_ids = [unsettled["update_id"]]
+        for base_round in range(stored_round, stored_round + 3):
+            update_ids += [
+                fleet.submit_update(name, base_round)
+                for name in SITE_BY_PEER
+                if (name, base_round) != (unsettled["peer"], unsettled["base_round"])
+            ]
+            fleet.wait_for_round(base_round + 1)
+
+        states = [fleet.clients["c"].get_update_status(update_id) for update_id in update_ids[:4]]
+        assert [state.state for state in states] == ["committed"] * 4
+        verify_stored_rounds(fleet, expected["rounds"])
+        verify_weights(fleet, stored_round + 3)
+        command = build_command("audit", "--fleet-directory", directory, "--all")
+        result = subprocess.run(command, capture_output=True, text=True)
+        assert result.returncode == 0, result

@@ -1,0 +1,85 @@
+"""Writes a store fixture with whichever release of hubfleet is importable.
+
+    python -m tests.compatibility.write_fixture tests/fixtures/store-vN
+
+It uses only documented commands and the Client, so PYTHONPATH can name the src directory of any release.
+Never rewrite a fixture: its purpose is that later versions open the bytes of an earlier one.
+"""
+
+import argparse
+import json
+import shutil
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import msgspec
+import safetensors.numpy
+
+from tests.compatibility.stored_fleet import (
+    API_PORT,
+    HOST_BY_PEER,
+    PEER_PORT,
+    SITE_BY_PEER,
+    StoredFleet,
+    build_command,
+    create_tensors,
+    open_fleet,
+)
+
+ROUND_COUNT = 5
+SETTLE_SECONDS = 3.0
+OMITTED_NAMES = ("*.key", "api.token", "scratch")
+
+
+def provision_fleet(directory: Path) -> Path:
+    rows = [
+        f"{name},{SITE_BY_PEER[name]},{host}:{PEER_PORT},{host}:{API_PORT}"
+        for name, host in HOST_BY_PEER.items()
+    ]
+    (directory / "peers.csv").write_text("\n".join(["name,site,address,api_address", *rows]))
+    safetensors.numpy.save_file(create_tensors(0), directory / "initial.safetensors")
+    # With this collect timeout, a round closes only once every running peer has contributed.
+    options = (
+        "--inventory peers.csv --model initial.safetensors --output-directory fleet "
+        "--round-period 0 --collect-timeout 500 --heartbeat-interval 0.4 --max-staleness 3"
+    )
+    subprocess.run(build_command("init", *options.split()), cwd=directory, check=True)
+    return directory / "fleet"
+
+
+def record_history(fleet: StoredFleet) -> dict[str, object]:
+    """Commit ROUND_COUNT rounds, leave one update unsettled, and return what the API reported."""
+    fleet.start(*SITE_BY_PEER)
+    fleet.wait_for_round(0)
+    for base_round in range(ROUND_COUNT):
+        time.sleep(SETTLE_SECONDS)  # Every peer answers the roll call, and the archive confirms.
+        for name in SITE_BY_PEER:
+            fleet.submit_update(name, base_round)
+        fleet.wait_for_round(base_round + 1)
+    client = fleet.clients["a"]
+    rounds = [client.get_round(round_number) for round_number in range(ROUND_COUNT + 1)]
+    fleet.stop("c", "d")  # Two peers can acknowledge an update, but cannot commit it.
+    unsettled_id = fleet.submit_update("a", ROUND_COUNT)
+    return {
+        "rounds": msgspec.to_builtins(rounds),
+        "unsettled_update": {"update_id": unsettled_id, "peer": "a", "base_round": ROUND_COUNT},
+    }
+
+
+def write_fixture(output_directory: Path) -> None:
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        fleet_directory = provision_fleet(Path(temporary_directory))
+        with open_fleet(fleet_directory) as fleet:
+            expected = record_history(fleet)
+        for name in SITE_BY_PEER:
+            subprocess.run(build_command("prepare-move", fleet_directory / "peers" / name), check=True)
+        shutil.copytree(fleet_directory, output_directory, ignore=shutil.ignore_patterns(*OMITTED_NAMES))
+    (output_directory / "expected.json").write_text(json.dumps(expected, indent=1) + "\n")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("output_directory", type=Path, help="must not exist")
+    write_fixture(parser.parse_args().output_directory)
