@@ -1,6 +1,5 @@
 """Applies the roster's decision, and the limits for one peer, to the channels of a messenger."""
 
-
 import enum
 import logging
 import math

@@ -26,7 +26,7 @@ from hubfleet.transport.channel import (
     encode_header,
 )
 from hubfleet.transport.detour import DetourSigner, Forward, ForwardReply
-from hubfleet.transport.keyring import Keyring
+from hubfleet.transport.keyring import Keyring, UnsignedKeyring
 from hubfleet.transport.network import Connection, Network
 
 logger = logging.getLogger(__name__)
@@ -67,7 +67,7 @@ class Messenger:
         tasks: TaskOwner,
         get_address: Callable[[int], str | None],
         request_timeout: float,
-        keyring: Keyring,
+        keyring: Keyring | None = None,
     ) -> None:
         """get_address returns None for a peer that is not enrolled."""
         self.counters = TrafficCounters()
@@ -88,6 +88,7 @@ class Messenger:
         ] = {}
         self._services: dict[str, _Service] = {}
         self._envelope_decoder = msgspec.msgpack.Decoder(Envelope)
+        keyring = keyring or UnsignedKeyring(peer_id)
         self._signer = DetourSigner(peer_id, keyring, lambda *identity: admission.get_access(*identity))
         self.serve(Forward, self._serve_forward)
         self.subscribe(Denied, admission.on_denied)
