@@ -2,6 +2,7 @@
 
 import random
 
+from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.runtime.tasks import Signal, TaskOwner
@@ -12,12 +13,17 @@ from hubfleet.transport.network import Network
 
 class PeerContext:
     def __init__(
-        self, peer_id: int, ledger: Ledger, network: Network, disk: Disk, rng: random.Random
+        self, peer_id: int, genesis: Genesis, network: Network, disk: Disk, rng: random.Random
     ) -> None:
         self.peer_id = peer_id
-        self.ledger = ledger
+        self.ledger = Ledger.from_genesis(genesis)
         """Known to be committed, though possibly not yet on this peer's disk."""
         self.ledger_changed = Signal()
+        self.roster_changed = Signal()
+        """Notified after ledger_changed, if the ledger has a new roster version."""
+        self._joining = (
+            {member.id: member for member in genesis.checkpoint.joining} if genesis.checkpoint else {}
+        )
         self.disk = disk
         self.rng = rng
         self.tasks = TaskOwner()
@@ -39,17 +45,37 @@ class PeerContext:
 
     @property
     def member(self) -> Member:
-        return self.ledger.roster.by_id[self.peer_id]
+        """This peer's entry, also before its enrolment and after its removal."""
+        return self.ledger.roster.all_by_id.get(self.peer_id) or self._joining[self.peer_id]
+
+    @property
+    def is_enrolled(self) -> bool:
+        return self.peer_id in self.ledger.roster.by_id
+
+    @property
+    def is_removed(self) -> bool:
+        return not self.is_enrolled and self.peer_id in self.ledger.roster.all_by_id
+
+    @property
+    def site_peer_ids(self) -> list[int]:
+        """The enrolled peers of this peer's site, and in any case this peer."""
+        peer_ids = self.roster.by_site.get(self.member.site, [])
+        return peer_ids if self.is_enrolled else [*peer_ids, self.peer_id]
 
     def is_in_site(self, peer_id: int) -> bool:
         """Return whether peer_id is in this peer's site."""
-        return self.roster.by_id[peer_id].site == self.member.site
+        member = self.roster.all_by_id.get(peer_id)
+        return member is not None and member.site == self.member.site
 
     def adopt(self, ledger: Ledger) -> None:
         """Move to a later committed round. An earlier one is ignored (promise P4)."""
         if ledger.round > self.ledger.round:
+            is_roster_changed = ledger.roster.version != self.roster.version
             self.ledger = ledger
+            self.messenger.request_timeout = self.settings.request_timeout
             self.ledger_changed.notify()
+            if is_roster_changed:
+                self.roster_changed.notify()
 
     def _get_address(self, peer_id: int) -> str | None:
         member = self.roster.by_id.get(peer_id)

@@ -4,21 +4,33 @@ from typing import Self
 
 import msgspec
 
+from hubfleet.ledger.change import CommittedChange
 from hubfleet.ledger.record import EncodedRecord, ModelManifest, Record
-from hubfleet.ledger.roster import Roster
+from hubfleet.ledger.roster import Member, Roster
 from hubfleet.ledger.settled import SettledKeys
+from hubfleet.ledger.snapshot import Snapshot
 from hubfleet.runtime.buffers import Buffer
 
 UNUSED_MARKER = "unused"
 """An empty file in a provisioned data directory. A directory without it and without state was wiped."""
 
 
-class Genesis(msgspec.Struct, frozen=True):
+class Checkpoint(msgspec.Struct, frozen=True):
+    """The ledger from which a peer starts that is provisioned later than its fleet."""
+
+    snapshot: Snapshot
+    changes: tuple[CommittedChange, ...]
+    joining: tuple[Member, ...] = ()
+    """The peers provisioned with this checkpoint. A later change enrols them."""
+
+
+class Genesis(msgspec.Struct, frozen=True, omit_defaults=True):
     fleet_id: bytes
     roster: Roster
     record: bytes
     model_header: bytes
     """The safetensors length prefix and JSON header, which every round's model file starts with."""
+    checkpoint: Checkpoint | None = None
 
     @classmethod
     def create(cls, fleet_id: bytes, roster: Roster, model: Buffer, chunk_size: int | None = None) -> Self:

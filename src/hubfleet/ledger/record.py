@@ -11,6 +11,7 @@ from typing import Annotated, Self, TypeAlias
 import msgspec
 
 from hubfleet.ledger.bitmap import decode_bitmap
+from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests, compute_digest
 
@@ -95,6 +96,7 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     parent_hash: bytes
     model: ModelManifest
     roster_digest: bytes
+    """Of the roster after this round, which decides the next one."""
     settled_digest: bytes
     hubs: tuple[PeerId, ...] = ()
     batches: tuple[Batch, ...] = ()
@@ -106,6 +108,7 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     """Bitmap of the peers known to have promised or voted in any round so far (rule S7)."""
     archived_round_count: int = 0
     """The archive holders have confirmed every round below this number (rule S9)."""
+    change: SignedChange | None = None
 
 
 _record_decoder = msgspec.msgpack.Decoder(Record)

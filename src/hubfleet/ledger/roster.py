@@ -1,5 +1,6 @@
 """The enrolled peers and the settings that they share."""
 
+import bisect
 import math
 import statistics
 from functools import cached_property
@@ -15,6 +16,10 @@ MAX_PEER_ID = 2**16 - 1
 DEFAULT_LINK_MBIT = 1000.0
 
 PeerId: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_PEER_ID)]
+
+
+def compute_quorum_size(member_count: int) -> int:
+    return max(MIN_QUORUM_SIZE, member_count // 2 + 1)
 
 
 class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -59,14 +64,98 @@ class Settings(msgspec.Struct, frozen=True):
         return 3.25 * self.heartbeat_interval
 
 
-class Roster(msgspec.Struct, frozen=True, dict=True):
+class FormerMember(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    member: Member
+    last_round: int
+    """The round whose record removed the member."""
+
+
+class Epoch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What is needed of one roster version to interpret the rounds that it decided."""
+
+    first_round: int
+    id_count: int
+    max_staleness: int
+
+
+class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
+    """Everything that only the admin key can change.
+
+    The digest covers the encoding, which for a first roster is that of release 0.1.0: a field at its
+    default is omitted, except version, whose default comes from a factory.
+    """
+
     members: tuple[Member, ...]
     settings: Settings
-    version: int = 0
+    version: int = msgspec.field(default_factory=int)
+    former_members: tuple[FormerMember, ...] = ()
+    epochs: tuple[Epoch, ...] = ()
+    """One for each version, or none in a first roster. See list_epochs."""
+    key_generations: dict[int, int] = {}
+    """The lowest accepted key generation of each member for which it is not 0."""
+    pruned_round_count: int = 0
+    """The operator has released every round below this number for deletion."""
 
     @cached_property
     def by_id(self) -> dict[int, Member]:
+        """The enrolled peers."""
         return {member.id: member for member in self.members}
+
+    @cached_property
+    def all_by_id(self) -> dict[int, Member]:
+        """The enrolled peers and the removed ones, which records and unsettled updates may still name."""
+        return {former.member.id: former.member for former in self.former_members} | self.by_id
+
+    @cached_property
+    def by_name(self) -> dict[str, Member]:
+        return {member.name: member for member in self.members}
+
+    @property
+    def id_count(self) -> int:
+        """The number of ids issued so far, which is the id of the next new member."""
+        return self.epochs[-1].id_count if self.epochs else len(self.members)
+
+    def get_name(self, peer_id: int) -> str:
+        """Return the name of an enrolled or removed peer, or a placeholder for a newer one."""
+        member = self.all_by_id.get(peer_id)
+        return member.name if member else f"#{peer_id}"
+
+    def get_key_generation(self, peer_id: int) -> int:
+        return self.key_generations.get(peer_id, 0)
+
+    def list_epochs(self) -> tuple[Epoch, ...]:
+        return self.epochs or (Epoch(0, self.id_count, self.settings.max_staleness),)
+
+    def get_epoch(self, round_number: int) -> Epoch:
+        """Return the epoch of the roster that decided round_number."""
+        epochs = self.list_epochs()
+        return epochs[bisect.bisect_right(epochs, round_number, key=lambda epoch: epoch.first_round) - 1]
+
+    def get_electorate(self, round_number: int) -> int:
+        """Return the bitmap of the peers that were enrolled when round_number was decided."""
+        removed = (former.member.id for former in self.former_members if former.last_round < round_number)
+        return (1 << self.get_epoch(round_number).id_count) - 1 & ~make_bitmap(removed)
+
+    def get_last_round(self, base_round: int) -> int:
+        """Return the last round that can include an update of base_round, unless max_staleness changes again.
+
+        An update expires in the first round whose max_staleness excludes it, and a later increase does
+        not revive it.
+        """
+        epochs = self.list_epochs()
+        for epoch, following in zip(epochs, (*epochs[1:], None), strict=True):
+            expiry_round = max(epoch.first_round, base_round + 2 + epoch.max_staleness)
+            if following is None or expiry_round < following.first_round:
+                break
+        return expiry_round - 1
+
+    def is_owner(self, peer_id: int, base_round: int) -> bool:
+        """Return whether peer_id can have an update for base_round: it is enrolled, or was at that round."""
+        return peer_id in self.by_id or base_round < self._last_rounds.get(peer_id, 0)
+
+    @cached_property
+    def _last_rounds(self) -> dict[int, int]:
+        return {former.member.id: former.last_round for former in self.former_members}
 
     @cached_property
     def by_site(self) -> dict[str, list[int]]:
@@ -109,7 +198,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
 
     @property
     def quorum_size(self) -> int:
-        return max(MIN_QUORUM_SIZE, len(self.members) // 2 + 1)
+        return compute_quorum_size(len(self.members))
 
     @property
     def hub_count(self) -> int:

@@ -31,7 +31,10 @@ class SettledKeys(msgspec.Struct, frozen=True, dict=True):
         return peer >> 3 >= len(bitmap) or not bitmap[peer >> 3] >> (peer & 7) & 1
 
     def add(self, updates: Iterable[Update], round_number: int, max_staleness: int) -> Self:
-        """Return the set after round_number settles updates. Raises ValueError if a key is not open."""
+        """Return the set after round_number settles updates. Raises ValueError if a key is not open.
+
+        max_staleness is that of the round after round_number.
+        """
         changed: dict[int, int] = {}
         for update in updates:
             base_round, bit = update.base_round, 1 << update.peer

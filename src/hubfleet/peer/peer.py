@@ -10,7 +10,6 @@ from hubfleet.context import PeerContext
 from hubfleet.errors import NotFoundError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
-from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, compute_weight
 from hubfleet.model.layout import Layout
 from hubfleet.peer.parts import Parts
@@ -48,7 +47,7 @@ class Peer:
         self.layout = Layout(genesis.model_header)
         self._read_initial_model = read_initial_model
         self._network = network
-        self._context = context = PeerContext(peer_id, Ledger.from_genesis(genesis), network, disk, rng)
+        self._context = context = PeerContext(peer_id, genesis, network, disk, rng)
         self.parts = parts = Parts(context, self.layout, genesis.fleet_id)
         self._driver = RoundDriver(parts)
         self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.routes, parts.history)
@@ -109,7 +108,7 @@ class Peer:
         return is_able and not pending and self._skipped_round < base_round >= parts.spread.held_round
 
     def _get_names(self, peer_ids: Iterable[int]) -> list[str]:
-        return [self._context.roster.by_id[peer_id].name for peer_id in peer_ids]
+        return [self._context.roster.get_name(peer_id) for peer_id in peer_ids]
 
     def get_status(self) -> StatusView:
         context, parts = self._context, self.parts
@@ -139,7 +138,7 @@ class Peer:
             round=reported.round if reported else None,
             model_hash=reported.record.body.model.sha256.hex() if reported else None,
             hubs=self._get_names(hubs),
-            coordinator=None if coordinator is None else context.roster.by_id[coordinator].name,
+            coordinator=None if coordinator is None else context.roster.get_name(coordinator),
             roles=[role for role, is_held in roles.items() if is_held],
             held_update_count=len(
                 {key for entry in parts.inbox.list_complete(*Purpose) for key in entry.manifest.keys}
@@ -181,7 +180,7 @@ class Peer:
     async def get_round(self, round_number: int) -> RoundView:
         """Raises NotFoundError or UnavailableError."""
         commit = await self._fetch_commit(round_number)
-        body, by_id = commit.record.body, self._context.roster.by_id
+        body, roster = commit.record.body, self._context.roster
         return RoundView(
             round=body.round,
             record_hash=commit.record.hash.hex(),
@@ -193,7 +192,7 @@ class Peer:
             updates=[
                 IncludedUpdate(
                     update.id,
-                    by_id[update.peer].name,
+                    roster.get_name(update.peer),
                     update.base_round,
                     update.sample_count,
                     compute_weight(update.sample_count, update.base_round, body.round),

@@ -5,7 +5,6 @@ import logging
 from collections.abc import Callable
 
 from hubfleet.ledger.genesis import UNUSED_MARKER
-from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.peer.parts import Parts
 
@@ -82,6 +81,6 @@ async def _replay_records(parts: Parts) -> None:
     """Adopt the commits that were stored just before the stop, ahead of the state file."""
     context = parts.context
     while commit := await parts.store.read_commit(context.ledger.round + 1):
-        context.adopt(Ledger(commit, context.ledger.validate(commit.record), context.roster))
+        context.adopt(context.ledger.advance(commit))
     if voted_record := parts.state.acceptor.voted_record:
         parts.records.add_candidate(EncodedRecord.decode(voted_record))

@@ -1,0 +1,124 @@
+"""An operator's change of the roster, and the roster that results from it. No I/O."""
+
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Epoch, FormerMember, Member, PeerId, Roster, Settings
+
+SIGNATURE_PURPOSE = "roster-change"
+MAX_CHANGE_BYTES = 2 * 2**20
+
+_Count = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
+
+
+class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Applies to one roster only, and only up to last_round, so that it cannot be replayed."""
+
+    base_version: _Count
+    base_digest: bytes
+    last_round: _Count
+    members: tuple[Member, ...] = ()
+    """The new values of enrolled members, and new members, whose ids count up from Roster.id_count."""
+    removed: tuple[PeerId, ...] = ()
+    settings: Settings | None = None
+    key_generations: dict[PeerId, _Count] = {}
+    pruned_round_count: _Count | None = None
+
+
+class SignedChange(msgspec.Struct, frozen=True, array_like=True):
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_CHANGE_BYTES)]
+    """A Change as MessagePack."""
+    signature: bytes
+    """The admin key's signature of data, for SIGNATURE_PURPOSE."""
+
+    def decode(self) -> Change:
+        """Raises ValueError if data is malformed."""
+        return msgspec.msgpack.decode(self.data, type=Change)
+
+
+class CommittedChange(msgspec.Struct, frozen=True, array_like=True):
+    round: _Count
+    """The round whose record holds the change. The new roster decides the rounds after it."""
+    signed: SignedChange
+
+
+def apply_changes(roster: Roster, entries: Sequence[CommittedChange]) -> Roster:
+    """Return the roster after entries. Raises ValueError if one is invalid. Signatures are not checked.
+
+    The cost is linear in the size of roster plus the size of entries, so a long log replays quickly.
+    """
+    if not entries:
+        return roster
+    draft = _Draft(roster)
+    for index, entry in enumerate(entries):
+        change = entry.signed.decode()
+        version = roster.version + index
+        if change.base_version != version or (index == 0 and change.base_digest != roster.digest):
+            raise ValueError(
+                f"the change was signed for roster version {change.base_version}, "
+                f"which is not the current roster (version {version})"
+            )
+        if entry.round > change.last_round:
+            raise ValueError(f"the change expired with round {change.last_round}")
+        draft.apply(change, entry.round)
+    return draft.build_roster()
+
+
+class _Draft:
+    def __init__(self, roster: Roster) -> None:
+        self._members = dict(roster.by_id)
+        self._settings = roster.settings
+        self._former_members = list(roster.former_members)
+        self._epochs = list(roster.list_epochs())
+        self._key_generations = dict(roster.key_generations)
+        self._pruned_round_count = roster.pruned_round_count
+
+    def apply(self, change: Change, round_number: int) -> None:
+        id_count = self._epochs[-1].id_count
+        for peer_id in change.removed:
+            self._check_enrolled(peer_id)
+            self._former_members.append(FormerMember(self._members.pop(peer_id), round_number))
+            self._key_generations.pop(peer_id, None)
+        for member in change.members:
+            if member.id == id_count:
+                id_count += 1
+            else:
+                self._check_enrolled(member.id)
+                if member.name != self._members[member.id].name:
+                    raise ValueError(f"the name of peer {self._members[member.id].name!r} cannot change")
+            self._members[member.id] = member
+        if len(self._members) < MIN_QUORUM_SIZE:
+            raise ValueError(
+                f"the change leaves {len(self._members)} members, and a fleet needs at least {MIN_QUORUM_SIZE}"
+            )
+        for peer_id, generation in change.key_generations.items():
+            self._check_enrolled(peer_id)
+            if generation < self._key_generations.get(peer_id, 0):
+                raise ValueError(f"the key generation of peer {peer_id} cannot decrease to {generation}")
+            self._key_generations[peer_id] = generation
+        if (count := change.pruned_round_count) is not None:
+            if not self._pruned_round_count <= count < round_number:
+                raise ValueError(
+                    f"pruned_round_count must be from {self._pruned_round_count} to {round_number - 1}, "
+                    f"not {count}"
+                )
+            self._pruned_round_count = count
+        self._settings = change.settings or self._settings
+        self._epochs.append(Epoch(round_number + 1, id_count, self._settings.max_staleness))
+
+    def _check_enrolled(self, peer_id: int) -> None:
+        if peer_id not in self._members:
+            raise ValueError(f"peer {peer_id} is not enrolled")
+
+    def build_roster(self) -> Roster:
+        return Roster(
+            members=tuple(self._members.values()),
+            settings=self._settings,
+            version=len(self._epochs) - 1,
+            former_members=tuple(self._former_members),
+            epochs=tuple(self._epochs),
+            key_generations=dict(sorted(self._key_generations.items())),
+            pruned_round_count=self._pruned_round_count,
+        )
