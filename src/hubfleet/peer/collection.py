@@ -10,6 +10,7 @@ from hubfleet.aggregation.manifest import merge_metrics
 from hubfleet.consensus.messages import Report
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.ledger.record import Batch, ModelManifest, Rejection, UpdateKey
+from hubfleet.ledger.scale import Scale
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.hub_plan import HubPlan
 from hubfleet.peer.parts import Parts
@@ -31,6 +32,7 @@ class RoundContent:
     batches: list[Batch]
     rejections: list[Rejection]
     metrics: dict[str, float]
+    scales: tuple[Scale, ...] = ()
 
 
 class Collection:
