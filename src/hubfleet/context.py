@@ -1,6 +1,7 @@
 """What every part of one peer shares: its identity, its runtime and the latest ledger that it knows."""
 
 import random
+from collections.abc import Callable
 
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
@@ -24,6 +25,7 @@ class PeerContext:
         self._joining = (
             {member.id: member for member in genesis.checkpoint.joining} if genesis.checkpoint else {}
         )
+        self.may_adopt: Callable[[Ledger], bool] = lambda ledger: True
         self.disk = disk
         self.rng = rng
         self.tasks = TaskOwner()
@@ -69,7 +71,7 @@ class PeerContext:
 
     def adopt(self, ledger: Ledger) -> None:
         """Move to a later committed round. An earlier one is ignored (promise P4)."""
-        if ledger.round > self.ledger.round:
+        if ledger.round > self.ledger.round and self.may_adopt(ledger):
             is_roster_changed = ledger.roster.version != self.roster.version
             self.ledger = ledger
             self.messenger.request_timeout = self.settings.request_timeout

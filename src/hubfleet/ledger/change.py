@@ -5,7 +5,16 @@ from typing import Annotated
 
 import msgspec
 
-from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Epoch, FormerMember, Member, PeerId, Roster, Settings
+from hubfleet.ledger.roster import (
+    MIN_QUORUM_SIZE,
+    Epoch,
+    FormerMember,
+    Lineage,
+    Member,
+    PeerId,
+    Roster,
+    Settings,
+)
 
 SIGNATURE_PURPOSE = "roster-change"
 MAX_CHANGE_BYTES = 2 * 2**20
@@ -25,6 +34,8 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     settings: Settings | None = None
     key_generations: dict[PeerId, _Count] = {}
     pruned_round_count: _Count | None = None
+    lineage: Lineage | None = None
+    """Set only by a recovery, which is adopted without votes. No coordinator proposes it."""
 
 
 class SignedChange(msgspec.Struct, frozen=True, array_like=True):
@@ -74,6 +85,7 @@ class _Draft:
         self._epochs = list(roster.list_epochs())
         self._key_generations = dict(roster.key_generations)
         self._pruned_round_count = roster.pruned_round_count
+        self._lineage = roster.lineage
 
     def apply(self, change: Change, round_number: int) -> None:
         id_count = self._epochs[-1].id_count
@@ -105,6 +117,7 @@ class _Draft:
                     f"not {count}"
                 )
             self._pruned_round_count = count
+        self._lineage = change.lineage or self._lineage
         self._settings = change.settings or self._settings
         self._epochs.append(Epoch(round_number + 1, id_count, self._settings.max_staleness))
 
@@ -121,4 +134,5 @@ class _Draft:
             epochs=tuple(self._epochs),
             key_generations=dict(sorted(self._key_generations.items())),
             pruned_round_count=self._pruned_round_count,
+            lineage=self._lineage,
         )

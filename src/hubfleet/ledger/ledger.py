@@ -98,10 +98,13 @@ class Ledger:
         present: int = 0,
         promised: int = 0,
         archived_round_count: int = 0,
+        unarchived_rounds: Sequence[int] | None = None,
         change: SignedChange | None = None,
     ) -> EncodedRecord:
         """Return a record for the next round. Raises ValueError for a settled key or an invalid change."""
         roster = self.build_roster(change)
+        if unarchived_rounds is None:
+            unarchived_rounds = self.record.body.unarchived_rounds
         body = Record(
             round=self.round + 1,
             parent_hash=self.record.hash,
@@ -115,6 +118,7 @@ class Ledger:
             present=encode_bitmap(present & roster.bitmap),
             started=encode_bitmap(self.started | promised),
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
+            unarchived_rounds=tuple(unarchived_rounds),
             change=change,
         )
         return EncodedRecord.encode(body)

@@ -108,6 +108,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     """Bitmap of the peers known to have promised or voted in any round so far (rule S7)."""
     archived_round_count: int = 0
     """The archive holders have confirmed every round below this number (rule S9)."""
+    unarchived_rounds: tuple[RoundNumber, ...] = ()
+    """The exceptions to archived_round_count: rounds below it that are not confirmed yet."""
     change: SignedChange | None = None
 
 

@@ -78,6 +78,13 @@ class Epoch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     max_staleness: int
 
 
+class Lineage(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies the history that a recovery from a lost majority began."""
+
+    id: bytes
+    first_round: int
+
+
 class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """Everything that only the admin key can change.
 
@@ -95,6 +102,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """The lowest accepted key generation of each member for which it is not 0."""
     pruned_round_count: int = 0
     """The operator has released every round below this number for deletion."""
+    lineage: Lineage | None = None
 
     @cached_property
     def by_id(self) -> dict[int, Member]:
