@@ -31,6 +31,8 @@ class Follower:
         self.open_time: float | None = None
         """When the open round first opened, or will open."""
         self.highest_ballot_number = 0
+        self.heard_peer_count = 0
+        """The size of the latest finished roll call, or of the one in progress if that is larger."""
         self.pulsed = Signal()
         self.deliver_report: Callable[[Report], None] = lambda report: None
         """Receives the reports while this peer is the coordinator."""
@@ -39,6 +41,7 @@ class Follower:
         self._records = records
         self._round = context.ledger.round + 1
         self._failure_count = 0
+        self._ballot_time = -math.inf
         self._sequences: dict[object, int] = {}
         self._early_pulse: tuple[Channel, Pulse] | None = None
         self._votes = VoteTally()
@@ -65,6 +68,11 @@ class Follower:
             and not self.pulse.is_resigning
             and get_time() - self.heard_time < self.timeout
         )
+
+    @property
+    def parent(self) -> Channel | None:
+        """The link towards the coordinator, or None at the coordinator."""
+        return self._echo_path.parent
 
     def hears_quorum(self) -> bool:
         return get_time() - self.quorum_time < 2 * self._context.settings.failure_timeout
@@ -129,10 +137,13 @@ class Follower:
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live
             self._echo_path.clear()
             self._routes.clear()
+            self._ballot_time = get_time()
         self._sequences[pulse.ballot] = pulse.sequence
         if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
             del self._sequences[next(iter(self._sequences))]
         self.pulse, self.heard_time, self._echo_path.parent = pulse, get_time(), channel
+        is_new = self.heard_time - self._ballot_time < 0.9 * self._context.heartbeat_interval
+        self.heard_peer_count = max(pulse.heard_peer_count, self.heard_peer_count if is_new else 0)
         if pulse.has_quorum:
             self.quorum_time = self.heard_time
             open_time = self.heard_time - pulse.open_milliseconds / 1000
@@ -177,6 +188,7 @@ class Follower:
         if self.open_time is not None and context.ledger.round == self._round:
             self.open_time = max(now, self.open_time + context.settings.round_period)
             self.quorum_time = now
+            self.heard_peer_count = context.ledger.record.present.bit_count()
         else:
             self.open_time = None
         self._round = context.ledger.round + 1

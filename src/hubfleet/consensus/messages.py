@@ -1,7 +1,7 @@
 """The messages of a ballot: a pulse floods out from the coordinator, and reports merge on the way back."""
 
 import enum
-from typing import Annotated
+from typing import Annotated, TypeAlias
 
 import msgspec
 
@@ -21,6 +21,20 @@ class Flag(enum.IntEnum):
     CONTRIBUTING = 2  # The round should wait for its update.
     PROMISED = 4
     VOTED = 8
+
+
+class Condition(enum.IntEnum):
+    """Something abnormal about a peer. It is shown to operators, and never affects the protocol."""
+
+    FENCED = 0
+    STORAGE_ERROR = 1
+    TRAINER_ERROR = 2
+    DEFERRED_UPDATE = 3
+    LOW_DISK = 4
+
+
+Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]
+"""A peer, its condition, and the base round of a deferred update or else 0."""
 
 
 class Pulse(Message, frozen=True):
@@ -68,6 +82,7 @@ class Report(Message, frozen=True):
     """The owners of held updates that this round is the last to be able to include."""
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
+    notices: tuple[Notice, ...] = ()
 
 
 def merge_reports(first: Report, second: Report) -> Report:
@@ -85,6 +100,7 @@ def merge_reports(first: Report, second: Report) -> Report:
         first.slow_peers + second.slow_peers,
         first.expiring_owners + second.expiring_owners,
         first.is_awaited or second.is_awaited,
+        first.notices + second.notices,
     )
 
 

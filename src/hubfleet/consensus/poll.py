@@ -8,6 +8,7 @@ its next generation, which begins after it has heard them, so one poll serves al
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from hubfleet.consensus.roll_call import FreshSet
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.record import RoundNumber
@@ -37,6 +38,7 @@ class Poll(Message, frozen=True):
     generation: int
     """0 in the last message of a poll, which only carries the result."""
     result: PollResult | None
+    heard_peer_count: int = 0
 
 
 class PollEcho(Message, frozen=True):
@@ -49,6 +51,8 @@ class PollEcho(Message, frozen=True):
     highest_round: RoundNumber = 0
     nonces: tuple[int, ...] = ()
     started: bytes = b""
+    fenced: tuple[PeerId, ...] = ()
+    """Peers that give no answer. They are listed only to explain a stall."""
 
 
 def merge_echoes(first: PollEcho, second: PollEcho) -> PollEcho:
@@ -63,6 +67,7 @@ def merge_echoes(first: PollEcho, second: PollEcho) -> PollEcho:
         max(first.highest_round, second.highest_round),
         first.nonces + second.nonces,
         encode_bitmap(decode_bitmap(first.started) | decode_bitmap(second.started)),
+        first.fenced + second.fenced,
     )
 
 
@@ -92,6 +97,9 @@ class Poller:
         """get_answer returns None while this peer is fenced."""
         self.result: PollResult | None = None
         self.changed = Signal()
+        self.heard = FreshSet(context.settings.failure_timeout)
+        """At the origin, the peers that echo the poll. It is shown to operators, and never counted."""
+        self.fenced = FreshSet(context.settings.failure_timeout)
         self._context = context
         self._links = links
         self._get_answer = get_answer
@@ -111,6 +119,14 @@ class Poller:
         """Discard the result, and wait for a poll that begins after this call."""
         self.result, self._nonce = None, self._context.rng.getrandbits(63)
         self._progress.notify()
+
+    @property
+    def parent(self) -> Channel | None:
+        """The link towards the origin of the running poll, or None at the origin."""
+        return self._echo_path.parent
+
+    def get_running_poll(self) -> Poll | None:
+        return self._poll if self._is_poll_running() else None
 
     def _is_poll_running(self) -> bool:
         is_recent = get_time() - self._heard_time < 1.5 * self._context.heartbeat_interval
@@ -132,7 +148,8 @@ class Poller:
         while self._own_id == poll_id:
             sequence += 1
             generation = self._generation
-            self._accept(None, Poll(poll_id, sequence, generation.number, result))
+            heard_peer_count = self.heard.get_bitmap(get_time()).bit_count()
+            self._accept(None, Poll(poll_id, sequence, generation.number, result, heard_peer_count))
             if generation.number == 0:
                 self._own_id = None
                 return
@@ -199,7 +216,7 @@ class Poller:
         if poll.generation == 0:
             return
         nonces = () if self.result else (self._nonce,)
-        echo = PollEcho(poll.id, poll.generation, nonces=nonces)
+        echo = PollEcho(poll.id, poll.generation, nonces=nonces, fenced=(self._context.peer_id,))
         if answer := self._get_answer():
             peers = (self._context.peer_id,)
             intact, unused = ((), peers) if answer.is_unused else (peers, ())
@@ -223,6 +240,8 @@ class Poller:
     def _tally(self, echo: PollEcho) -> None:
         generation = self._generation
         if (echo.id, echo.generation) == (self._own_id, generation.number):
+            self.heard.add(make_bitmap(echo.intact + echo.unused + echo.fenced), get_time())
+            self.fenced.add(make_bitmap(echo.fenced), get_time())
             self._next_nonces.update(echo.nonces)
             generation.intact |= make_bitmap(echo.intact)
             generation.started |= decode_bitmap(echo.started)

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from hubfleet.consensus.follower import Follower
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Pulse, Report
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Notice, Pulse, Report
 from hubfleet.consensus.paxos import Acceptor, Vote
 from hubfleet.consensus.recovery import Recovery
 from hubfleet.consensus.state import DurableState
@@ -32,6 +32,7 @@ class Voter:
         self.is_contributing: Callable[[], bool] = lambda: False
         self.is_site_slow: Callable[[], bool] = lambda: False
         self.list_owners: Callable[[int], tuple[int, ...]] = lambda base_round: ()
+        self.list_notices: Callable[[], tuple[Notice, ...]] = lambda: ()
         self._context = context
         self._follower = follower
         self._state = state
@@ -154,6 +155,7 @@ class Voter:
             slow_peers=(self._context.peer_id,) if self.is_site_slow() else (),
             expiring_owners=self.list_owners(pulse.round - 1 - self._context.settings.max_staleness),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == pulse.round,
+            notices=self.list_notices(),
         )
 
 

@@ -5,9 +5,10 @@ import logging
 import math
 
 from hubfleet.aggregation.collector import Submit
-from hubfleet.consensus.messages import Flag, Pulse, Report
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Notice, Pulse, Report
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.peer.collection import Collection, RoundContent
 from hubfleet.peer.hub_plan import HubPlan
@@ -29,6 +30,8 @@ class Coordinator:
     def __init__(self, parts: Parts, ballot: Ballot, previous: Pulse | None) -> None:
         """previous is the last pulse of an earlier coordinator of this round, whose live hubs are kept."""
         self.highest_ballot_number = ballot[0]
+        self.notice_times: dict[Notice, float] = {}
+        """When each notice was last reported."""
         self._parts = parts
         self._context = context = parts.context
         self._ledger = context.ledger
@@ -45,6 +48,11 @@ class Coordinator:
         self._voter_entries: set[int] = set()
         self._pulse: Pulse | None = None
         self._pulse_time = -math.inf
+
+    def get_tallies(self) -> tuple[RollCall, Collection, int]:
+        """Return the roll call, the collect phase and the bitmap of voters, for monitoring to read."""
+        voters = make_bitmap(entry >> FLAG_BIT_COUNT for entry in self._voter_entries)
+        return self._roll_call, self._collection, voters
 
     def wake(self) -> None:
         self._changed.notify()
@@ -76,6 +84,7 @@ class Coordinator:
         self._hub_plan.on_report(report)
         self._collection.on_report(report)
         self._archived_rounds.update(report.archived_rounds)
+        self.notice_times.update(dict.fromkeys(report.notices, now))
         if report.higher_ballot:
             self._is_outbid = True
             self.highest_ballot_number = max(self.highest_ballot_number, report.higher_ballot[0])

@@ -27,7 +27,7 @@ from hubfleet.peer.views import (
     UpdateView,
 )
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal
+from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.disk import Disk
 from hubfleet.transport.network import Network
 
@@ -49,8 +49,9 @@ class Peer:
         self._network = network
         self._context = context = PeerContext(peer_id, genesis, network, disk, rng)
         self.parts = parts = Parts(context, self.layout, genesis.fleet_id)
-        self._driver = RoundDriver(parts)
+        self.driver = RoundDriver(parts)
         self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.routes, parts.history)
+        self.on_acknowledged: Callable[[str, float], None] = lambda update_id, submit_time: None
         self._is_started = False
         self._has_given_up_polling = False
         self._skipped_round = -1
@@ -72,7 +73,7 @@ class Peer:
         await context.messenger.start()
         for part in (
             parts.spread, parts.inbox, parts.links, parts.elevator, parts.records, parts.archive,
-            parts.follower, parts.recovery.poller, parts.voter, parts.courier, parts.relay, self._driver,
+            parts.follower, parts.recovery.poller, parts.voter, parts.courier, parts.relay, self.driver,
         ):  # fmt: skip
             context.tasks.spawn(part.run())
         self._is_started = True
@@ -120,11 +121,10 @@ class Peer:
         hubs = list(pulse.hubs if pulse else parts.elevator.current.hubs if self._is_started else ())
         coordinator = pulse.coordinator if pulse else next(iter(hubs), None)
         heard_counts = [1 + len(parts.links.get_peer_ids())]
-        if pulse:
-            # A new ballot's roll call takes a moment, and until then the last one is the better estimate.
-            heard_counts.append(
-                pulse.heard_peer_count if pulse.sequence > 3 else context.ledger.record.present.bit_count()
-            )
+        if get_time() - parts.follower.heard_time < 2 * parts.follower.timeout:
+            heard_counts.append(parts.follower.heard_peer_count)
+        if poll := parts.recovery.poller.get_running_poll():
+            heard_counts.append(poll.heard_peer_count)
         roles = {
             "coordinator": coordinator == context.peer_id,
             "hub": context.peer_id in hubs,
@@ -227,10 +227,13 @@ class Peer:
 
         Raises InvalidUpdateError, ConflictError or UnavailableError.
         """
+        submit_time = get_time()
         await self._wait_for_ledger()
         if base_round > self._context.ledger.round and not self._hears_quorum():
             raise UnavailableError(f"the peer hears no quorum, and does not know round {base_round}")
-        return await self._updates.submit(base_round, sample_count, vector, metrics or {})
+        update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
+        self.on_acknowledged(update_id, submit_time)
+        return update_id
 
     async def get_update(self, update_id: str) -> UpdateView:
         """Raises NotFoundError or UnavailableError."""

@@ -35,6 +35,11 @@ class RoundDriver:
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.serve(Submit, self._serve_submit)
 
+    @property
+    def coordinator(self) -> Coordinator | None:
+        """The ballot that this peer runs now, if any."""
+        return self._coordinator
+
     async def run(self) -> None:
         parts, context = self._parts, self._context
         while True:
