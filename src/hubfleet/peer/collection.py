@@ -85,6 +85,12 @@ class Collection:
         if self._combining is None and self._should_close():
             self._combining = self._context.tasks.spawn(self._combine())
 
+    def get_progress(self) -> tuple[int, int, bool]:
+        """Return bitmaps of the contributors and of the peers still awaited, and whether the round is closed."""
+        contributors = self._collector.contributors
+        awaited = self._roll_call.get_contributing(get_time()) & self._on_time & ~contributors
+        return contributors, awaited, self._combining is not None
+
     def cancel(self) -> None:
         if self._combining:
             self._combining.cancel()
