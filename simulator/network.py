@@ -36,6 +36,9 @@ class Port:
     downlink: SharedLink | None
     sent: Counter = field(default_factory=Counter)
     received: Counter = field(default_factory=Counter)
+    wan_sent: Counter = field(default_factory=Counter)
+    wan_received: Counter = field(default_factory=Counter)
+    """For a peer, the part of sent and received that crosses its site's link."""
 
 
 class VirtualNetwork:
@@ -57,7 +60,7 @@ class VirtualNetwork:
         self._site_latencies = [config.wan_latency * rng.uniform(0.2, 0.8) for _ in config.sites]
         self._cuts: dict[int, list[tuple[int, int]]] = {}
         self._cut_ids = itertools.count()
-        self._is_batching = False
+        self.is_batching = False
 
     def get_latency(self, source_id: int, destination_id: int) -> float:
         source_site, destination_site = self._site_indexes[source_id], self._site_indexes[destination_id]
@@ -71,7 +74,10 @@ class VirtualNetwork:
 
     def get_counters(self, source_id: int, destination_id: int) -> list[Counter]:
         pairs = self._get_port_pairs(source_id, destination_id)
-        return [counter for source, target in pairs for counter in (source.sent, target.received)]
+        counters = [counter for source, target in pairs for counter in (source.sent, target.received)]
+        if len(pairs) > 1:
+            counters += pairs[0][0].wan_sent, pairs[0][1].wan_received
+        return counters
 
     def can_send(self, source_id: int, destination_id: int) -> bool:
         return not self.blocked[source_id] >> destination_id & 1
@@ -95,11 +101,11 @@ class VirtualNetwork:
     @contextmanager
     def batch_changes(self) -> Iterator[None]:
         """Apply the partition and heal calls of the block together, at its end. Time must not advance in it."""
-        self._is_batching = True
+        self.is_batching = True
         try:
             yield
         finally:
-            self._is_batching = False
+            self.is_batching = False
             self._update_blocked()
 
     def get_cut_ids(self) -> list[int]:
@@ -143,7 +149,7 @@ class VirtualNetwork:
         return pairs
 
     def _update_blocked(self) -> None:
-        if self._is_batching:
+        if self.is_batching:
             return
         merged: dict[int, int] = {}  # The cuts of all hosts without power have the same sources.
         for sources, destinations in itertools.chain.from_iterable(self._cuts.values()):
