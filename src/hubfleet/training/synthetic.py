@@ -40,9 +40,9 @@ def create_initial_weights(parameter_count: int, seed: int = 0) -> dict[str, Arr
     return weights
 
 
-def evaluate_weights(weights: Weights) -> dict[str, float]:
-    """Return the loss, accuracy and defect_recall on the held-out test set."""
-    images, labels = _get_test_set()
+def evaluate_weights(weights: Weights, images_per_class: int = _TEST_IMAGES_PER_CLASS) -> dict[str, float]:
+    """Return the loss, accuracy and defect_recall on a held-out test set of that size."""
+    images, labels = _get_test_set(images_per_class)
     batches = np.array_split(images, 4)
     logits = np.concatenate([_compute_activations(weights, batch)[-1] for batch in batches])
     loss, _ = _compute_loss(logits, labels)
@@ -62,9 +62,17 @@ class SyntheticTrainer:
         if {name: tensor.shape for name, tensor in weights.items()} != shapes:
             raise ValueError("the synthetic trainer needs the synthetic model, and this fleet has another")
         metrics = evaluate_weights(weights)
+        sample_count, loss = self.train_weights(weights, context.base_round)
+        return FitResult(weights, sample_count, {**metrics, "train_loss": loss})
 
-        generator = create_generator("images", *self._key, context.base_round)
-        labels = self._profile.draw_labels(generator.poisson(self._mean_sample_count), generator)
+    def draw_labels(self, base_round: int) -> tuple[Array, np.random.Generator]:
+        """Return the labels of the samples for base_round, and the generator that continues with the images."""
+        generator = create_generator("images", *self._key, base_round)
+        return self._profile.draw_labels(generator.poisson(self._mean_sample_count), generator), generator
+
+    def train_weights(self, weights: Weights, base_round: int) -> tuple[int, float]:
+        """Train for one epoch in place, and return the sample count and the mean loss."""
+        labels, generator = self.draw_labels(base_round)
         step_count = math.ceil(len(labels) / BATCH_SIZE)
         indexes = wheel_images.draw_balanced_indexes(labels, step_count * BATCH_SIZE, generator)
         used_indexes, batches = np.unique(indexes, return_inverse=True)
@@ -74,7 +82,7 @@ class SyntheticTrainer:
             _train_batch(weights, images[batch], used_labels[batch])
             for batch in batches.reshape(step_count, BATCH_SIZE)
         ]
-        return FitResult(weights, len(labels), {**metrics, "train_loss": float(np.mean(losses))})
+        return len(labels), float(np.mean(losses))
 
 
 def _get_shapes(width: int) -> dict[str, tuple[int, ...]]:
@@ -86,8 +94,8 @@ def _get_shapes(width: int) -> dict[str, tuple[int, ...]]:
 
 
 @functools.cache
-def _get_test_set() -> tuple[Array, Array]:
-    images, labels = wheel_images.create_test_set(_TEST_IMAGES_PER_CLASS, IMAGE_SIZE)
+def _get_test_set(images_per_class: int) -> tuple[Array, Array]:
+    images, labels = wheel_images.create_test_set(images_per_class, IMAGE_SIZE)
     return images.reshape(-1, _INPUT_COUNT), labels
 
 
