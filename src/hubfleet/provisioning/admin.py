@@ -2,7 +2,6 @@
 
 import os
 import secrets
-from collections.abc import Mapping
 from functools import cached_property
 from pathlib import Path
 
@@ -53,11 +52,11 @@ class AdminDirectory:
         path: Path,
         config: PeerConfig,
         key_generation: int | None = None,
-        extra_files: Mapping[str, bytes] | None = None,
+        genesis: Genesis | None = None,
     ) -> None:
         """Create path with new credentials and an unused store. It is not synced. Raises OSError.
 
-        extra_files maps names inside path to their content.
+        genesis replaces that of the fleet, for a peer that starts from a checkpoint.
         """
         peer = PeerDirectory(path)
         credentials = self.authority.issue_credentials(
@@ -69,9 +68,10 @@ class AdminDirectory:
         write_file(peer.certificate_path, credentials.encode_certificate(), PUBLIC_MODE)
         write_file(peer.key_path, credentials.encode_key(), SECRET_MODE)
         write_file(peer.token_path, secrets.token_hex(32).encode(), SECRET_MODE)
-        link_or_copy(self._shared.genesis_path, peer.genesis_path)
+        if genesis:
+            write_file(peer.genesis_path, msgspec.msgpack.encode(genesis), IMMUTABLE_MODE)
+        else:
+            link_or_copy(self._shared.genesis_path, peer.genesis_path)
         link_or_copy(self._shared.initial_model_path, peer.initial_model_path)
         peer.data_path.mkdir(mode=0o700)
         write_file(peer.data_path / UNUSED_MARKER, b"", SECRET_MODE)
-        for name, data in (extra_files or {}).items():
-            write_file(peer.path / name, data, PUBLIC_MODE)
