@@ -10,6 +10,7 @@ from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import StatusView
 from simulator.disk import VirtualDisk
+from simulator.keyring import SimulatedKeyring
 from simulator.loop import VirtualLoop
 from simulator.network import NetworkInterface
 
@@ -78,7 +79,15 @@ class Host:
         self._interface = NetworkInterface(fleet.network, self.id, self.loop)
         rng = random.Random(self._rng.getrandbits(64))
         self.peer = self.loop.call_now(
-            lambda: Peer(self.id, fleet.genesis, lambda: fleet.initial_model, self._interface, self.disk, rng)
+            lambda: Peer(
+                self.id,
+                fleet.genesis,
+                lambda: fleet.initial_model,
+                self._interface,
+                self.disk,
+                rng,
+                SimulatedKeyring(self.id),
+            )
         )
         self.is_running = True
         self.reported_round_since_start = None

@@ -8,13 +8,21 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.runtime.tasks import Signal, TaskOwner
 from hubfleet.storage.disk import Disk
+from hubfleet.transport.admission import Access
+from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.network import Network
 
 
 class PeerContext:
     def __init__(
-        self, peer_id: int, genesis: Genesis, network: Network, disk: Disk, rng: random.Random
+        self,
+        peer_id: int,
+        genesis: Genesis,
+        network: Network,
+        disk: Disk,
+        rng: random.Random,
+        keyring: Keyring,
     ) -> None:
         self.peer_id = peer_id
         self.ledger = Ledger.from_genesis(genesis)
@@ -28,10 +36,13 @@ class PeerContext:
         self.may_adopt: Callable[[Ledger], bool] = lambda ledger: True
         self.disk = disk
         self.rng = rng
+        self.keyring = keyring
         self.tasks = TaskOwner()
         self.messenger = Messenger(
-            peer_id, network, self.tasks, self._get_address, self.settings.request_timeout
+            peer_id, network, self.tasks, self._get_address, self.settings.request_timeout, keyring
         )
+        self.messenger.admission.get_access = self._get_access
+        self.roster_changed.subscribe(self.messenger.admission.close_unauthorized)
 
     @property
     def roster(self) -> Roster:
@@ -78,6 +89,12 @@ class PeerContext:
             self.ledger_changed.notify()
             if is_roster_changed:
                 self.roster_changed.notify()
+
+    def _get_access(self, peer_id: int, key_generation: int) -> Access:
+        roster = self.ledger.roster
+        if peer_id in roster.by_id:
+            return Access.MEMBER if key_generation >= roster.get_key_generation(peer_id) else Access.DENIED
+        return Access.DENIED if peer_id < roster.id_count else Access.UNKNOWN
 
     def _get_address(self, peer_id: int) -> str | None:
         member = self.roster.by_id.get(peer_id)

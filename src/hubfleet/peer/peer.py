@@ -29,6 +29,7 @@ from hubfleet.peer.views import (
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.disk import Disk
+from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.network import Network
 
 
@@ -43,11 +44,12 @@ class Peer:
         network: Network,
         disk: Disk,
         rng: random.Random,
+        keyring: Keyring,
     ) -> None:
         self.layout = Layout(genesis.model_header)
         self._read_initial_model = read_initial_model
         self._network = network
-        self._context = context = PeerContext(peer_id, genesis, network, disk, rng)
+        self._context = context = PeerContext(peer_id, genesis, network, disk, rng, keyring)
         self.parts = parts = Parts(context, self.layout, genesis.fleet_id)
         self.driver = RoundDriver(parts)
         self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.routes, parts.history)

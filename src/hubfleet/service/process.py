@@ -87,6 +87,7 @@ async def _serve_peer(
             network,
             disk,
             random.Random(),
+            directory.read_keyring(),
         )
         runner = None
         if trainer_spec is not None:
