@@ -12,6 +12,7 @@ from hubfleet.ledger.change import CommittedChange, SignedChange, apply_changes
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.record import Batch, Commit, EncodedRecord, ModelManifest, Record, Rejection
 from hubfleet.ledger.roster import Roster
+from hubfleet.ledger.scale import Scale
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.snapshot import Snapshot, StoredCommit
 
@@ -95,6 +96,7 @@ class Ledger:
         batches: Sequence[Batch] = (),
         rejections: Sequence[Rejection] = (),
         metrics: dict[str, float] | None = None,
+        scales: Sequence[Scale] = (),
         present: int = 0,
         promised: int = 0,
         archived_round_count: int = 0,
@@ -116,6 +118,7 @@ class Ledger:
             rejections=tuple(rejections),
             metrics=metrics or {},
             present=encode_bitmap(present & roster.bitmap),
+            scales=tuple(scales) or self.record.body.scales,
             started=encode_bitmap(self.started | promised),
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
             unarchived_rounds=tuple(unarchived_rounds),

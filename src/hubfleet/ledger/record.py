@@ -13,6 +13,7 @@ import msgspec
 from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.roster import PeerId
+from hubfleet.ledger.scale import Scale
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests, compute_digest
 
 MAX_SAMPLE_COUNT = 2**40
@@ -111,6 +112,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     unarchived_rounds: tuple[RoundNumber, ...] = ()
     """The exceptions to archived_round_count: rounds below it that are not confirmed yet."""
     change: SignedChange | None = None
+    scales: tuple[Scale, ...] = ()
+    """The size of recent updates, by which the next coordinator recognizes outliers."""
 
 
 _record_decoder = msgspec.msgpack.Decoder(Record)

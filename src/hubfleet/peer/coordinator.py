@@ -153,6 +153,7 @@ class Coordinator:
             batches=content.batches,
             rejections=content.rejections,
             metrics=content.metrics,
+            scales=content.scales,
             present=self._roll_call.get_healthy(get_time()) & ledger.roster.bitmap,
             promised=self._promises.promised & ledger.roster.bitmap,
             archived_round_count=archived_round_count,
