@@ -18,6 +18,8 @@ class Site:
     batch_bits: Literal[8, 32] = 32
     roster_rate_factor: float = 1.0
     """The roster states this multiple of the site's true link rates."""
+    round_trip_time: float | None = None
+    """To a site with the same value. None draws it from FleetConfig.wan_latency."""
 
 
 @dataclass(frozen=True)
@@ -42,6 +44,10 @@ class FleetConfig:
     connection_timeout: float = 900.0
     disk_latency: float = 0.005
     max_clock_drift: float = 1e-3
+    status_sample_heartbeats: float = 1.0
+    """The interval at which the checkers see every status, besides at each new round of a peer."""
+    round_view_stride: int = 1
+    """One peer in this many shows each round to the checkers. A view costs O(peers)."""
 
     @cached_property
     def site_indexes(self) -> list[int]:

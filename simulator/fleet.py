@@ -147,7 +147,8 @@ class Fleet:
 
     def _update_conditions(self) -> None:
         self.last_fault_time = self.now
-        self.connectivity.update()
+        if not self.network.is_batching:
+            self.connectivity.update()
 
     def _notify_durable(self, host: Host, path: str) -> None:
         host.synced_paths.add(path)

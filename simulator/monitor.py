@@ -46,7 +46,9 @@ class Monitor:
         while True:
             round_number = await host.peer.wait_for_round(round_number + 1)
             self._observe_status(host)
-            host.loop.spawn_task(self._fetch_round_view(host, round_number), f"get_round({round_number})")
+            is_sampled = (host.id + round_number) % self._fleet.config.round_view_stride == 0
+            if is_sampled or round_number not in self._fleet.history.views:
+                host.loop.spawn_task(self._fetch_round_view(host, round_number), f"get_round({round_number})")
 
     async def _fetch_round_view(self, host: Host, round_number: int) -> None:
         with suppress(UnavailableError):
@@ -59,7 +61,8 @@ class Monitor:
                 self._observe_status(host)
         for checker in self.checkers:
             checker.check_deadlines()
-        fleet.scheduler.call_later(fleet.settings.heartbeat_interval, self._sample_hosts)
+        interval = fleet.config.status_sample_heartbeats * fleet.settings.heartbeat_interval
+        fleet.scheduler.call_later(interval, self._sample_hosts)
 
     def _observe_status(self, host: Host) -> None:
         status, history = host.get_status(), self._fleet.history

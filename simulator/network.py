@@ -57,7 +57,10 @@ class VirtualNetwork:
         self.peer_ports = [self._create_port(config.lan_mbit, config.lan_mbit) for _ in self.blocked]
         self.site_ports = [self._create_port(site.uplink_mbit, site.downlink_mbit) for site in config.sites]
         self._site_indexes = config.site_indexes
-        self._site_latencies = [config.wan_latency * rng.uniform(0.2, 0.8) for _ in config.sites]
+        self._site_latencies = [
+            site.round_trip_time / 4 if site.round_trip_time else config.wan_latency * rng.uniform(0.2, 0.8)
+            for site in config.sites
+        ]
         self._cuts: dict[int, list[tuple[int, int]]] = {}
         self._cut_ids = itertools.count()
         self.is_batching = False

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+from collections.abc import Iterator
 
 from hubfleet.peer.views import RoundView
 from hubfleet.runtime.buffers import Buffer
@@ -21,6 +22,7 @@ class DurabilityChecker(Checker):
 
     def __init__(self, fleet: Fleet) -> None:
         super().__init__(fleet)
+        self._known_holders: dict[int, list[Host]] = {}  # Tried first, to avoid a scan of all hosts.
         fleet.remove_callbacks.append(self._check_removal)
 
     def check_new_round(self, round_number: int) -> None:
@@ -60,16 +62,20 @@ class DurabilityChecker(Checker):
         if report and report.model_hash == model_hash:
             self._check_copy_count(round_number, f"{host} removes {path}")
 
+    def _iterate_hosts(self, round_number: int) -> Iterator[Host]:
+        known = self._known_holders.get(round_number, [])
+        return itertools.chain(known, (host for host in self.fleet.hosts if host not in known))
+
     def _check_copy_count(self, round_number: int, event: str) -> None:
         model_hash = self.history.reports[round_number].model_hash
         paths = store.get_model_paths(round_number, model_hash)
         all_holders = (
             host
-            for host in self.fleet.hosts
+            for host in self._iterate_hosts(round_number)
             if not host.destroyed_paths.isdisjoint(paths)
             or store.has_durable_model(host.disk.files, round_number, model_hash)
         )
-        holders = list(itertools.islice(all_holders, MIN_COPY_COUNT))
+        holders = self._known_holders[round_number] = list(itertools.islice(all_holders, MIN_COPY_COUNT))
         if len(holders) < MIN_COPY_COUNT:
             self.report_violation(
                 f"the model of round {round_number} is durable only on {holders} when {event}"

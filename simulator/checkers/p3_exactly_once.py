@@ -45,6 +45,12 @@ class ExactlyOnceChecker(Checker):
         self._rejection_reasons: dict[str, str] = {}
         self._unsettled: dict[str, Acknowledgement] = {}
         self._weights = np.zeros(fleet.config.coordinate_count)
+        self._synced_hosts: dict[str, list[Host]] = {}
+        fleet.durable_callbacks.append(self._note_copy)
+
+    def _note_copy(self, host: Host, path: str) -> None:
+        if path.startswith(store.get_update_path("")):
+            self._synced_hosts.setdefault(path, []).append(host)
 
     def check_acknowledgement(self, submission: Submission, update_id: str, decided_round: int) -> None:
         if submission.update_id not in (None, update_id):
@@ -57,8 +63,7 @@ class ExactlyOnceChecker(Checker):
         path = store.get_update_path(update_id)
         damage_counts = {
             host: -1 if path in host.destroyed_paths else host.damage_count
-            for host in self.fleet.hosts
-            if path in host.synced_paths
+            for host in self._synced_hosts.get(path, ())
         }
         acknowledgement = Acknowledgement(submission, self.fleet.now, decided_round, damage_counts)
         self.acknowledgements[update_id] = self._unsettled[update_id] = acknowledgement
