@@ -1,37 +1,31 @@
-"""The command line: python -m testbed run SCENARIO.toml, and python -m testbed calibrate."""
+"""The command line: python -m testbed run, calibrate and machines."""
 
 import asyncio
-import json
 import sys
 import tempfile
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
-from hubfleet.errors import ConfigurationError
+from hubfleet.errors import ConfigurationError, HubfleetError
 from hubfleet.service.signals import raise_interrupt_on_signal
+from testbed.cli_common import OverridesOption, ScenarioArgument, print_json
+from testbed.machines.cli import app as machines_app
 from testbed.network.calibration import measure_link
 from testbed.network.netns import find_unavailable_reason
 from testbed.runner import run_scenario
 from testbed.scenario import read_scenario
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
-
-
-def print_json(value: object) -> None:
-    rounded = json.loads(msgspec.json.encode(value), parse_float=lambda text: round(float(text), 4))
-    print(json.dumps(rounded, indent=2))
+app.add_typer(machines_app, name="machines")
 
 
 @app.command("run")
 def run_command(
-    scenario_path: Annotated[Path, typer.Argument(metavar="SCENARIO")],
-    overrides: Annotated[
-        list[str] | None, typer.Option("--set", help="KEY=VALUE, such as faults.0.action=pause. Repeatable.")
-    ] = None,
+    scenario_path: ScenarioArgument,
+    overrides: OverridesOption = None,
     source_directory: Annotated[
         Path | None, typer.Option(help="Run the peers from this src directory of another checkout.")
     ] = None,
@@ -67,6 +61,6 @@ if __name__ == "__main__":
     raise_interrupt_on_signal()
     try:
         app()
-    except ConfigurationError as error:
+    except HubfleetError as error:
         print(f"error: {error}", file=sys.stderr)
-        sys.exit(2)
+        sys.exit(2 if isinstance(error, ConfigurationError) else 1)

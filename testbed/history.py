@@ -1,4 +1,4 @@
-"""What a run records. Times are seconds on the machine's monotonic clock."""
+"""What a run records. Times are seconds on the machine's monotonic clock, or Unix times on separate machines."""
 
 import msgspec
 

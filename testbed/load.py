@@ -31,6 +31,25 @@ def create_model(parameter_count: int) -> bytes:
     return safetensors.numpy.save({TENSOR_NAME: np.zeros(parameter_count, np.float32)})
 
 
+def build_timelines(history: History) -> dict[str, PeerTimeline]:
+    timelines = {
+        name: PeerTimeline({}, [RoundEvent(s.time, s.round, "", 0, 0, 0, 0) for s in samples if s.round])
+        for name, samples in history.samples.items()
+    }
+    for submission in history.submissions:
+        timelines[submission.peer].submit_times[submission.base_round] = submission.time
+    return timelines
+
+
+def check_seeded_weights(
+    views: Sequence[RoundView], read_model: Callable[[int], bytes], seed: int
+) -> Iterator[Violation]:
+    try:
+        verify_rounds(views, read_model, seed)
+    except VerificationError as error:
+        yield Violation("P3", "weights", str(error))
+
+
 class Load(Protocol):
     workload: dict[str, Any] | None
     """What Fleet needs to run a trainer in each peer."""
@@ -100,13 +119,7 @@ class ApiLoad:
             thread.join()
 
     def read_timelines(self, history: History) -> dict[str, PeerTimeline]:
-        timelines = {
-            name: PeerTimeline({}, [RoundEvent(s.time, s.round, "", 0, 0, 0, 0) for s in samples if s.round])
-            for name, samples in history.samples.items()
-        }
-        for submission in history.submissions:
-            timelines[submission.peer].submit_times[submission.base_round] = submission.time
-        return timelines
+        return build_timelines(history)
 
     def check_weights(
         self, history: History, views: Sequence[RoundView], read_model: Callable[[int], bytes]
@@ -178,7 +191,4 @@ class TrainerLoad:
     def check_weights(
         self, history: History, views: Sequence[RoundView], read_model: Callable[[int], bytes]
     ) -> Iterator[Violation]:
-        try:
-            verify_rounds(views, read_model, self._seed)
-        except VerificationError as error:
-            yield Violation("P3", "weights", str(error))
+        return check_seeded_weights(views, read_model, self._seed)

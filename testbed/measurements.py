@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from benchmarks.recording import PeerTimeline, compute_latencies, summarize_latencies
+from hubfleet.audit.checks import Violation
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.provisioning.link_bound import compute_link_bound
 from testbed.checker import list_commit_gaps
@@ -27,6 +28,15 @@ def compute_site_link_bound(sites: Sequence[Site], settings: Settings, model_siz
         Member(i, "", s.name, "", s.uplink_mbit, s.downlink_mbit) for i, s in enumerate(peer_sites)
     )
     return compute_link_bound(Roster(members, settings), model_size)
+
+
+def summarize_verdict(history: History, violations: Sequence[Violation]) -> dict[str, Any]:
+    return {
+        "passed": not violations and not history.errors,
+        "violation_count": len(violations),
+        "violations": msgspec.to_builtins(violations[:MAX_LISTED_ROWS]),
+        "errors": history.errors[:MAX_LISTED_ROWS],
+    }
 
 
 class Measurements:

@@ -20,7 +20,7 @@ from testbed.faults import FaultRunner
 from testbed.fleet import Fleet
 from testbed.history import History
 from testbed.load import ApiLoad, Load, TrainerLoad, create_model
-from testbed.measurements import MAX_LISTED_ROWS, Measurements, compute_site_link_bound
+from testbed.measurements import Measurements, compute_site_link_bound, summarize_verdict
 from testbed.monitor import Monitor
 from testbed.network.loopback import LoopbackNetwork
 from testbed.network.namespaces import NamespaceNetwork
@@ -57,6 +57,8 @@ def build_inventory_sites(scenario: Scenario, sites: list[Site]) -> list[Site]:
 
 def run_scenario(scenario: Scenario, directory: Path, source_directory: Path | None = None) -> dict[str, Any]:
     """Run in the empty directory, write history.json there, and return the verdict and the measurements."""
+    if scenario.load.trainer != "seeded":
+        raise ConfigurationError(f"load.trainer = {scenario.load.trainer!r} needs `testbed machines run`")
     raise_file_limit()
     sites = build_sites(scenario.fleet)
     load: Load = ApiLoad(scenario) if scenario.load.kind == "api" else TrainerLoad(scenario, directory)
@@ -95,10 +97,7 @@ def run_scenario(scenario: Scenario, directory: Path, source_directory: Path | N
     measurements = Measurements(history, measured_rounds, fleet.model_size)
     is_shaped = scenario.network.provider == "namespaces"
     return {
-        "passed": not violations and not history.errors,
-        "violation_count": len(violations),
-        "violations": msgspec.to_builtins(violations[:MAX_LISTED_ROWS]),
-        "errors": history.errors[:MAX_LISTED_ROWS],
+        **summarize_verdict(history, violations),
         "package_directory": str(fleet.package_directory),
         "core_count": len(os.sched_getaffinity(0)),
         "seed": scenario.seed,

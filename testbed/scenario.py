@@ -18,7 +18,15 @@ Seconds: TypeAlias = Annotated[float, msgspec.Meta(ge=0)]
 Count: TypeAlias = Annotated[int, msgspec.Meta(ge=1)]
 Action: TypeAlias = Literal["kill", "pause", "wipe", "restore", "bit_flip", "partition"]
 Target: TypeAlias = Literal[
-    "busiest_hub", "coordinator", "relay", "all_hubs", "half_of_hubs", "sites", "random_peers", "all_peers"
+    "busiest_hub",
+    "hub",
+    "coordinator",
+    "relay",
+    "all_hubs",
+    "half_of_hubs",
+    "sites",
+    "random_peers",
+    "all_peers",
 ]
 PartitionShape: TypeAlias = Literal["sides", "one_way", "three_way", "two_sites"]
 
@@ -47,6 +55,8 @@ class NetworkTable(_Table, frozen=True):
 
 class LoadTable(_Table, frozen=True):
     kind: Literal["api", "trainer"] = "api"
+    trainer: Literal["seeded", "synthetic"] = "seeded"
+    """For the kind "trainer". Only separate machines support "synthetic"."""
     training_seconds: Seconds = 0.5
     """An API client waits a random time of up to this before each update."""
     warm_up_round_count: Count = 1

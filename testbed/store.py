@@ -19,12 +19,22 @@ class Store:
 
     def has_model(self, round_number: int, model_hash: str) -> bool:
         """Return whether a file with the right content is on disk."""
-        for directory in MODEL_DIRECTORIES:
-            path = self.path / directory / f"{round_number:010d}-{model_hash}.safetensors"
+        for path in self._list_model_paths(round_number, model_hash):
             with suppress(FileNotFoundError), path.open("rb") as file:
                 if hashlib.file_digest(file, "sha256").hexdigest() == model_hash:
                     return True
         return False
+
+    def get_write_time(self, round_number: int, model_hash: str) -> float | None:
+        """Return the Unix time at which the file of that model was written, if there is one."""
+        for path in self._list_model_paths(round_number, model_hash):
+            with suppress(FileNotFoundError):
+                return path.stat().st_mtime
+        return None
+
+    def _list_model_paths(self, round_number: int, model_hash: str) -> list[Path]:
+        name = f"{round_number:010d}-{model_hash}.safetensors"
+        return [self.path / directory / name for directory in MODEL_DIRECTORIES]
 
     def has_candidate(self, round_number: int) -> bool:
         """Return whether any model for round_number is on disk, committed or not."""

@@ -14,6 +14,16 @@ from testbed.run_state import RunState
 from testbed.scenario import Fault, PartitionShape
 
 STATUS_TIMEOUT_SECONDS = 2.0
+PLAN_TARGETS = ("hub", "coordinator", "all_hubs")
+
+
+def select_plan_peers(target: str, plan: Status) -> list[str]:
+    """Resolve one of PLAN_TARGETS. "hub" is the first hub that is not the coordinator."""
+    if target == "all_hubs":
+        return plan.hubs
+    if target == "coordinator":
+        return [plan.coordinator] if plan.coordinator else []
+    return [hub for hub in plan.hubs if hub != plan.coordinator][:1]
 
 
 def select_sites(
@@ -97,10 +107,8 @@ class RoleFinder:
         plan = self.fetch_plan()
         if plan is None:
             return []
-        if fault.target == "all_hubs":
-            return plan.hubs
-        if fault.target == "coordinator":
-            return [plan.coordinator] if plan.coordinator else []
+        if fault.target in PLAN_TARGETS:
+            return select_plan_peers(fault.target, plan)
         if fault.target == "half_of_hubs":
             hub_sites = list(dict.fromkeys(site_by_peer[hub] for hub in plan.hubs))
             half = max(1, len(hub_sites) // 2)

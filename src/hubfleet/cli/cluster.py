@@ -16,7 +16,9 @@ from hubfleet.cluster.local_fleet import FleetOptions, open_local_fleet
 from hubfleet.cluster.monitor import FleetMonitor
 from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.cluster.resources import check_resources
+from hubfleet.cluster.share import find_share
 from hubfleet.errors import ConfigurationError, HubfleetError
+from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.signals import raise_interrupt_on_signal, run_until_signal
 from hubfleet.training.loader import validate_trainer_spec
@@ -92,13 +94,26 @@ def run_local_fleet(
 
 
 def run_provisioned_peers(
-    peer_directories: Annotated[list[Path], typer.Argument(metavar="PEER_DIRECTORY...")],
+    peer_directories: Annotated[list[Path] | None, typer.Argument(metavar="[PEER_DIRECTORY]...")] = None,
+    inventory: Annotated[
+        Path | None, typer.Option(help="Run the peers of this inventory whose address has --host.")
+    ] = None,
+    host: Annotated[str | None, typer.Option(help="This machine, as the inventory spells it.")] = None,
+    fleet_directory: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="The directory that has their peers/NAME.")
+    ] = None,
     trainer: TrainerOption = None,
     log_directory: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Write NAME.log for each peer here. [default: stderr]")
     ] = None,
 ) -> None:
     """Run this machine's share of a provisioned fleet until SIGTERM or SIGINT."""
+    if inventory and host and fleet_directory and not peer_directories:
+        peer_directories = list(find_share(read_inventory(inventory), host, fleet_directory).values())
+    elif inventory or host or fleet_directory or not peer_directories:
+        raise ConfigurationError(
+            "expected either peer directories, or all of --inventory, --host and --fleet-directory"
+        )
     paths_by_name: dict[str, Path] = {}
     for path in peer_directories:
         name = PeerDirectory(path).config.name

@@ -1,0 +1,1 @@
+"""Runs one fleet on several machines, and merges their records into one history. See docs/machines.md."""
