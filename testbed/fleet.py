@@ -24,7 +24,8 @@ REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 class Fleet:
     """Provisions directory/fleet with the link rates of sites, and starts no peer. Thread-safe.
 
-    With a workload (seed, parameter_count and event_directory), the peers run the benchmarks' trainer.
+    With a workload (seed, parameter_count and event_directory), the peers run the benchmarks' trainer. If it
+    has an entry_point (MODULE:FUNCTION), each peer process calls FUNCTION(peer_directory, workload) instead.
     source_directory is the src directory of the checkout that provisions and runs the peers.
     """
 

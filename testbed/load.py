@@ -53,6 +53,7 @@ def check_seeded_weights(
 class Load(Protocol):
     workload: dict[str, Any] | None
     """What Fleet needs to run a trainer in each peer."""
+    initial_model: bytes
 
     def start(self, state: RunState) -> None: ...
 
@@ -73,6 +74,7 @@ class ApiLoad:
     workload = None
 
     def __init__(self, scenario: Scenario) -> None:
+        self.initial_model = create_model(scenario.fleet.parameter_count)
         self._scenario = scenario
         self._threads: list[threading.Thread] = []
 
@@ -149,6 +151,7 @@ class TrainerLoad:
     """Each peer trains with the benchmarks' seeded trainer, and writes the times of its events to a file."""
 
     def __init__(self, scenario: Scenario, directory: Path) -> None:
+        self.initial_model = create_model(scenario.fleet.parameter_count)
         self._seed = scenario.seed
         self._event_directory = directory / "events"
         self._event_directory.mkdir()
@@ -161,6 +164,9 @@ class TrainerLoad:
     def start(self, state: RunState) -> None:
         pass  # The trainers start with their peers.
 
+    def compute_sample_count(self, name: str, base_round: int) -> int:
+        return compute_sample_count(self._seed, name, base_round)
+
     def update_submissions(self, state: RunState) -> None:
         """The trainers cannot be stopped, so only updates for the measured rounds count as acknowledged."""
         history = state.history
@@ -168,7 +174,7 @@ class TrainerLoad:
         submissions = []
         for name, timeline in self.read_timelines(history).items():
             for base_round, submit_time in timeline.submit_times.items():
-                sample_count = compute_sample_count(self._seed, name, base_round)
+                sample_count = self.compute_sample_count(name, base_round)
                 submission = Submission(name, base_round, sample_count, submit_time)
                 if history.first_report_times.get(base_round + 1, math.inf) <= history.load_end_time:
                     submission.update_id = ids.get((name, base_round)) or self._find_id(state, submission)

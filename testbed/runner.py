@@ -19,7 +19,7 @@ from testbed.collection import read_final_states, read_ledger, save_models, wait
 from testbed.faults import FaultRunner
 from testbed.fleet import Fleet
 from testbed.history import History
-from testbed.load import ApiLoad, Load, TrainerLoad, create_model
+from testbed.load import ApiLoad, Load, TrainerLoad
 from testbed.measurements import Measurements, compute_site_link_bound, summarize_verdict
 from testbed.monitor import Monitor
 from testbed.network.loopback import LoopbackNetwork
@@ -55,13 +55,18 @@ def build_inventory_sites(scenario: Scenario, sites: list[Site]) -> list[Site]:
     return sites
 
 
-def run_scenario(scenario: Scenario, directory: Path, source_directory: Path | None = None) -> dict[str, Any]:
-    """Run in the empty directory, write history.json there, and return the verdict and the measurements."""
+def run_scenario(
+    scenario: Scenario, directory: Path, source_directory: Path | None = None, load: Load | None = None
+) -> dict[str, Any]:
+    """Run in the empty directory, write history.json there, and return the verdict and the measurements.
+
+    load replaces the one that scenario.load.kind names.
+    """
     if scenario.load.trainer != "seeded":
         raise ConfigurationError(f"load.trainer = {scenario.load.trainer!r} needs `testbed machines run`")
     raise_file_limit()
     sites = build_sites(scenario.fleet)
-    load: Load = ApiLoad(scenario) if scenario.load.kind == "api" else TrainerLoad(scenario, directory)
+    load = load or (ApiLoad(scenario) if scenario.load.kind == "api" else TrainerLoad(scenario, directory))
     with ExitStack() as stack:
         network = stack.enter_context(closing(create_network(scenario, sites)))
         stack.enter_context(network.enter_management_network())
@@ -69,7 +74,7 @@ def run_scenario(scenario: Scenario, directory: Path, source_directory: Path | N
             directory,
             build_inventory_sites(scenario, sites),
             network,
-            create_model(scenario.fleet.parameter_count),
+            load.initial_model,
             scenario.settings,
             load.workload,
             source_directory,

@@ -5,6 +5,7 @@ it can import hubfleet from another checkout. It therefore uses little of hubfle
 """
 
 import json
+import pkgutil
 import sys
 from pathlib import Path
 from typing import Any
@@ -30,7 +31,10 @@ def provision_fleet(request: dict[str, Any]) -> ProcessGroup:
     rows = [InventoryRow(**row) for row in request["rows"]]
     model = Path(request["model_path"]).read_bytes()
     create_fleet(rows, model, Settings(**request["settings"]), directory / "fleet")
-    if workload := request["workload"]:
+    workload, entry_point = request["workload"], None
+    if workload and "entry_point" in workload:
+        entry_point = pkgutil.resolve_name(workload["entry_point"])
+    elif workload:
         create_noise_table(workload["seed"], workload["parameter_count"])  # The peers share its pages.
 
     def run_in_namespace(peer_directory: Path, trainer_spec: str | None) -> None:
@@ -38,6 +42,8 @@ def provision_fleet(request: dict[str, Any]) -> ProcessGroup:
             join_namespace(path)
         if workload is None:
             run_peer(peer_directory, trainer_spec)
+        elif entry_point:
+            entry_point(peer_directory, workload)
         else:
             run_recorded_peer(peer_directory, workload["seed"], Path(workload["event_directory"]))
 
