@@ -35,3 +35,10 @@ class UnavailableError(HubfleetError):
 
     code = "unavailable"
     http_status = 503
+
+
+class PrunedError(HubfleetError):
+    """An operator has removed the round with `hubfleet prune`. A retry cannot succeed."""
+
+    code = "pruned"
+    http_status = 410

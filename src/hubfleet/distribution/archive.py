@@ -1,44 +1,33 @@
 """Keeps every saved round on five peers, and lets all others delete theirs (rule S9).
 
-The first holder of a new round collects the confirmations of the other four, and reports the round to
+The first holder of a new round collects the confirmations of all five, and reports the round to
 the coordinator. The next record then counts it as archived, which frees every copy in rounds/. From
 there on, each holder checks on the others and repairs their losses. An archive copy is deleted only
-after five better holders have each verified their own.
+after five other holders have each verified their own, or once an operator has pruned the round.
 """
 
-import asyncio
 import logging
+from collections.abc import Iterable
 from functools import partial
-from typing import Annotated
-
-import msgspec
 
 from hubfleet.context import PeerContext
+from hubfleet.distribution.archive_copies import ArchiveCopies
+from hubfleet.distribution.archive_holders import MAX_ROUNDS_PER_REQUEST, ArchiveHolders
+from hubfleet.distribution.archive_progress import is_archived
+from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.distribution.history import History
 from hubfleet.distribution.placement import Placement
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.spread import ModelSpread
-from hubfleet.errors import UnavailableError
-from hubfleet.ledger.bitmap import has_bit
-from hubfleet.ledger.record import RoundNumber
-from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
-from hubfleet.transport.channel import Message, RefusedError
-from hubfleet.transport.messenger import Reply
+from hubfleet.ledger.roster import Roster
+from hubfleet.runtime.tasks import Signal, run_concurrently
 
 logger = logging.getLogger(__name__)
 
 RECENT_ROUND_COUNT = 2  # Kept on every peer, for neighbours that are slightly behind.
 NEW_ROUND_WINDOW = 64
-MAX_ROUNDS_PER_REQUEST = 1024
 REPAIR_HEARTBEATS = 4
-
-
-class KeepRounds(Message, frozen=True):
-    """Asks a peer to be an archive holder. Answered with the rounds that it now holds in its archive."""
-
-    rounds: Annotated[tuple[RoundNumber, ...], msgspec.Meta(max_length=MAX_ROUNDS_PER_REQUEST)]
-    must_verify: bool
+HAND_OVER_COPY_COUNT = 3  # Promise P2. The repair adds the other copies after the change.
 
 
 class Archive:
@@ -53,181 +42,156 @@ class Archive:
         self.confirmed_rounds: dict[int, None] = {}
         """Rounds that all holders have confirmed to this peer, and that no record counts as archived yet."""
         self.confirmed_changed = Signal()
+        self.space = ArchiveSpace(context, store)
         self._context = context
         self._store = store
         self._spread = spread
         self._history = history
         self._placement = placement
-        self._failing_since: dict[int, float] = {}
-        self._missing: dict[int, int] = {}  # Rounds to fetch, and a peer that has each.
-        self._missing_changed = Signal()
-        self._write_failure_time = -float("inf")
-        self._lock = asyncio.Lock()  # Orders this peer's confirmations and deletions.
-        context.messenger.serve(KeepRounds, self._serve_keep_rounds)
+        self._holders = ArchiveHolders(context, history, placement)
+        self._copies = ArchiveCopies(context, store, spread, history, self.space)
+        context.roster_changed.subscribe(self._discard_confirmations)
 
     async def run(self) -> None:
         await run_concurrently(
-            [self._archive_new_rounds(), self._repair_old_rounds(), self._fetch_missing_rounds()]
+            [
+                self.space.run(),
+                self._archive_new_rounds(),
+                self._repair_old_rounds(),
+                self._remove_pruned_rounds(),
+                self._copies.run(),
+            ]
         )
+
+    async def hand_over(self, next_roster: Roster) -> list[int]:
+        """Ask the running holders under next_roster to copy this peer's rounds, and confirm no later round.
+
+        Return the rounds that too few of them have yet. They fetch those meanwhile, so call this again.
+        """
+        placement, missing_rounds = Placement(next_roster), []
+        round_limit = self._copies.stop_confirming()
+        stored_rounds = [*self._store.archived_rounds, *self._list_unarchived_copies(round_limit)]
+        for rounds in self._split_retained_rounds(stored_rounds):
+            holders = {number: self._holders.select_holders(number, True, placement) for number in rounds}
+            counts = await self._holders.count_confirmations(holders, must_verify=False, is_pinned=True)
+            missing_rounds += [
+                number
+                for number in rounds
+                if counts[number] < min(HAND_OVER_COPY_COUNT, len(holders[number]) or 1)
+            ]
+        return missing_rounds
+
+    def _list_unarchived_copies(self, round_limit: int) -> list[int]:
+        """Return the rounds below round_limit that are whole in rounds/, and that no record counts as archived."""
+        store, body = self._store, self._context.ledger.record.body
+        return [
+            number
+            for number in store.recent_rounds
+            if number < round_limit
+            and not is_archived(body, number)
+            and number not in store.archived_rounds
+            and store.has_record(number)
+            and store.list_models(number)
+        ]
+
+    def _split_retained_rounds(self, rounds: Iterable[int]) -> list[list[int]]:
+        """Return the rounds that are not pruned, in groups that fit one request."""
+        retained = [number for number in rounds if not self._history.is_pruned(number)]
+        return [
+            retained[start : start + MAX_ROUNDS_PER_REQUEST]
+            for start in range(0, len(retained), MAX_ROUNDS_PER_REQUEST)
+        ]
+
+    def _discard_confirmations(self) -> None:
+        """They may come from holders that the new roster has removed."""
+        self.confirmed_rounds = {}
+
+    def _list_unconfirmed_rounds(self) -> list[int]:
+        record = self._context.ledger.record
+        first_round = record.body.archived_round_count
+        stop_round = min(self._spread.held_round + 1, first_round + NEW_ROUND_WINDOW)
+        return [
+            round_number
+            for round_number in (*range(first_round, stop_round), *record.body.unarchived_rounds)
+            if record.present
+            and round_number not in self.confirmed_rounds
+            and not self._history.is_pruned(round_number)
+        ]
 
     async def _archive_new_rounds(self) -> None:
         context, spread = self._context, self._spread
         while True:
-            held_round = spread.held_round
-            record = context.ledger.record
-            first_round = record.body.archived_round_count
+            held_round, body = spread.held_round, context.ledger.record.body
             self.confirmed_rounds = {
-                number: None for number in self.confirmed_rounds if number >= first_round
+                number: None for number in self.confirmed_rounds if not is_archived(body, number)
             }
-            is_available = partial(self._is_present, record.present)
+            rounds = list(filter(self._holders.is_first_holder, self._list_unconfirmed_rounds()))
             holders = {
-                round_number: self._placement.select_holders(round_number, is_available)
-                for round_number in range(first_round, min(held_round + 1, first_round + NEW_ROUND_WINDOW))
-                if record.present and round_number not in self.confirmed_rounds
+                round_number: self._holders.select_holders(round_number, must_be_present=True)
+                for round_number in rounds[:MAX_ROUNDS_PER_REQUEST]
             }
-            holders = {number: peers for number, peers in holders.items() if peers[:1] == [context.peer_id]}
-            if confirmed := await self._collect_confirmations(holders, must_verify=True):
+            if confirmed := await self._holders.collect_confirmations(holders, must_verify=True):
                 self.confirmed_rounds.update(dict.fromkeys(confirmed))
                 self.confirmed_changed.notify()
-            await self._remove_recent_rounds()
+            for round_number in list(filter(self._is_obsolete, self._store.recent_rounds)):
+                await self._copies.remove_round(round_number, self._is_obsolete)
             if spread.held_round == held_round:
                 await spread.held_changed.wait(
                     context.heartbeat_interval * (1 if holders else REPAIR_HEARTBEATS)
                 )
 
-    def _is_present(self, present: int, peer_id: int) -> bool:
-        return has_bit(present, peer_id) and not self._is_lost(peer_id)
+    def _is_left_to_holders(self, round_number: int) -> bool:
+        is_recent = round_number > self._spread.held_round - RECENT_ROUND_COUNT
+        return not is_recent and is_archived(self._context.ledger.record.body, round_number)
 
-    def _is_lost(self, peer_id: int) -> bool:
-        """A holder is replaced only after it has failed for longer than a reboot takes."""
-        settings = self._context.settings
-        grace_period = max(settings.failure_timeout, 2 * settings.round_period)
-        return peer_id in self._failing_since and get_time() - self._failing_since[peer_id] > grace_period
+    def _is_obsolete(self, round_number: int) -> bool:
+        """Return whether a copy in rounds/ can be deleted."""
+        return (
+            self._is_left_to_holders(round_number)
+            and round_number not in self._store.archived_rounds
+            and not self._spread.is_being_served(round_number)
+        )
 
-    async def _remove_recent_rounds(self) -> None:
-        archived_round_count = self._context.ledger.record.body.archived_round_count
-        limit = min(archived_round_count, self._spread.held_round - RECENT_ROUND_COUNT + 1)
-        for round_number in [number for number in self._store.recent_rounds if number < limit]:
-            async with self._lock:
-                if round_number not in self._store.archived_rounds and not self._spread.is_being_served(
-                    round_number
-                ):
-                    await self._remove_round(round_number)
+    def _get_pruned_limit(self) -> int:
+        """A peer that is behind keeps the round that it holds, since a start without it would fence it."""
+        return min(self._context.roster.pruned_round_count, self._spread.held_round)
 
-    async def _remove_round(self, round_number: int) -> None:
-        try:
-            await self._store.remove_round(round_number)
-        except OSError as error:
-            logger.warning("cannot remove round %d: %s", round_number, error)
+    async def _remove_pruned_rounds(self) -> None:
+        store, limit = self._store, 0
+        changed = Signal(self._context.roster_changed, self._spread.held_changed)
+        while True:
+            await changed.wait_until(lambda: self._get_pruned_limit() > limit)  # noqa: B023
+            limit = self._get_pruned_limit()
+            rounds = [number for number in store.archived_rounds | store.recent_rounds if number < limit]
+            for round_number in rounds:
+                await self._copies.remove_round(round_number, self._history.is_pruned)
+            if rounds:
+                logger.info("deleted %d pruned rounds below round %d", len(rounds), limit)
 
     async def _repair_old_rounds(self) -> None:
-        context = self._context
+        context, store = self._context, self._store
         while True:
             interval = max(REPAIR_HEARTBEATS * context.heartbeat_interval, context.settings.round_period / 2)
-            await asyncio.sleep(interval * context.rng.uniform(0.5, 1))
-            # A peer that failed earlier counts as found once it answers a roll call again.
-            for peer_id in [item for item in self._failing_since if self._is_lost(item)]:
-                if has_bit(context.ledger.record.present, peer_id):
-                    await self._ask_to_keep(peer_id, [], must_verify=False)
-            rounds = list(self._store.archived_rounds)
+            # Once a roster has removed a holder, its rounds have fewer copies until they are repaired.
+            await context.roster_changed.wait(interval * context.rng.uniform(0.5, 1))
+            await self._holders.probe_excluded_peers()
+            rounds = list(store.archived_rounds)
             if rounds:
-                await self._keep_round(context.rng.choice(rounds), context.peer_id, must_verify=True)
-            for start in range(0, len(rounds), MAX_ROUNDS_PER_REQUEST):
-                await self._repair_rounds(rounds[start : start + MAX_ROUNDS_PER_REQUEST])
+                await self._copies.keep_round(context.rng.choice(rounds), context.peer_id, must_verify=True)
+            # The holders of a round that stays unconfirmed may not know where to find it.
+            rounds += self._list_unarchived_copies(context.ledger.record.body.archived_round_count)
+            for group in self._split_retained_rounds(rounds):
+                await self._repair_rounds(group)
 
     async def _repair_rounds(self, rounds: list[int]) -> None:
-        select_holders = partial(
-            self._placement.select_holders, is_available=lambda item: not self._is_lost(item)
-        )
-        holders = {round_number: select_holders(round_number) for round_number in rounds}
+        holders = {number: self._holders.select_holders(number, must_be_present=False) for number in rounds}
         surplus = {
             round_number: holders[round_number]
-            for round_number in await self._collect_confirmations(holders, must_verify=False)
+            for round_number in await self._holders.collect_confirmations(holders, must_verify=False)
             if self._context.peer_id not in holders[round_number]
             and len(holders[round_number]) == self._placement.copy_count
-            and round_number < self._context.ledger.record.body.archived_round_count
-            and round_number <= self._spread.held_round - RECENT_ROUND_COUNT
+            and self._is_left_to_holders(round_number)
         }
-        for round_number in await self._collect_confirmations(surplus, must_verify=True):
-            async with self._lock:
-                await self._remove_round(round_number)
-
-    async def _collect_confirmations(self, holders: dict[int, list[int]], must_verify: bool) -> list[int]:
-        """Ask the holders of each round to keep it, and return the rounds that all of theirs confirm."""
-        requests: dict[int, list[int]] = {}
-        for round_number, peers in holders.items():
-            for peer_id in peers:
-                requests.setdefault(peer_id, []).append(round_number)
-        answers = await run_concurrently(
-            self._ask_to_keep(*request, must_verify) for request in requests.items()
+        await self._copies.release_rounds(
+            surplus, partial(self._holders.collect_confirmations, surplus, must_verify=True)
         )
-        kept = dict(zip(requests, answers, strict=True))
-        minimum = min(self._placement.copy_count, self._context.roster.quorum_size)
-        return [
-            round_number
-            for round_number, peers in holders.items()
-            if len(peers) >= minimum and all(round_number in kept[peer_id] for peer_id in peers)
-        ]
-
-    async def _ask_to_keep(self, peer_id: int, rounds: list[int], must_verify: bool) -> set[int]:
-        try:
-            kept, _ = await self._history.call(peer_id, KeepRounds(tuple(rounds), must_verify), set[int])
-        except OSError:
-            self._failing_since.setdefault(peer_id, get_time())
-            return set()
-        self._failing_since.pop(peer_id, None)
-        return kept
-
-    async def _serve_keep_rounds(self, sender: int, request: KeepRounds, payload: Buffer) -> Reply:
-        context = self._context
-        if request.must_verify and request.rounds and max(request.rounds) > self._spread.held_round:
-            # The usual case for a new round: it is about to arrive through the spread.
-            await self._spread.held_changed.wait_until(
-                lambda: self._spread.held_round >= max(request.rounds), context.heartbeat_interval
-            )
-        kept = {
-            number for number in request.rounds if await self._keep_round(number, sender, request.must_verify)
-        }
-        has_failed_recently = get_time() - self._write_failure_time < 4 * context.settings.failure_timeout
-        if has_failed_recently and (len(kept) < len(request.rounds) or not request.rounds):
-            raise RefusedError("this peer cannot write to its archive")
-        return kept, b""
-
-    async def _keep_round(self, round_number: int, source: int, must_verify: bool) -> bool:
-        """Return whether the round is in the archive here. If it is not, have it fetched from source."""
-        if self._store.is_archived(round_number) and not must_verify:
-            return True
-        async with self._lock:
-            if commit := await self._history.verify_round(round_number):
-                try:
-                    if not self._store.is_archived(round_number):
-                        await self._store.move_to_archive(commit)
-                except OSError:
-                    self._write_failure_time = get_time()
-                    return False
-                return True
-        if round_number <= self._spread.held_round and len(self._missing) < MAX_ROUNDS_PER_REQUEST:
-            self._missing[round_number] = source
-            self._missing_changed.notify()
-        return False
-
-    async def _fetch_missing_rounds(self) -> None:
-        """One round at a time, so that repair after a large loss cannot swamp a link."""
-        while True:
-            await self._missing_changed.wait_until(lambda: self._missing)
-            round_number, source = next(iter(self._missing.items()))
-            try:
-                commit = await self._history.fetch_commit(round_number, [source])
-                model = await self._history.fetch_model(commit, [source])
-                async with self._lock:
-                    await self._store.save_commit(commit)
-                    await self._store.save_model(round_number, commit.record.body.model.sha256, model)
-                    await self._store.move_to_archive(commit)
-                del model
-            except UnavailableError as error:
-                logger.info("cannot archive round %d yet: %s", round_number, error)
-            except OSError as error:
-                logger.warning("cannot write round %d to the archive: %s", round_number, error)
-                self._write_failure_time = get_time()
-                await asyncio.sleep(self._context.heartbeat_interval)
-            del self._missing[round_number]

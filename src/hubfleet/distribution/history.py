@@ -12,7 +12,7 @@ from hubfleet.distribution.model_buffer import ModelBuffer
 from hubfleet.distribution.placement import Placement
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.spread import ModelSpread
-from hubfleet.errors import UnavailableError
+from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import Commit, RoundNumber
@@ -32,6 +32,7 @@ VERIFY_SLOT_COUNT = 16
 
 class GetCommit(Message, frozen=True):
     round: RoundNumber
+    lineage_id: bytes
 
 
 class History:
@@ -45,6 +46,27 @@ class History:
         self._placement = placement
         context.messenger.serve(GetCommit, self._serve_commit)
         context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
+        context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
+
+    @property
+    def lineage_id(self) -> bytes:
+        lineage = self._context.roster.lineage
+        return lineage.id if lineage else b""
+
+    def check_lineage(self, lineage_id: bytes) -> None:
+        """After a recovery, a peer of another lineage may have other records under the same round numbers."""
+        if lineage_id != self.lineage_id:
+            raise RefusedError("the two peers are not on the same side of a recovery")
+
+    def is_pruned(self, round_number: int) -> bool:
+        return round_number < self._context.roster.pruned_round_count
+
+    def check_retained(self, round_number: int) -> None:
+        if self.is_pruned(round_number):
+            raise PrunedError(
+                f"round {round_number} was pruned by an operator; "
+                f"the oldest round is {self._context.roster.pruned_round_count}"
+            )
 
     async def call(
         self, peer_id: int, request: Message, response_type: type[ResponseT]
@@ -62,23 +84,26 @@ class History:
                 await asyncio.sleep(BUSY_RETRY_DELAY)
 
     async def fetch_commit(self, round_number: int, hints: Sequence[int] = ()) -> Commit:
-        """Return a round that is known to be committed. Raises UnavailableError."""
+        """Return a round that is known to be committed. Raises PrunedError or UnavailableError."""
+        self.check_retained(round_number)
         if round_number == self._context.ledger.round:
             return self._context.ledger.commit
         if commit := await self._store.read_commit(round_number):
             return commit
 
         async def ask_for_commit(peer_id: int) -> Commit | None:
-            stored, _ = await self.call(peer_id, GetCommit(round_number), StoredCommit)
+            stored, _ = await self.call(peer_id, GetCommit(round_number, self.lineage_id), StoredCommit)
             commit = stored.to_commit()
             return commit if commit.round == round_number else None
 
         if commits := await self._search(round_number, hints, ask_for_commit, 1):
             return commits[0]
+        self.check_retained(round_number)  # It may have been pruned during the search.
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 
     async def fetch_model(self, commit: Commit, hints: Sequence[int] = ()) -> Buffer:
-        """Return the verified model of commit. Raises UnavailableError."""
+        """Return the verified model of commit. Raises PrunedError or UnavailableError."""
+        self.check_retained(commit.round)
         manifest = commit.record.body.model
         if (model := await self._spread.read_model(commit.round, manifest)) is not None:
             return model
@@ -99,6 +124,7 @@ class History:
         while not buffer.is_complete:
             holders = await self._search(commit.round, hints, copy_next_chunks, 1)
             if not holders:
+                self.check_retained(commit.round)
                 raise UnavailableError(f"no holder of the model of round {commit.round} can be reached")
             with contextlib.suppress(OSError):
                 while not buffer.is_complete and await copy_next_chunks(holders[0]) is not None:
@@ -106,7 +132,8 @@ class History:
         return buffer.data
 
     async def find_holders(self, round_number: int) -> list[int]:
-        """Return peers that verify their copy of round_number now."""
+        """Return peers that verify their copy of round_number now. Raises PrunedError."""
+        self.check_retained(round_number)
 
         async def ask_to_verify(peer_id: int) -> int | None:
             return peer_id if (await self.call(peer_id, VerifyRound(round_number), bool))[0] else None
@@ -161,6 +188,7 @@ class History:
         return results
 
     async def _serve_commit(self, sender: int, request: GetCommit, payload: Buffer) -> Reply:
+        self.check_lineage(request.lineage_id)
         commit = await self._store.read_commit(request.round)
         if commit is None:
             raise RefusedError(f"the record of round {request.round} is not here")
