@@ -59,7 +59,7 @@ class Inbox:
         self.entries: dict[tuple[bytes, Purpose, range], Entry] = {}
         self.changed = Signal()
         self._context = context
-        self._layout = layout
+        self.layout = layout
         self._report_error = report_error
         self._file_count = 0
         self._spare_files = SpareFiles(context.disk, "update", SPARE_FILE_COUNT)
@@ -207,7 +207,7 @@ class Inbox:
         def compute_sum() -> Buffer:
             if len(terms) == 1 and terms[0][0] == 1.0:
                 return next(iter(read_terms()))[1]
-            return self._layout.sum_weighted(self.geometry.get_offset(blocks), read_terms())
+            return self.layout.sum_weighted(self.geometry.get_offset(blocks), read_terms())
 
         try:
             return await self._context.disk.run(compute_sum)

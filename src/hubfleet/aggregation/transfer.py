@@ -120,11 +120,11 @@ class Transfers:
 
     async def _serve_offer(self, sender: int, offer: Offer, payload: Buffer) -> Reply:
         blocks = range(offer.start, offer.stop)
-        whole, by_id = self._inbox.geometry.blocks, self._context.roster.by_id
+        whole, roster = self._inbox.geometry.blocks, self._context.roster
         is_slice = offer.purpose == Purpose.SLICE and 0 <= offer.start < offer.stop <= whole.stop
         if not is_slice and (blocks != whole or offer.purpose == Purpose.SUM):
             raise RefusedError(f"blocks {offer.start} to {offer.stop} do not fit the vector")
-        if not all(update.peer in by_id for update in offer.manifest.updates):
+        if not all(roster.is_owner(update.peer, update.base_round) for update in offer.manifest.updates):
             raise RefusedError("the batch names a peer that is not enrolled")
         if not self._can_write():
             raise RefusedError("this peer cannot write to its disk")
