@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable
 
+from hubfleet.ledger.change import SIGNATURE_PURPOSE, SignedChange
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member, Roster, Settings
@@ -79,6 +80,11 @@ class PeerContext:
         """Return whether peer_id is in this peer's site."""
         member = self.roster.all_by_id.get(peer_id)
         return member is not None and member.site == self.member.site
+
+    def verify_change(self, change: SignedChange | None) -> None:
+        """Raise ValueError unless change is None or has the signature of this fleet's admin key."""
+        if change and not self.keyring.verify_admin(SIGNATURE_PURPOSE, change.data, change.signature):
+            raise ValueError("the roster change is not signed with this fleet's admin key")
 
     def adopt(self, ledger: Ledger) -> None:
         """Move to a later committed round. An earlier one is ignored (promise P4)."""

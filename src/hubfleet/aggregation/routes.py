@@ -19,16 +19,16 @@ class Routes:
         self._links = links
         self._board = board
         self._suspects: dict[int, float] = {}
-        self._trees: dict[int, SiteTree] = {}
+        self._trees: dict[tuple[int, int], SiteTree] = {}  # By roster version and base round.
 
     def get_tree(self, base_round: int) -> SiteTree:
-        if base_round not in self._trees:
-            context = self._context
-            site = context.roster.by_site[context.member.site]
-            self._trees[base_round] = SiteTree(site, base_round, context.peer_id)
+        context = self._context
+        key = context.roster.version, base_round
+        if key not in self._trees:
+            self._trees[key] = SiteTree(context.site_peer_ids, base_round, context.peer_id)
             if len(self._trees) > CACHED_TREE_COUNT:
                 del self._trees[next(iter(self._trees))]
-        return self._trees[base_round]
+        return self._trees[key]
 
     def suspect(self, peer_id: int, error: OSError, start_time: float) -> None:
         """Avoid peer_id after a failed request. A quick failure is cheap to repeat, a timeout is not."""
@@ -45,16 +45,19 @@ class Routes:
         self._suspects = {peer_id: time for peer_id, time in self._suspects.items() if time > now}
         skipped, present = set(self._suspects), context.ledger.record.present
         if has_bit(present, context.peer_id):
-            site = context.roster.by_site[context.member.site]
-            skipped.update(peer_id for peer_id in site if not has_bit(present, peer_id))
+            skipped.update(peer_id for peer_id in context.site_peer_ids if not has_bit(present, peer_id))
         return skipped
+
+    def _get_site(self, peer_id: int) -> str:
+        context = self._context
+        return (context.member if peer_id == context.peer_id else context.roster.all_by_id[peer_id]).site
 
     def list_carriers(self, base_round: int, peer_id: int) -> list[int]:
         """Return well-connected peers of other sites that can take a whole vector of peer_id, best first."""
         context, plan = self._context, self._board.plan
-        site = context.roster.by_id[peer_id].site
+        by_id, site = context.roster.by_id, self._get_site(peer_id)
         hubs = plan.hubs if plan else context.ledger.record.body.hubs
-        hubs = tuple(hub for hub in hubs if context.roster.by_id[hub].site != site)
+        hubs = tuple(hub for hub in hubs if hub in by_id and by_id[hub].site != site)
         start = mix_seed(base_round, peer_id) % max(1, len(hubs))
         return list(hubs[start:] + hubs[:start])
 
@@ -71,7 +74,7 @@ class Routes:
 
     def list_likely_holders(self, peer_id: int, base_round: int) -> list[int]:
         """Return where the second copy of peer_id's update usually is."""
-        roster = self._context.roster
-        tree = SiteTree(roster.by_site[roster.by_id[peer_id].site], base_round, peer_id)
+        site = self._context.roster.by_site.get(self._get_site(peer_id), [])
+        tree = SiteTree(list({peer_id, *site}), base_round, peer_id)
         hubs = self._context.ledger.record.body.hubs
         return [*tree.list_holders(set()), *self.list_carriers(base_round, peer_id), *hubs]

@@ -156,7 +156,7 @@ class Follower:
         if pulse and (report.round, report.ballot) == (pulse.round, pulse.ballot):
             for entry in report.entries:
                 self._routes[entry >> FLAG_BIT_COUNT] = channel.peer_id
-            self.send_report(report, is_urgent=pulse.proposal is not None or pulse.sequence <= 2)
+            self.send_report(report, is_urgent=pulse.candidate is not None or pulse.sequence <= 2)
 
     def _find_next_hop(self, target: int) -> int | None:
         """Route down the branch from which target reported, or else up towards the coordinator."""
@@ -186,7 +186,12 @@ class Follower:
         context, now = self._context, get_time()
         # A peer that skipped rounds does not know when the last one opened, and learns it from others.
         if self.open_time is not None and context.ledger.round == self._round:
-            self.open_time = max(now, self.open_time + context.settings.round_period)
+            round_period = context.settings.round_period
+            if context.ledger.record.body.change and self.open_time > now:
+                # A change closed its round before that was due to open. The next one takes over its time.
+                self.open_time = min(self.open_time, now + round_period)
+            else:
+                self.open_time = max(now, self.open_time + round_period)
             self.quorum_time = now
             self.heard_peer_count = context.ledger.record.present.bit_count()
         else:

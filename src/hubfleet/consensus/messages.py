@@ -11,7 +11,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import MAX_SHARE
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 4
+FLAG_BIT_COUNT = 5
 
 
 class Flag(enum.IntEnum):
@@ -21,6 +21,7 @@ class Flag(enum.IntEnum):
     CONTRIBUTING = 2  # The round should wait for its update.
     PROMISED = 4
     VOTED = 8
+    STAGED = 16  # It has promised, and has the model of the pulse's staged record on its disk.
 
 
 class Condition(enum.IntEnum):
@@ -54,10 +55,17 @@ class Pulse(Message, frozen=True):
     left_milliseconds: int
     proposal: Digest | None = None
     is_resigning: bool = False
+    staged: Digest | None = None
+    """A record that changes the membership. Peers store its model, but do not vote yet (rule S1)."""
 
     def __post_init__(self) -> None:
         if not self.hubs or len(self.hubs) != len(self.shares):
             raise ValueError("a pulse needs at least one hub, and one share per hub")
+
+    @property
+    def candidate(self) -> bytes | None:
+        """The hash of the record whose model peers should fetch."""
+        return self.proposal or self.staged
 
     @property
     def coordinator(self) -> int:

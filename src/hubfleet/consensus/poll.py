@@ -30,6 +30,8 @@ class PollResult(Message, frozen=True):
     """The waiting peers that asked before this generation began."""
     started: bytes
     """Bitmap of the peers that any answering peer knows to have promised or voted."""
+    roster_version: RoundNumber
+    """The roster against which the answers were counted."""
 
 
 class Poll(Message, frozen=True):
@@ -171,6 +173,7 @@ class Poller:
                         generation.highest_round,
                         generation.nonces,
                         encode_bitmap(generation.started),
+                        context.roster.version,
                     )
                     nonces, self._next_nonces = frozenset(self._next_nonces - generation.nonces), set()
                     self._generation = _Generation(generation.number + 1 if nonces else 0, nonces)

@@ -3,10 +3,8 @@
 import logging
 import math
 
-import msgspec
-
-from hubfleet.consensus.poll import Answer, Poller
-from hubfleet.consensus.state import DurableState
+from hubfleet.consensus.poll import Answer, Poller, PollResult
+from hubfleet.consensus.state import DurableState, Fence
 from hubfleet.context import PeerContext
 from hubfleet.distribution.spread import ModelSpread
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
@@ -34,7 +32,13 @@ class Recovery:
 
     @property
     def is_voter(self) -> bool:
-        return self.is_polled and self._state.fence is None and self._state.storage_error is None
+        state = self._state
+        return (
+            self.is_polled
+            and state.fence is None
+            and state.storage_error is None
+            and self._context.is_enrolled
+        )
 
     @property
     def is_caught_up(self) -> bool:
@@ -79,10 +83,31 @@ class Recovery:
         voted = EncodedRecord.decode(state.acceptor.voted_record)
         return Answer(state.is_unused, voted.round, decode_bitmap(voted.body.started))
 
+    def _is_outdated(self, result: PollResult) -> bool:
+        """Rule S6: a newer roster may have gone on without any of the peers that answered.
+
+        A fenced peer must poll every newer roster (see spec/). An intact one need not poll a roster
+        that was installed after the rounds which its poll showed.
+        """
+        newer = self._context.ledger.changes[result.roster_version :]
+        return bool(newer) and (self._state.fence is not None or newer[0].round <= result.highest_round)
+
     def _advance(self) -> None:
         state, ledger, result = self._state, self._context.ledger, self.poller.result
         state.held_round = max(state.held_round, self._spread.held_round)
+        if (
+            state.fence
+            and state.fence.highest_round is not None
+            and state.fence.roster_version < ledger.roster.version
+        ):
+            state.fence = Fence(state.fence.reason)
+            state.request_save()
         if result is None or ledger.round < result.committed_round:
+            return
+        if self._is_outdated(result):
+            self.is_polled = False
+            self.poller.ask_again()
+            self.changed.notify()
             return
         if not self.is_polled:
             if state.is_unused and has_bit(
@@ -95,7 +120,7 @@ class Recovery:
             state.is_unused = False
             # A stored H stands: the peer has not acted since, and a new H at each restart could keep it fenced.
             if state.fence and state.fence.highest_round is None:
-                state.fence = msgspec.structs.replace(state.fence, highest_round=result.highest_round)
+                state.fence = Fence(state.fence.reason, result.highest_round, result.roster_version)
             state.request_save()
             self.changed.notify()
         if (

@@ -4,7 +4,7 @@ from collections import deque
 
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
 
-_HEALTHY, _CONTRIBUTING, _PROMISED, _VOTED = (int(flag) for flag in Flag)
+_HEALTHY, _CONTRIBUTING, _PROMISED, _VOTED, _ = (int(flag) for flag in Flag)
 
 
 def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int, int]:

@@ -1,4 +1,7 @@
-"""The state file: this peer's promise, vote, fence and ledger, replaced atomically as one value."""
+"""The state file: this peer's promise, vote, fence and ledger, replaced atomically as one value.
+
+The roster is not in it. The log of roster changes has a file of its own, written only when it grows.
+"""
 
 import asyncio
 import logging
@@ -9,16 +12,18 @@ from hubfleet.consensus.paxos import Acceptor
 from hubfleet.context import PeerContext
 from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY, RoundStore
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.change import CommittedChange
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.ledger import Ledger, Snapshot
 from hubfleet.ledger.record import Commit
 from hubfleet.runtime.tasks import Signal
 from hubfleet.storage.disk import Disk
-from hubfleet.storage.durable import is_damage, replace_file, seal_value, unseal_value
+from hubfleet.storage.durable import CorruptionError, is_damage, replace_file, seal_value, unseal_value
 
 logger = logging.getLogger(__name__)
 
 STATE_PATH = "state"
+CHANGES_PATH = "changes"
 MAX_UNSAVED_COMMIT_COUNT = 4
 
 
@@ -28,6 +33,8 @@ class Fence(msgspec.Struct, frozen=True):
     reason: str
     highest_round: int | None = None
     """H, once a poll has shown it. The fence ends when the peer holds round H + 1."""
+    roster_version: int = 0
+    """The roster that the poll was counted against. H does not outlive it."""
 
 
 class State(msgspec.Struct, frozen=True):
@@ -71,6 +78,7 @@ class DurableState:
         self._requested_generation = 0
         self._saved_generation = 0
         self._is_fence_saved = False
+        self._saved_roster_version = context.roster.version
         self._requested = Signal()
         context.ledger_changed.subscribe(self._on_ledger_changed)
 
@@ -82,7 +90,7 @@ class DurableState:
             state = unseal_value(data, State)
             if (state.fleet_id, state.peer_id) != (self._fleet_id, context.peer_id):
                 raise ConfigurationError("the data directory belongs to another peer or another fleet")
-            ledger = Ledger.from_snapshot(state.snapshot, context.roster)
+            ledger = await self._load_ledger(state.snapshot)
         except FileNotFoundError:
             names = await disk.run(lambda: disk.list_directory("."))
             self.is_unused = UNUSED_MARKER in names and not {RECENT_DIRECTORY, ARCHIVE_DIRECTORY} & set(names)
@@ -95,11 +103,29 @@ class DurableState:
             self.set_fence(f"the state file is damaged: {error}")
             return True
         context.adopt(ledger)
-        self.acceptor, self.fence, self.is_unused = state.acceptor, state.fence, state.is_unused
+        self._saved_roster_version = context.roster.version
+        self.fence, self.is_unused = state.fence, state.is_unused
+        if state.acceptor.round > context.ledger.round:
+            self.acceptor = state.acceptor
         self.held_round = state.held_round
         if state.identity not in (None, identity):
             self.set_fence("the store is a restored copy")
         return state.identity != identity
+
+    async def _load_ledger(self, snapshot: Snapshot) -> Ledger:
+        """Raises CorruptionError or ValueError if snapshot, with the log of changes, is not a valid ledger."""
+        provisioned, disk = self._context.ledger, self._context.disk
+        body = snapshot.commit.to_commit().record.body
+        if body.round < provisioned.round:
+            return provisioned
+        if body.roster_digest == provisioned.roster.digest:
+            return provisioned.skip_to(snapshot)
+        try:
+            data = await disk.run(lambda: disk.read(CHANGES_PATH))
+        except FileNotFoundError:
+            raise CorruptionError("the log of roster changes is missing") from None
+        changes = unseal_value(data, tuple[CommittedChange, ...])
+        return provisioned.skip_to(snapshot, changes[provisioned.roster.version :])
 
     def set_fence(self, reason: str) -> None:
         logger.warning("fenced: %s", reason)
@@ -153,14 +179,14 @@ class DurableState:
                 await self._store.save_commit(commit)
                 self._unsaved_commits = [item for item in self._unsaved_commits if item is not commit]
         generation, fence = self._requested_generation, self.fence
-        snapshot = context.ledger.to_snapshot()
+        ledger = context.ledger
         state = State(
             self._fleet_id,
             context.peer_id,
             None,
             self.is_unused,
             fence,
-            snapshot,
+            ledger.to_snapshot(),
             self.acceptor,
             self.held_round,
         )
@@ -168,6 +194,10 @@ class DurableState:
         def build_content(identity: str) -> list[bytes]:
             return [seal_value(msgspec.structs.replace(state, identity=identity))]
 
+        if ledger.roster.version > self._saved_roster_version:
+            # The log comes first. A state that is older than the log ignores the newer entries.
+            await disk.run(lambda: replace_file(disk, CHANGES_PATH, lambda _: [seal_value(ledger.changes)]))
+            self._saved_roster_version = ledger.roster.version
         await disk.run(lambda: replace_file(disk, STATE_PATH, build_content))
         self._saved_generation, self.storage_error = generation, None
         self._is_fence_saved = (

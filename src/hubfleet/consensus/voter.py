@@ -52,9 +52,10 @@ class Voter:
     async def run(self) -> None:
         while True:
             pulse = self._follower.pulse
-            proposal = self._records.find_candidate(pulse.proposal if pulse else None)
-            if proposal:
-                self._spread.set_candidate(proposal)
+            candidate = self._records.find_candidate(pulse.candidate if pulse else None)
+            if candidate:
+                self._spread.set_candidate(candidate)
+            proposal = candidate if pulse and pulse.proposal else None
             if pulse and self._may_accept(pulse) and not self._has_promised(pulse):
                 await self._promise(pulse)
             elif pulse and proposal and self._may_vote(pulse, proposal) and not self._has_voted(pulse):
@@ -70,6 +71,11 @@ class Voter:
     def _may_vote(self, pulse: Pulse, proposal: EncodedRecord) -> bool:
         """Rule S3: the whole verified model is on this peer's own disk."""
         return self._may_accept(pulse) and self._store.has_model(proposal.round, proposal.body.model.sha256)
+
+    def _has_staged(self, pulse: Pulse) -> bool:
+        """The store keeps a candidate's model until its round is decided, also across a restart."""
+        record = self._records.find_candidate(pulse.staged)
+        return record is not None and self._store.has_model(record.round, record.body.model.sha256)
 
     def _has_promised(self, pulse: Pulse) -> bool:
         return (self._released.round, self._released.promised) == (pulse.round, pulse.ballot)
@@ -114,8 +120,8 @@ class Voter:
     def _on_pulse(self) -> None:
         pulse = self._follower.pulse
         assert pulse is not None
-        if pulse.proposal:
-            self._records.request_candidate(pulse.proposal)
+        if pulse.candidate:
+            self._records.request_candidate(pulse.candidate)
         last = self._last_report
         if last is None or (last.round, last.ballot) != (pulse.round, pulse.ballot):
             # One report can answer the roll call and carry the promise, if that is about to be given.
@@ -142,6 +148,7 @@ class Voter:
             | Flag.CONTRIBUTING * (is_healthy and self.is_contributing())
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(pulse))
+            | Flag.STAGED * (has_promised and self._has_staged(pulse))
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
         return Report(

@@ -18,14 +18,14 @@ CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may 
 
 def get_site_rank(roster: Roster, member: Member, round_number: int, present: int) -> int:
     """Return 0 for the importer of round_number. Peers that missed the roll call rank last."""
-    order = shuffle_peers(roster.by_site[member.site], round_number)
+    order = shuffle_peers({member.id, *roster.by_site.get(member.site, ())}, round_number)
     return sorted(order, key=lambda peer_id: not has_bit(present, peer_id)).index(member.id)
 
 
 class ImportPolicy:
     def __init__(self, roster: Roster, member: Member, record: EncodedRecord, is_catch_up: bool) -> None:
         self._roster = roster
-        self._site = member.site
+        self._site_peers = frozenset(roster.by_site.get(member.site, ()))
         rank = get_site_rank(roster, member, record.round, record.present)
         heartbeat_interval = roster.settings.heartbeat_interval
         self._step_seconds = (
@@ -39,15 +39,15 @@ class ImportPolicy:
 
     def note_progress(self, source: int, now: float) -> None:
         self._progress_time = now
-        if self._roster.by_id[source].site == self._site:
+        if source in self._site_peers:
             self._local_progress_time = now
 
     def split_sources(
         self, sources: dict[int, int], missing: int, avoided: Collection[int], now: float
     ) -> tuple[dict[int, int], dict[int, int]]:
         """Return the chunks to take from each neighbour in the site, and from each one outside it."""
-        by_id = self._roster.by_id
-        local = {peer_id: chunks for peer_id, chunks in sources.items() if by_id[peer_id].site == self._site}
+        by_id = self._roster.by_id  # A source may have been enrolled or removed since the download began.
+        local = {peer_id: chunks for peer_id, chunks in sources.items() if peer_id in self._site_peers}
         remote = {
             peer_id: chunks
             for peer_id, chunks in sources.items()
@@ -68,6 +68,7 @@ class ImportPolicy:
         remote = {
             peer_id: chunks & missing
             for peer_id, chunks in remote.items()
-            if by_id[peer_id].uplink_bytes_per_second >= minimum_rate and peer_id not in avoided
+            if peer_id not in avoided
+            and (peer_id not in by_id or by_id[peer_id].uplink_bytes_per_second >= minimum_rate)
         }
         return local, remote

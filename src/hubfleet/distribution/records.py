@@ -1,6 +1,7 @@
 """Spreads commits and proposed records: a peer announces what it has, and its neighbours pull it."""
 
 import asyncio
+import dataclasses
 import logging
 import math
 from collections.abc import Callable
@@ -10,11 +11,11 @@ import msgspec
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.import_policy import get_site_rank
+from hubfleet.distribution.ledger_transfer import LedgerTransfer
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
-from hubfleet.ledger.ledger import Ledger, Snapshot, StoredCommit
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, EncodedRecord, RoundNumber
-from hubfleet.ledger.settled import SettledKeys
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal
@@ -46,24 +47,14 @@ class GetRecord(Message, frozen=True):
     record_hash: Digest
 
 
-class GetLedger(Message, frozen=True):
-    known_round: RoundNumber
-
-
-class LedgerUpdate(Message, frozen=True):
-    """The next commit after known_round, or else a snapshot that skips to the latest."""
-
-    commit: StoredCommit | None = None
-    snapshot: Snapshot | None = None
-
-
 class RecordExchange:
     def __init__(self, context: PeerContext, links: Links, store: RoundStore) -> None:
         self.changed = Signal(context.ledger_changed)
         self._context = context
         self._links = links
         self._store = store
-        self._candidates: dict[bytes, tuple[EncodedRecord, SettledKeys]] = {}
+        self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
+        self._transfer = LedgerTransfer(context, store)
         self._requested_hash: bytes | None = None
         self._awaited_hash: bytes | None = None
         self._latest_rounds: dict[Channel, int] = {}
@@ -71,15 +62,14 @@ class RecordExchange:
         context.messenger.subscribe(Committed, self._on_committed)
         context.messenger.subscribe(HasRecord, self._on_has_record)
         context.messenger.serve(GetRecord, self._serve_record)
-        context.messenger.serve(GetLedger, self._serve_ledger)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         links.up_callbacks.append(self._on_link_up)
         links.down_callbacks.append(self._on_link_down)
 
     def find_candidate(self, record_hash: bytes | None) -> EncodedRecord | None:
         """Return the record with this hash if it is known and valid as the next record."""
-        entry = self._candidates.get(record_hash) if record_hash else None
-        return entry[0] if entry else None
+        ledger = self._candidates.get(record_hash) if record_hash else None
+        return ledger.record if ledger else None
 
     def request_candidate(self, record_hash: bytes | None) -> None:
         if record_hash != self._requested_hash:
@@ -88,9 +78,13 @@ class RecordExchange:
 
     def add_candidate(self, record: EncodedRecord) -> None:
         """Raises ValueError if record cannot be the next record. Every voter checks the ledger here."""
-        settled = self._context.ledger.validate(record)
+        context = self._context
+        context.verify_change(record.body.change)
+        ledger = context.ledger.advance(Commit(record, 0))
+        if ledger.roster.lineage != context.roster.lineage:
+            raise ValueError(f"the record of round {record.round} is that of a recovery, and takes no votes")
         self._candidates.pop(record.hash, None)
-        self._candidates[record.hash] = record, settled
+        self._candidates[record.hash] = ledger
         if len(self._candidates) > MAX_CANDIDATE_COUNT:
             del self._candidates[next(iter(self._candidates))]
         self._links.broadcast(HasRecord(record.hash))
@@ -99,8 +93,10 @@ class RecordExchange:
     def commit(self, record_hash: bytes, voters: int) -> None:
         """Adopt a known candidate if voters are a quorum."""
         roster = self._context.roster
-        if (entry := self._candidates.get(record_hash)) and roster.is_quorum(voters):
-            self._context.adopt(Ledger(Commit(entry[0], voters & roster.bitmap), entry[1], roster))
+        if (ledger := self._candidates.get(record_hash)) and roster.is_quorum(voters):
+            self._context.adopt(
+                dataclasses.replace(ledger, commit=Commit(ledger.record, voters & roster.bitmap))
+            )
 
     async def run(self) -> None:
         context = self._context
@@ -169,14 +165,7 @@ class RecordExchange:
     async def _fetch_ledger(self, source: Channel) -> None:
         context, ledger = self._context, self._context.ledger
         try:
-            update, _ = await source.call(
-                GetLedger(ledger.round), LedgerUpdate, context.settings.request_timeout
-            )
-            if update.snapshot:
-                context.adopt(Ledger.from_snapshot(update.snapshot, ledger.roster))
-            elif update.commit:
-                commit = update.commit.to_commit()
-                context.adopt(Ledger(commit, ledger.validate(commit.record), ledger.roster))
+            context.adopt(await self._transfer.fetch_ledger(source))
         finally:
             if context.ledger is ledger:
                 source.close()  # It announced a later round and did not deliver it.
@@ -186,14 +175,6 @@ class RecordExchange:
         if record is None:
             raise RefusedError("the record is not a candidate here")
         return record.data, b""
-
-    async def _serve_ledger(self, sender: int, request: GetLedger, payload: Buffer) -> Reply:
-        ledger = self._context.ledger
-        if ledger.round - request.known_round <= 2 and (
-            commit := self._store.find_cached_commit(request.known_round + 1)
-        ):
-            return LedgerUpdate(commit=StoredCommit.from_commit(commit)), b""
-        return LedgerUpdate(snapshot=ledger.to_snapshot()), b""
 
     def _build_announcement(self) -> Committed:
         commit = self._context.ledger.commit

@@ -134,10 +134,12 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     def list_epochs(self) -> tuple[Epoch, ...]:
         return self.epochs or (Epoch(0, self.id_count, self.settings.max_staleness),)
 
+    def get_version(self, round_number: int) -> int:
+        """Return the version of the roster that decided round_number."""
+        return bisect.bisect_right(self.list_epochs(), round_number, key=lambda epoch: epoch.first_round) - 1
+
     def get_epoch(self, round_number: int) -> Epoch:
-        """Return the epoch of the roster that decided round_number."""
-        epochs = self.list_epochs()
-        return epochs[bisect.bisect_right(epochs, round_number, key=lambda epoch: epoch.first_round) - 1]
+        return self.list_epochs()[self.get_version(round_number)]
 
     def get_electorate(self, round_number: int) -> int:
         """Return the bitmap of the peers that were enrolled when round_number was decided."""

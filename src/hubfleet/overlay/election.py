@@ -64,6 +64,7 @@ class Election:
     ) -> None:
         self.round = round_number
         self.attempt = attempt
+        self.roster = roster
         self.previous_hubs: Collection[int] = ()
         self.hubs: dict[int, int] = {}
         """The frequency of each hub, in rank order."""
@@ -71,7 +72,6 @@ class Election:
         self.cycle_count = 0
         self.beat = 0
         self._peer_id = peer_id
-        self._roster = roster
         self._seed = mix_seed(int.from_bytes(seed[:8], "little"), attempt)
         self._evidence_timeout = evidence_timeout
         self._beats: dict[int, int] = {}
@@ -104,7 +104,7 @@ class Election:
         candidates = [
             peer_id
             for peer_id in frequencies
-            if peer_id in self._roster.by_id and self._evidence_times.get(peer_id, now) >= oldest_time
+            if peer_id in self.roster.by_id and self._evidence_times.get(peer_id, now) >= oldest_time
         ]
         if self.is_filtered:
             candidates = [peer_id for peer_id in candidates if peer_id not in withdrawn] or candidates
@@ -127,11 +127,11 @@ class Election:
         """Fill hubs with the best candidates. The last round's hubs are chosen only if there is nobody else."""
         ranked = self._rank_peers(candidates, frequencies, is_filtered)
         eligible = (peer_id for peer_id in ranked if not is_filtered or peer_id not in self.previous_hubs)
-        return select_hubs(ranked, self._roster, select_hubs(eligible, self._roster, hubs))
+        return select_hubs(ranked, self.roster, select_hubs(eligible, self.roster, hubs))
 
     def _rank_peers(self, peer_ids: Iterable[int], frequencies: Counter[int], is_filtered: bool) -> list[int]:
         """Sort by eligibility, then link capacity, then frequency, then the seeded tie-break."""
-        well_connected = self._roster.well_connected if is_filtered else ()
+        well_connected = self.roster.well_connected if is_filtered else ()
         ineligible = self.previous_hubs if is_filtered else ()
 
         def get_rank(peer_id: int) -> tuple[bool, bool, int, int]:

@@ -109,7 +109,11 @@ class Elevator:
 
     def _on_ledger_changed(self) -> None:
         ledger = self._context.ledger
-        self._elections = {number: item for number, item in self._elections.items() if number > ledger.round}
+        self._elections = {
+            number: item
+            for number, item in self._elections.items()
+            if number > ledger.round and item.roster.version == ledger.roster.version
+        }
         self._set_previous_hubs(self.current, ledger.record.body.hubs)
 
     def _on_cache(self, channel: Channel, cache: Cache) -> None:

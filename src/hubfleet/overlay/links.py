@@ -4,9 +4,11 @@ Links are drawn from the roster, never from neighbours, so that the sides of a h
 """
 
 import asyncio
+import itertools
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Kind, Message, encode_header
 
@@ -15,6 +17,8 @@ DIALLED_SITE_LINK_COUNT = 2
 MAX_LINK_COUNT = 64
 REDRAW_HEARTBEATS = 60
 RANDOM_DRAW_ATTEMPTS = 16
+SEARCH_HEARTBEATS = 8
+SEARCH_WIDTH = 3
 
 
 class Link(Message, frozen=True):
@@ -33,7 +37,7 @@ class Links:
         self.down_callbacks: list[Callable[[Channel], None]] = []
         self.hears_quorum: Callable[[], bool] = lambda: True
         self._context = context
-        self._dialling: dict[int, None] = {}
+        self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self._changed = Signal()
         context.messenger.subscribe(Link, self._on_link)
@@ -53,9 +57,9 @@ class Links:
 
     async def run(self) -> None:
         context = self._context
-        redraw_time = get_time()
+        redraw_time = search_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
-        while True:
+        while not context.is_removed:
             self._check_links()
             for is_in_site, target_count in self._get_target_counts():
                 while len(self._list_dialled(is_in_site)) + self._count_dialling(is_in_site) < target_count:
@@ -66,13 +70,37 @@ class Links:
             if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
                 redraw_time = get_time()
                 self._start_dial(is_in_site=context.rng.random() < 0.25 or len(context.roster.by_site) == 1)
+            if (
+                context.roster.version
+                and get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval
+            ):
+                search_time = get_time()
+                self._dial_absent_peers()
             await self._changed.wait(context.heartbeat_interval / 2)
+
+    def _dial_absent_peers(self) -> None:
+        """A peer that missed roster changes may know no live address, so it must be found (promise P4).
+
+        Each peer of the last roll call looks for the absent peers that follow it in the roster.
+        """
+        context, present = self._context, self._context.ledger.record.present
+        if not has_bit(present, context.peer_id):
+            return
+        peer_ids = list(context.roster.by_id)
+        index = peer_ids.index(context.peer_id)
+        following = peer_ids[index + 1 :] + peer_ids[:index]
+        excluded = {*self._dialling, *self.get_peer_ids()}
+        absent = itertools.takewhile(lambda peer_id: not has_bit(present, peer_id), following)
+        candidates = [peer_id for peer_id in absent if peer_id not in excluded]
+        for peer_id in context.rng.sample(candidates, min(SEARCH_WIDTH, len(candidates))):
+            self._dialling[peer_id] = False
+            context.tasks.spawn(self._dial(peer_id))
 
     def _get_target_counts(self) -> list[tuple[bool, int]]:
         roster = self._context.roster
-        site_size = len(roster.by_site[self._context.member.site])
+        site_size = len(self._context.site_peer_ids)
         site_count = min(DIALLED_SITE_LINK_COUNT, site_size - 1)
-        remote_count = min(DIALLED_LINK_COUNT - site_count, len(roster.members) - site_size)
+        remote_count = min(DIALLED_LINK_COUNT - site_count, max(0, len(roster.members) - site_size))
         return [(True, DIALLED_LINK_COUNT - remote_count), (False, remote_count)]
 
     def _list_dialled(self, is_in_site: bool) -> list[Channel]:
@@ -83,7 +111,10 @@ class Links:
         ]
 
     def _count_dialling(self, is_in_site: bool) -> int:
-        return sum(self._context.is_in_site(peer_id) == is_in_site for peer_id in self._dialling)
+        return sum(
+            is_counted and self._context.is_in_site(peer_id) == is_in_site
+            for peer_id, is_counted in self._dialling.items()
+        )
 
     def _check_links(self) -> None:
         """Close silent links, keep the others alive, and retire duplicate and surplus ones."""
@@ -105,7 +136,7 @@ class Links:
         """Dial a random peer that is not yet a neighbour. Return False if none was found."""
         context, now = self._context, get_time()
         excluded = {context.peer_id, *self._dialling, *self.get_peer_ids()}
-        site = context.roster.by_site[context.member.site]
+        site = context.site_peer_ids
         if is_in_site:
             candidates = site
         elif 2 * len(site) > len(context.roster.members):
@@ -122,7 +153,7 @@ class Links:
         ]
         if candidates:
             peer_id = context.rng.choice(candidates)
-            self._dialling[peer_id] = None
+            self._dialling[peer_id] = True
             context.tasks.spawn(self._dial(peer_id))
         return bool(candidates)
 
@@ -133,8 +164,9 @@ class Links:
         except OSError:
             await asyncio.sleep(context.heartbeat_interval / 10)  # Bounds the rate of refused dials.
         else:
-            channel.send(Link())
-            self._add(channel, is_dialled=True)
+            if channel.is_open:
+                channel.send(Link())
+                self._add(channel, is_dialled=True)
         self._retry_times[peer_id] = get_time() + context.heartbeat_interval
         del self._dialling[peer_id]
         self._changed.notify()

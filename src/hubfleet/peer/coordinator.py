@@ -13,11 +13,14 @@ from hubfleet.ledger.record import UpdateKey
 from hubfleet.peer.collection import Collection, RoundContent
 from hubfleet.peer.hub_plan import HubPlan
 from hubfleet.peer.parts import Parts
+from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import RefusedError
 
 logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without a new vote, or without a finished sum, before resigning.
+CHANGE_DELAY_HEARTBEATS = 1.0  # A round with a roster change closes this long after the change arrived.
 
 
 class Outcome(enum.Enum):
@@ -45,6 +48,10 @@ class Coordinator:
         self._hub_plan = HubPlan(parts, self._roll_call, previous)
         self._collection = Collection(parts, self._roll_call, self._hub_plan, self._changed)
         self._proposal: bytes | None = None
+        self._staging: Staging | None = None
+        self._staged: bytes | None = None
+        self._change_deadline = math.inf
+        self._is_running = True
         self._voter_entries: set[int] = set()
         self._pulse: Pulse | None = None
         self._pulse_time = -math.inf
@@ -75,6 +82,8 @@ class Coordinator:
             return outcome
         finally:
             self._collection.cancel()
+            self._is_running = False
+            self._changed.notify()
 
     def on_report(self, report: Report) -> None:
         if report.ballot != self._ballot:
@@ -85,6 +94,8 @@ class Coordinator:
         self._collection.on_report(report)
         self._archived_rounds.update(report.archived_rounds)
         self.notice_times.update(dict.fromkeys(report.notices, now))
+        if self._staging and self._staging.add_entries(report.entries):
+            self._progress_time = now
         if report.higher_ballot:
             self._is_outbid = True
             self.highest_ballot_number = max(self.highest_ballot_number, report.higher_ballot[0])
@@ -98,6 +109,35 @@ class Coordinator:
 
     def on_submit(self, request: Submit) -> list[UpdateKey]:
         return self._collection.on_submit(request)
+
+    async def on_change(self, request: ProposeChange) -> int:
+        """Return the number of live voters in the new roster, and accept the change if they are a quorum."""
+        context, ledger = self._context, self._ledger
+        try:
+            context.verify_change(request.change)
+            roster = ledger.build_roster(request.change)
+        except ValueError as error:
+            raise RefusedError(str(error)) from error
+        if request.round != ledger.round + 1 or roster.lineage != ledger.roster.lineage:
+            raise RefusedError(f"the change cannot be proposed in round {ledger.round + 1}")
+        staging = Staging(request.change, ledger.roster, roster, self._roll_call)
+        await self._changed.wait_until(
+            lambda: staging.has_live_quorum(get_time()) or not self._is_running, context.heartbeat_interval
+        )
+        live_count = staging.get_live(get_time()).bit_count()
+        if live_count < roster.quorum_size:
+            if not (self._hub_plan.is_roll_call_over() and self._has_quorum()):
+                raise RefusedError("the roll call is not over")
+        elif self._staging and self._staging.change != request.change:
+            raise RefusedError("another change is being committed")
+        elif not self._staging and not request.is_probe:
+            if self._proposal or not self._is_running:
+                raise RefusedError(f"round {request.round} is already being decided")
+            self._staging = staging
+            self._change_deadline = get_time() + CHANGE_DELAY_HEARTBEATS * context.heartbeat_interval
+            self._pulse_time = -math.inf  # The next pulse tells the relays of the earlier deadline.
+            self._changed.notify()
+        return live_count
 
     def _has_quorum(self) -> bool:
         return self._ledger.roster.is_quorum(self._roll_call.get_promised(get_time()))
@@ -116,19 +156,22 @@ class Coordinator:
             now - self._quorum_time > follower.timeout
             or not self._parts.recovery.is_voter
             or self._is_stalled()
-            or (self._proposal is None and self._hub_plan.is_too_slow())
+            or (self._proposal is None and self._staged is None and self._hub_plan.is_too_slow())
         ):
             logger.info("resigning as coordinator of round %d", self._ledger.round + 1)
             return Outcome.RESIGNED
         return None
 
-    def _is_stalled(self) -> bool:
-        """The hard deadline for combining, and for each further vote."""
+    def _get_stall_timeout(self) -> float:
         link_seconds = (
             self._ledger.record.body.model.size / self._ledger.roster.slowest_uplink_bytes_per_second
         )
-        timeout = STALL_TIMEOUT_FACTOR * self._parts.follower.timeout + link_seconds
-        return get_time() > (self._progress_time if self._proposal else self._collection.deadline) + timeout
+        return STALL_TIMEOUT_FACTOR * self._parts.follower.timeout + link_seconds
+
+    def _is_stalled(self) -> bool:
+        """The hard deadline for combining, and for each further vote."""
+        since = self._progress_time if self._proposal else self._collection.deadline
+        return not self._staged and get_time() > since + self._get_stall_timeout()
 
     def _advance(self) -> None:
         if self._proposal or not self._promises.has_quorum:
@@ -140,10 +183,28 @@ class Coordinator:
         elif collection.content:
             self._propose(collection.content)
         else:
+            collection.deadline = min(collection.deadline, self._change_deadline)
             collection.advance()
 
     def _propose(self, content: RoundContent) -> None:
+        """Propose the round's record, after staging it if it changes the membership (rule S1)."""
+        staging, now = self._staging, get_time()
+        is_stalled = self._staged is not None and now - self._progress_time > self._get_stall_timeout()
+        if staging and (is_stalled or not staging.has_live_quorum(now)):
+            logger.warning("proposing round %d without its roster change", self._ledger.round + 1)
+            staging = self._staging = self._staged = None
+        if staging is None or not staging.is_needed:
+            self._proposal = self._add_candidate(content)
+        elif self._staged is None:
+            self._staged = self._add_candidate(content)
+        elif staging.is_staged(now):
+            self._proposal, self._staged, self._progress_time = self._staged, None, now
+
+    def _add_candidate(self, content: RoundContent) -> bytes:
+        """Build the round's record, start its spread, and return its hash."""
         parts, ledger = self._parts, self._ledger
+        if self._staging and self._staging.is_needed:
+            self._archived_rounds.clear()  # The confirmations may come from peers that the change removes.
         archived_round_count = ledger.record.body.archived_round_count
         while archived_round_count in self._archived_rounds:
             archived_round_count += 1
@@ -157,18 +218,21 @@ class Coordinator:
             present=self._roll_call.get_healthy(get_time()) & ledger.roster.bitmap,
             promised=self._promises.promised & ledger.roster.bitmap,
             archived_round_count=archived_round_count,
+            change=self._staging.change if self._staging else None,
         )
         parts.records.add_candidate(record)
         parts.spread.set_candidate(record, content.model)
-        self._proposal, self._progress_time = record.hash, get_time()
+        self._progress_time = get_time()
+        return record.hash
 
     def _send_pulse(self, is_resigning: bool = False) -> None:
         now, last = get_time(), self._pulse
         has_quorum = self._has_quorum()
-        is_unchanged = last and (last.has_quorum, last.plan_id, last.proposal) == (
+        is_unchanged = last and (last.has_quorum, last.plan_id, last.proposal, last.staged) == (
             has_quorum,
             self._collection.plan_id,
             self._proposal,
+            self._staged,
         )
         if (
             is_unchanged
@@ -194,5 +258,6 @@ class Coordinator:
             else 0,
             proposal=self._proposal,
             is_resigning=is_resigning,
+            staged=self._staged,
         )
         self._parts.follower.send_pulse(self._pulse)

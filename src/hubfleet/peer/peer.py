@@ -1,17 +1,20 @@
 """One peer: runs its parts, and is the interface for the API, the trainer and the simulator."""
 
-import asyncio
 import random
 from collections.abc import Callable, Iterable, Mapping
 from typing import Literal
 
+import msgspec
+
 from hubfleet.aggregation.inbox import Purpose
 from hubfleet.context import PeerContext
-from hubfleet.errors import NotFoundError, UnavailableError
+from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, compute_weight
 from hubfleet.model.layout import Layout
+from hubfleet.peer.changes import Changes
 from hubfleet.peer.parts import Parts
 from hubfleet.peer.round_driver import RoundDriver
 from hubfleet.peer.startup import open_store
@@ -49,9 +52,11 @@ class Peer:
         self.layout = Layout(genesis.model_header)
         self._read_initial_model = read_initial_model
         self._network = network
+        self._genesis = genesis
         self._context = context = PeerContext(peer_id, genesis, network, disk, rng, keyring)
         self.parts = parts = Parts(context, self.layout, genesis.fleet_id)
         self.driver = RoundDriver(parts)
+        self.changes = Changes(parts)
         self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.routes, parts.history)
         self.on_acknowledged: Callable[[str, float], None] = lambda update_id, submit_time: None
         self._is_started = False
@@ -80,8 +85,12 @@ class Peer:
             context.tasks.spawn(part.run())
         self._is_started = True
         self._changed.notify()
-        await asyncio.sleep(2 * context.settings.failure_timeout)
-        self._has_given_up_polling = not parts.recovery.is_polled
+        recovery = parts.recovery
+        while await recovery.changed.wait_until(
+            lambda: recovery.is_polled, 2 * context.settings.failure_timeout
+        ):
+            await recovery.changed.wait_until(lambda: not recovery.is_polled)
+        self._has_given_up_polling = True
         self._changed.notify()
 
     def _get_reported(self) -> Commit | None:
@@ -150,6 +159,9 @@ class Peer:
             peer_count=len(context.roster.members),
             quorum_size=context.roster.quorum_size,
             heard_peer_count=max(heard_counts),
+            roster_version=context.roster.version,
+            membership="member" if context.is_enrolled else "removed" if context.is_removed else "joining",
+            denial_reason=context.messenger.admission.denial_reason,
         )
 
     def get_overlay(self) -> OverlayView:
@@ -202,6 +214,9 @@ class Peer:
                 for update in commit.record.updates
             ],
             rejected=[RejectedUpdate(rejection.update.id, rejection.reason) for rejection in body.rejections],
+            roster_version=roster.get_version(body.round),
+            peer_count=roster.get_electorate(body.round).bit_count(),
+            max_staleness=roster.get_epoch(body.round).max_staleness,
         )
 
     async def get_model(self, round_number: int) -> Buffer:
@@ -230,12 +245,23 @@ class Peer:
         Raises InvalidUpdateError, ConflictError or UnavailableError.
         """
         submit_time = get_time()
+        if self._context.is_removed:
+            raise InvalidUpdateError("this peer was removed from the roster")
         await self._wait_for_ledger()
         if base_round > self._context.ledger.round and not self._hears_quorum():
             raise UnavailableError(f"the peer hears no quorum, and does not know round {base_round}")
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
         self.on_acknowledged(update_id, submit_time)
         return update_id
+
+    async def get_ledger(self) -> Ledger:
+        """Return the ledger once it is current, or no quorum has answered. Raises UnavailableError."""
+        await self._wait_for_ledger()
+        return self._context.ledger
+
+    async def get_genesis(self) -> Genesis:
+        """Return the fleet's genesis, with the current ledger as its checkpoint. Raises UnavailableError."""
+        return msgspec.structs.replace(self._genesis, checkpoint=(await self.get_ledger()).to_checkpoint())
 
     async def get_update(self, update_id: str) -> UpdateView:
         """Raises NotFoundError or UnavailableError."""

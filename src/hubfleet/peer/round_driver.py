@@ -9,6 +9,7 @@ from hubfleet.consensus.messages import Pulse, Report
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.coordinator import Coordinator, Outcome
 from hubfleet.peer.parts import Parts
+from hubfleet.peer.staging import ProposeChange
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
@@ -34,6 +35,7 @@ class RoundDriver:
         parts.follower.pulsed.subscribe(self._on_pulse)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.serve(Submit, self._serve_submit)
+        context.messenger.serve(ProposeChange, self._serve_change)
 
     @property
     def coordinator(self) -> Coordinator | None:
@@ -115,7 +117,7 @@ class RoundDriver:
         pulse = follower.pulse
         assert pulse is not None
         self._led_attempt = self._parts.elevator.current.attempt
-        if pulse.proposal:
+        if pulse.candidate:
             self._parts.board.publish(None)
         elif pulse.plan_id:
             plan = Plan(pulse.round, pulse.coordinator, pulse.hubs, pulse.shares, pulse.plan_id)
@@ -135,6 +137,12 @@ class RoundDriver:
             self._coordinator.on_report(report)
 
     async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
+        return self._require_coordinator().on_submit(request), b""
+
+    async def _serve_change(self, sender: int, request: ProposeChange, payload: Buffer) -> Reply:
+        return await self._require_coordinator().on_change(request), b""
+
+    def _require_coordinator(self) -> Coordinator:
         if self._coordinator is None:
             raise RefusedError("this peer is not the coordinator")
-        return self._coordinator.on_submit(request), b""
+        return self._coordinator

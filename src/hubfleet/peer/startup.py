@@ -82,5 +82,7 @@ async def _replay_records(parts: Parts) -> None:
     context = parts.context
     while commit := await parts.store.read_commit(context.ledger.round + 1):
         context.adopt(context.ledger.advance(commit))
+        if context.ledger.round < commit.round:
+            break
     if voted_record := parts.state.acceptor.voted_record:
         parts.records.add_candidate(EncodedRecord.decode(voted_record))

@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from hubfleet.ledger.roster import Settings
+
 
 class StatusView(msgspec.Struct, frozen=True):
     peer: str
@@ -24,6 +26,11 @@ class StatusView(msgspec.Struct, frozen=True):
     quorum_size: int
     heard_peer_count: int
     """Peers that recently answered the coordinator which this peer follows."""
+    roster_version: int = 0
+    membership: Literal["joining", "member", "removed"] = "member"
+    """What this peer's own roster says of it."""
+    denial_reason: str | None = None
+    """Why another peer has recently locked this one out. A removed peer may never see its removal."""
 
 
 class HubFrequency(msgspec.Struct, frozen=True):
@@ -59,6 +66,10 @@ class RoundView(msgspec.Struct, frozen=True):
     metrics: dict[str, float]
     updates: list[IncludedUpdate]
     rejected: list[RejectedUpdate]
+    roster_version: int | None = None
+    """This and the next two fields describe the roster that decided the round."""
+    peer_count: int | None = None
+    max_staleness: int | None = None
 
 
 class UpdateView(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -67,6 +78,33 @@ class UpdateView(msgspec.Struct, frozen=True, omit_defaults=True):
     round: int | None = None
     reason: str | None = None
     holders: list[str] | None = None
+
+
+class MemberView(msgspec.Struct, frozen=True):
+    name: str
+    site: str
+    address: str
+    peer_id: int
+    uplink_mbit: float | None
+    downlink_mbit: float | None
+    batch_bits: int
+    is_present: bool
+    """The peer answered the roll call of the latest round."""
+
+
+class RosterView(msgspec.Struct, frozen=True):
+    round: int
+    roster_version: int
+    quorum_size: int
+    settings: Settings
+    members: list[MemberView]
+
+
+class ChangeView(msgspec.Struct, frozen=True, omit_defaults=True):
+    state: Literal["committed", "pending"]
+    round: int | None = None
+    """The round whose record holds the change."""
+    waiting_for: str | None = None
 
 
 class TrafficView(msgspec.Struct, frozen=True):

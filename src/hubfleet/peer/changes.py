@@ -1,0 +1,185 @@
+"""Takes an operator's signed change to the coordinator, and tells what became of it.
+
+A peer offers a change only while a client keeps asking about it. The outcome follows from the ledger alone, so
+the client can ask again, through any peer.
+"""
+
+import math
+from dataclasses import dataclass
+
+from hubfleet.consensus.messages import Pulse
+from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.change import Change, SignedChange
+from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
+from hubfleet.ledger.roster import Roster
+from hubfleet.peer.hand_over import HandOver
+from hubfleet.peer.parts import Parts
+from hubfleet.peer.staging import ProposeChange
+from hubfleet.peer.views import ChangeView
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import RefusedError
+
+RETRY_HEARTBEATS = 0.5
+
+
+@dataclass
+class _Attempt:
+    signed: SignedChange
+    waiting_for: str = "the coordinator"
+    offered_round: int = -1
+    """The latest round whose coordinator may have accepted the change."""
+    hand_over_time: float = -math.inf
+    expiry_time: float = -math.inf
+    is_running: bool = False
+    refusal: ChangeRefusedError | None = None
+
+
+class Changes:
+    def __init__(self, parts: Parts) -> None:
+        self._parts = parts
+        self._context = context = parts.context
+        self._hand_over = HandOver(parts)
+        self._attempts: dict[SignedChange, _Attempt] = {}
+        self._changed = Signal(context.ledger_changed, parts.follower.pulsed)
+        self._ended = Signal(context.ledger_changed)
+        context.roster_changed.subscribe(self._attempts.clear)
+
+    async def submit(self, signed: SignedChange, timeout: float, skips_hand_over: bool = False) -> ChangeView:
+        """Offer signed for up to timeout seconds. Raises InvalidSignatureError or ChangeRefusedError.
+
+        A change that is already committed is reported as such, and has no second effect.
+        """
+        context = self._context
+        try:
+            context.verify_change(signed)
+        except ValueError as error:
+            raise InvalidSignatureError(str(error)) from None
+        try:
+            change = signed.decode()
+        except ValueError as error:
+            raise ChangeRefusedError(f"the change is malformed: {error}") from None
+        if change.lineage:
+            raise ChangeRefusedError("only a recovery can set the lineage")
+        if not self._is_decided(change):
+            attempt = self._attempts.setdefault(signed, _Attempt(signed))
+            attempt.expiry_time = get_time() + timeout + context.settings.request_timeout
+            if not attempt.is_running and not attempt.refusal:
+                attempt.is_running = True
+                context.tasks.spawn(self._run_attempt(change, attempt, skips_hand_over))
+            await self._ended.wait_until(lambda: self._is_decided(change) or attempt.refusal, timeout)
+            if not self._is_decided(change):
+                if refusal := attempt.refusal:
+                    self._attempts.pop(signed, None)
+                    raise refusal
+                return ChangeView("pending", waiting_for=attempt.waiting_for)
+        return ChangeView("committed", self._find_round(signed, change))
+
+    def _is_decided(self, change: Change) -> bool:
+        ledger = self._context.ledger
+        return ledger.roster.version > change.base_version or ledger.round >= change.last_round
+
+    def _find_round(self, signed: SignedChange, change: Change) -> int:
+        """Return the round that committed a decided change. Raises ChangeRefusedError if none did."""
+        changes = self._context.ledger.changes
+        if len(changes) <= change.base_version:
+            raise ChangeRefusedError(f"the change expired with round {change.last_round}, uncommitted")
+        entry = changes[change.base_version]
+        if entry.signed.data != signed.data:
+            raise ChangeRefusedError(
+                f"the change was signed for roster version {change.base_version}, "
+                f"and another change replaced that version in round {entry.round}"
+            )
+        return entry.round
+
+    async def _run_attempt(self, change: Change, attempt: _Attempt, skips_hand_over: bool) -> None:
+        try:
+            await self._offer(change, attempt, skips_hand_over)
+        except ChangeRefusedError as error:
+            attempt.refusal = error
+        attempt.is_running = False
+        self._ended.notify()
+
+    async def _offer(self, change: Change, attempt: _Attempt, skips_hand_over: bool) -> None:
+        context = self._context
+        while not self._is_decided(change) and get_time() < attempt.expiry_time:
+            pulse = self._find_pulse()
+            if context.roster.version < change.base_version or not self._parts.recovery.is_polled:
+                attempt.waiting_for = self._explain_stall("this peer to catch up")
+            elif roster := self._build_roster(attempt.signed):
+                if pulse is None:
+                    attempt.waiting_for = self._explain_stall(
+                        f"a coordinator with a quorum of {context.roster.quorum_size} peers"
+                    )
+                else:
+                    await self._offer_once(pulse, roster, attempt, skips_hand_over)
+            ballot = pulse and pulse.ballot
+            await self._changed.wait_until(
+                lambda: (found := self._find_pulse()) and found.ballot != ballot,  # noqa: B023
+                RETRY_HEARTBEATS * context.heartbeat_interval,
+            )
+
+    def _find_pulse(self) -> Pulse | None:
+        follower = self._parts.follower
+        return follower.pulse if follower.is_live and follower.pulse and follower.pulse.has_quorum else None
+
+    def _explain_stall(self, cause: str) -> str:
+        reason = self._context.messenger.admission.denial_reason
+        return f"{cause}; it is locked out ({reason}), so ask another peer" if reason else cause
+
+    def _build_roster(self, signed: SignedChange) -> Roster:
+        try:
+            return self._context.ledger.build_roster(signed)
+        except ValueError as error:
+            raise ChangeRefusedError(str(error)) from None
+
+    async def _offer_once(
+        self, pulse: Pulse, roster: Roster, attempt: _Attempt, skips_hand_over: bool
+    ) -> None:
+        context = self._context
+        leaving = list_bits(context.roster.bitmap & ~roster.bitmap)
+        is_handed_over = get_time() - attempt.hand_over_time < 2 * context.settings.failure_timeout
+        if leaving and not skips_hand_over and not is_handed_over:
+            if not await self._call_coordinator(pulse, roster, attempt, is_probe=True):
+                return
+            attempt.waiting_for = "the leaving peers to hand over their saved rounds"
+            if round_count := await self._hand_over.request(attempt.signed, leaving):
+                attempt.waiting_for += f": {round_count} left"
+                return
+            attempt.hand_over_time = get_time()
+        if await self._call_coordinator(pulse, roster, attempt, is_probe=False):
+            step = "close"
+            if (latest := self._find_pulse()) and latest.candidate:
+                step = "get its votes" if latest.proposal else "reach a majority of the new roster"
+            attempt.waiting_for = f"round {pulse.round} to {step}"
+
+    async def _call_coordinator(
+        self, pulse: Pulse, roster: Roster, attempt: _Attempt, is_probe: bool
+    ) -> bool:
+        """Return whether the coordinator takes the change. Raises ChangeRefusedError without a live majority."""
+        context, earlier_round = self._context, attempt.offered_round
+        if not is_probe:
+            attempt.offered_round = pulse.round
+        request = ProposeChange(pulse.round, attempt.signed, is_probe)
+        try:
+            live_count, _ = await context.messenger.call(pulse.coordinator, request, int, may_detour=True)
+        except OSError as error:
+            attempt.waiting_for = f"coordinator {context.roster.get_name(pulse.coordinator)}: {error}"
+            if isinstance(error, RefusedError):
+                attempt.offered_round = earlier_round
+            return False
+        if live_count >= roster.quorum_size:
+            return True
+        attempt.offered_round = earlier_round
+        if earlier_round >= pulse.round:
+            attempt.waiting_for = f"round {pulse.round}, whose coordinator may already have the change"
+            return False
+        has_removals = bool(context.roster.bitmap & ~roster.bitmap)
+        message = (
+            f"the new roster would have no live majority: {live_count} of its {len(roster.members)} "
+            f"members can vote now, and it needs {roster.quorum_size}"
+        )
+        if roster.id_count > context.roster.id_count:
+            message += "; a new member cannot vote before it is enrolled and started"
+            if (addable_count := 2 * live_count - 1 - len(context.roster.members)) > 0 and not has_removals:
+                message += f", so add at most {addable_count} at once"
+        raise ChangeRefusedError(message)

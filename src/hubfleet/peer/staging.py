@@ -1,0 +1,50 @@
+"""A roster change at the coordinator of one ballot (rule S1). No I/O: time is an argument.
+
+The old roster alone decides a change. Before a record that changes the membership is proposed, it is
+staged: a majority of the new roster stores the parent record and the candidate model. Otherwise the new
+roster could be bound to a round that none of its live members holds.
+"""
+
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
+from hubfleet.consensus.roll_call import RollCall
+from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.record import RoundNumber
+from hubfleet.ledger.roster import Roster
+from hubfleet.transport.channel import Message
+
+
+class ProposeChange(Message, frozen=True):
+    """Answered with the number of live voters in the new roster. With a quorum, the change is accepted."""
+
+    round: RoundNumber
+    change: SignedChange
+    is_probe: bool = False
+    """Only count, and accept nothing."""
+
+
+class Staging:
+    def __init__(self, change: SignedChange, old_roster: Roster, roster: Roster, roll_call: RollCall) -> None:
+        """roster results from applying change to old_roster."""
+        self.change = change
+        self.is_needed = roster.bitmap != old_roster.bitmap
+        """Without a change of membership, the voters are a majority of the new roster themselves."""
+        self._roster = roster
+        self._roll_call = roll_call
+        self._holders = 0
+
+    def add_entries(self, entries: tuple[int, ...]) -> bool:
+        """Take in a report's entries, and return whether they show a new holder."""
+        known = self._holders
+        self._holders |= make_bitmap(entry >> FLAG_BIT_COUNT for entry in entries if entry & Flag.STAGED)
+        return self._holders != known
+
+    def get_live(self, now: float) -> int:
+        """Return the bitmap of the members of the new roster that could vote now."""
+        return self._roll_call.get_promised(now) & self._roll_call.get_healthy(now) & self._roster.bitmap
+
+    def has_live_quorum(self, now: float) -> bool:
+        return self._roster.is_quorum(self.get_live(now))
+
+    def is_staged(self, now: float) -> bool:
+        return self._roster.is_quorum(self._holders & self.get_live(now))
