@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import logging
+import math
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from http import HTTPStatus
@@ -13,9 +14,16 @@ from aiohttp.typedefs import Handler, Middleware
 from hubfleet.api.routes import PUBLIC_PATHS, create_json_response
 from hubfleet.api.schema import ErrorBody, UnauthorizedError
 from hubfleet.errors import HubfleetError
+from hubfleet.runtime.rate_limit import RateLimiter
+from hubfleet.runtime.tasks import get_time
 
 MAX_CONNECTIONS = 512
 IDLE_TIMEOUT_SECONDS = 75.0
+FIRST_REQUEST_TIMEOUT_SECONDS = 30.0
+REQUESTS_PER_SECOND = 1000
+ANONYMOUS_REQUESTS_PER_SECOND = 200
+"""For all requests without the token together. Each limit allows a burst of one second's requests."""
+MAX_DELAY_SECONDS = 2.0
 _SHUTDOWN_TIMEOUT_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
@@ -24,7 +32,7 @@ logger = logging.getLogger(__name__)
 @asynccontextmanager
 async def serve_api(routes: Iterable[web.RouteDef], token: str, host: str, port: int) -> AsyncIterator[int]:
     """Serve routes until the context exits, and yield the bound port. Raises OSError if binding fails."""
-    application = web.Application(middlewares=[_convert_errors, _create_token_check(token)])
+    application = web.Application(middlewares=[_convert_errors, _create_access_check(token)])
     application.add_routes(routes)
     runner = web.AppRunner(application, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
     await runner.setup()
@@ -52,12 +60,30 @@ class _Connection(web.RequestHandler):
             access_log=None,  # type: ignore[arg-type]
             auto_decompress=False,
         )
-        self._is_over_limit = len(manager.connections) >= MAX_CONNECTIONS
+        self.is_authenticated = False
+        self._server = manager
+        self._first_request_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        if self._is_over_limit:
-            self.force_close()
+        loop = asyncio.get_running_loop()
+        self._first_request_timer = loop.call_later(FIRST_REQUEST_TIMEOUT_SECONDS, self.force_close)
+        connections = [item for item in self._server.connections if item.transport]
+        if len(connections) > MAX_CONNECTIONS:
+            # The oldest connection without the token makes room, and that may be this one.
+            anonymous = (
+                item for item in connections if isinstance(item, _Connection) and not item.is_authenticated
+            )
+            next(anonymous).force_close()
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self.cancel_first_request_timer()
+        super().connection_lost(exc)
+
+    def cancel_first_request_timer(self) -> None:
+        if self._first_request_timer:
+            self._first_request_timer.cancel()
+            self._first_request_timer = None
 
     def handle_error(
         self,
@@ -104,17 +130,39 @@ async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamR
         return _create_error_response(error.http_status, str(error), error.code)
 
 
-def _create_token_check(token: str) -> Middleware:
+def _create_access_check(token: str) -> Middleware:
+    """A request past its rate limit is delayed, so that a client that polls in a loop sees no error."""
     expected_token = token.encode()
+    limiters = {
+        True: RateLimiter(REQUESTS_PER_SECOND, REQUESTS_PER_SECOND),
+        False: RateLimiter(ANONYMOUS_REQUESTS_PER_SECOND, ANONYMOUS_REQUESTS_PER_SECOND),
+    }
 
     @web.middleware
-    async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
+    async def check_access(request: web.Request, handler: Handler) -> web.StreamResponse:
+        scheme, _, given_token = request.headers.get("Authorization", "").partition(" ")
+        is_valid = hmac.compare_digest(given_token.encode(errors="surrogateescape"), expected_token)
+        has_token = is_valid and scheme.lower() == "bearer"
+        connection = request.protocol
+        assert isinstance(connection, _Connection)
+        connection.cancel_first_request_timer()
+        connection.is_authenticated |= has_token
+
+        limiter, now = limiters[has_token], get_time()
+        if (delay := limiter.get_delay(None, now)) > MAX_DELAY_SECONDS:
+            response = _create_error_response(
+                HTTPStatus.TOO_MANY_REQUESTS, "the request rate exceeds the limit"
+            )
+            response.headers["Retry-After"] = str(math.ceil(delay))
+            response.force_close()
+            return response
+        limiter.record_event(None, now)
+        if delay:
+            await asyncio.sleep(delay)
+
         resource = request.match_info.route.resource
-        if resource is not None and resource.canonical not in PUBLIC_PATHS:
-            scheme, _, given_token = request.headers.get("Authorization", "").partition(" ")
-            is_valid = hmac.compare_digest(given_token.encode(errors="surrogateescape"), expected_token)
-            if not is_valid or scheme.lower() != "bearer":
-                raise UnauthorizedError("send the peer's api.token as 'Authorization: Bearer TOKEN'")
+        if resource is not None and resource.canonical not in PUBLIC_PATHS and not has_token:
+            raise UnauthorizedError("send the peer's api.token as 'Authorization: Bearer TOKEN'")
         return await handler(request)
 
-    return check_token
+    return check_access

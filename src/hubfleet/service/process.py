@@ -11,13 +11,16 @@ from typing import Any, Protocol
 
 import uvloop
 
+from hubfleet.api.certificate_routes import CertificateRoutes
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.api.routes import Routes
 from hubfleet.api.server import serve_api
 from hubfleet.errors import ConfigurationError
 from hubfleet.peer.peer import Peer
+from hubfleet.provisioning.key_store import open_keyring
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.service.certificates import CertificateService
 from hubfleet.service.latency import LatencyTracker, TimedPeer
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit, tune_allocator
 from hubfleet.service.logs import configure_logging
@@ -72,7 +75,7 @@ async def _serve_peer(
     trainer_settings: Mapping[str, Any],
     observer: PeerObserver | None,
 ) -> None:
-    config = directory.config
+    config, keyring = directory.config, open_keyring(directory)
     async with AsyncExitStack() as resources:
         disk = LocalDisk(directory.data_path)
         resources.callback(disk.close)
@@ -87,8 +90,11 @@ async def _serve_peer(
             network,
             disk,
             random.Random(),
-            directory.read_keyring(),
+            keyring,
         )
+        context = peer.parts.context
+        network.on_accept = context.messenger.get_channel
+        certificates = CertificateService(context, directory, keyring, network)
         runner = None
         if trainer_spec is not None:
             on_submit = observer.on_submit if observer else None
@@ -102,13 +108,15 @@ async def _serve_peer(
         metrics = PeerMetrics(peer, get_trainer_error)
         peer.latency_tracker = LatencyTracker(peer, metrics)
         routes = Routes(peer, disk, get_trainer_error, metrics.registry).list_definitions()
+        routes += CertificateRoutes(context).list_definitions()
+        metrics.registry.register(certificates)
         token = directory.read_token()
         with _explain_bind_error("api_address", config.api_address):
             await resources.enter_async_context(serve_api(routes, token, *parse_address(config.api_address)))
         logger.info(
             "started", extra={"listen_address": config.listen_address, "api_address": config.api_address}
         )
-        coroutines = [peer.run(), peer.latency_tracker.run()]
+        coroutines = [peer.run(), peer.latency_tracker.run(), certificates.run()]
         if runner:
             coroutines.append(runner.run())
         if observer:

@@ -35,6 +35,7 @@ class Denied(Message, frozen=True):
     """The last message to a peer that is locked out, so that its operator learns the cause."""
 
     reason: Annotated[str, msgspec.Meta(max_length=200)]
+    key_generation: int
 
 
 class Admission:
@@ -45,6 +46,8 @@ class Admission:
         """Takes a certificate's peer id and key generation. It is called for every frame."""
         self.on_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
         """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
+        self.key_generation = 0
+        """That of this peer's current certificate."""
         self.denied_connection_count = 0
         self.rate_limited_message_count = 0
         self._tasks = tasks
@@ -75,15 +78,16 @@ class Admission:
 
     def check_channel(self, channel: Channel) -> bool:
         """Return whether the other end is a member. Otherwise the channel closes, at once if it is DENIED."""
-        access = self.get_access(channel.peer_id, getattr(channel.connection, "key_generation", 0))
+        key_generation = getattr(channel.connection, "key_generation", 0)
+        access = self.get_access(channel.peer_id, key_generation)
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open
         if access is Access.DENIED:
             self.denied_connection_count += 1
             if self._get_address(channel.peer_id) is None:
-                channel.send(Denied("this peer was removed from the roster"))
+                channel.send(Denied("this peer was removed from the roster", key_generation))
             else:
-                channel.send(Denied("this peer's certificate was superseded by a later one"))
+                channel.send(Denied("this peer's certificate was superseded by a later one", key_generation))
             channel.close()
         elif self._unknown_channel is None and self.on_unknown_peer:
             self._unknown_channel = channel
@@ -105,7 +109,8 @@ class Admission:
         return is_admitted
 
     def on_denied(self, channel: Channel, message: Denied) -> None:
-        if self.denial_reason is None:
+        """A connection from before a renewal is denied too, which says nothing about the new certificate."""
+        if self.denial_reason is None and message.key_generation >= self.key_generation:
             logger.error("locked out by peer %d: %r", channel.peer_id, message.reason)
             self._denial = message.reason, get_time()
 

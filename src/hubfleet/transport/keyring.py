@@ -42,19 +42,3 @@ class Keyring(Protocol):
 def encode_signed_data(purpose: str, data: bytes) -> bytes:
     """The prefix separates these bytes from a certificate or a TLS handshake, which the same keys sign."""
     return b"hubfleet\0" + purpose.encode() + b"\0" + data
-
-
-class UnsignedKeyring:
-    """Authenticates nothing. To be removed once PeerContext passes a keyring to its messenger."""
-
-    def __init__(self, peer_id: int) -> None:
-        self._peer_id = peer_id
-
-    def sign(self, purpose: str, data: bytes) -> Signature:
-        return Signature(self._peer_id.to_bytes(2), b"")
-
-    def find_signer(self, purpose: str, data: bytes, signature: Signature) -> Identity | None:
-        return Identity(int.from_bytes(signature.certificate), 0)
-
-    def verify_admin(self, purpose: str, data: bytes, signature: bytes) -> bool:
-        return False

@@ -26,7 +26,7 @@ from hubfleet.transport.channel import (
     encode_header,
 )
 from hubfleet.transport.detour import DetourSigner, Forward, ForwardReply
-from hubfleet.transport.keyring import Keyring, UnsignedKeyring
+from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.network import Connection, Network
 
 logger = logging.getLogger(__name__)
@@ -67,11 +67,12 @@ class Messenger:
         tasks: TaskOwner,
         get_address: Callable[[int], str | None],
         request_timeout: float,
-        keyring: Keyring | None = None,
+        keyring: Keyring,
     ) -> None:
         """get_address returns None for a peer that is not enrolled."""
         self.counters = TrafficCounters()
         self.admission = admission = Admission(tasks, get_address)
+        self.is_started = False
         self.request_timeout = request_timeout
         self.find_next_hop: Callable[[int], int | None] = lambda target: None
         self.close_callbacks: list[Callable[[Channel], None]] = []
@@ -88,7 +89,6 @@ class Messenger:
         ] = {}
         self._services: dict[str, _Service] = {}
         self._envelope_decoder = msgspec.msgpack.Decoder(Envelope)
-        keyring = keyring or UnsignedKeyring(peer_id)
         self._signer = DetourSigner(peer_id, keyring, lambda *identity: admission.get_access(*identity))
         self.serve(Forward, self._serve_forward)
         self.subscribe(Denied, admission.on_denied)
@@ -114,6 +114,7 @@ class Messenger:
 
     async def start(self) -> None:
         await self._network.listen(self)
+        self.is_started = True
         self._tasks.spawn(self._sweep_channels())
 
     async def _sweep_channels(self) -> None:

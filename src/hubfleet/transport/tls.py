@@ -85,6 +85,9 @@ class TlsNetwork:
         self._server_context = create_context(*self._credential_paths, is_server=True)
         self._client_context = create_context(*self._credential_paths, is_server=False)
 
+    def list_connections(self) -> list[Connection]:
+        return [*self._inbound, *self._outbound]
+
     async def listen(self, handler: FrameHandler) -> None:
         self._handler = handler
         self._loop = asyncio.get_running_loop()

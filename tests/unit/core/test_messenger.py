@@ -9,6 +9,7 @@ from hubfleet.runtime.tasks import TaskOwner
 from hubfleet.transport import messenger as messenger_module
 from hubfleet.transport.channel import Envelope, Kind, Message, encode_header
 from hubfleet.transport.messenger import CONGESTED_REPLY_COUNT, Messenger
+from simulator.keyring import SimulatedKeyring
 
 
 class Read(Message, frozen=True):
@@ -16,7 +17,7 @@ class Read(Message, frozen=True):
 
 
 class BlockedConnection:
-    peer_id = 1
+    peer_id, key_generation = 1, 0
 
     def __init__(self):
         self.sent_kinds = []
@@ -37,7 +38,8 @@ def test_slow_replies_make_only_a_load_shedding_service_busy(monkeypatch, sheds_
         return True, b"data"
 
     async def send_requests():
-        messenger, connection = Messenger(0, None, TaskOwner(), lambda _: "peer:1", 5.0), BlockedConnection()
+        messenger = Messenger(0, None, TaskOwner(), lambda _: "peer:1", 5.0, SimulatedKeyring(0))
+        connection = BlockedConnection()
         messenger.serve(Read, serve_read, sheds_load=sheds_load)
         for request_id in range(CONGESTED_REPLY_COUNT + 1):
             messenger.on_frame(connection, encode_header(Kind.REQUEST, request_id, Read()), b"")

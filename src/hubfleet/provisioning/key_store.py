@@ -1,0 +1,62 @@
+"""The credentials in a peer's directory: checked at the start, and replaced crash-safely by a renewal."""
+
+import os
+from pathlib import Path
+
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.provisioning.files import PUBLIC_MODE, SECRET_MODE, write_file
+from hubfleet.provisioning.peer_directory import PeerDirectory, restrict_secret_mode
+from hubfleet.transport.credentials import CertificateKeyring, Credentials
+
+PENDING_NAME = "peer.pending"
+"""The new certificate and key in one file, which exists until both peer.crt and peer.key are replaced."""
+
+
+def open_keyring(directory: PeerDirectory) -> CertificateKeyring:
+    """Finish an interrupted renewal, and check that the credentials are this peer's. Needs the lock."""
+    if (pending_path := directory.path / PENDING_NAME).exists():
+        _publish_credentials(directory, Credentials.read(pending_path, pending_path))
+    for path in (directory.key_path, directory.token_path):
+        restrict_secret_mode(path)
+    keyring = directory.read_keyring()
+    holder = keyring.verify_certificate(keyring.credentials.certificate.public_bytes(Encoding.DER))
+    if holder is None:
+        raise ConfigurationError(f"{directory.certificate_path} was not issued by {directory.ca_path}")
+    if holder[0].peer_id != directory.config.peer_id:
+        raise ConfigurationError(
+            f"{directory.certificate_path} belongs to peer {holder[0].peer_id}, "
+            f"but {directory.config_path} has peer_id {directory.config.peer_id}"
+        )
+    return keyring
+
+
+def replace_credentials(directory: PeerDirectory, credentials: Credentials) -> None:
+    """Blocks until the new files are durable. Raises OSError."""
+    content = credentials.encode_certificate() + credentials.encode_key()
+    _replace_file(directory.path / PENDING_NAME, content, SECRET_MODE)
+    _publish_credentials(directory, credentials)
+
+
+def _publish_credentials(directory: PeerDirectory, credentials: Credentials) -> None:
+    _replace_file(directory.key_path, credentials.encode_key(), SECRET_MODE)
+    _replace_file(directory.certificate_path, credentials.encode_certificate(), PUBLIC_MODE)
+    (directory.path / PENDING_NAME).unlink()
+
+
+def _replace_file(path: Path, data: bytes, mode: int) -> None:
+    temporary_path = path.with_name(f"{path.name}.tmp")
+    temporary_path.unlink(missing_ok=True)
+    write_file(temporary_path, data, mode)
+    _sync_path(temporary_path)
+    temporary_path.rename(path)
+    _sync_path(path.parent)
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
