@@ -32,6 +32,7 @@ from hubfleet.api.client import Client
 from hubfleet.cluster.local_fleet import LocalFleet, open_local_fleet
 from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import HubfleetError
+from hubfleet.ledger.roster import Settings
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.process import run_peer
@@ -208,6 +209,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=2000, help="rounds (%(default)s)")
     parser.add_argument("--min-interval", type=int, default=5, help="fewest rounds per restart (%(default)s)")
     parser.add_argument("--seed", type=int, default=0, help="seed of the model and the deltas (%(default)s)")
+    parser.add_argument(
+        "--heartbeat-interval", type=float, default=Settings().heartbeat_interval, help="seconds"
+    )
     parser.add_argument("--directory", type=Path, help="keep the fleet and its logs in this new directory")
     arguments = parser.parse_args()
     if not 1 <= arguments.min_interval <= arguments.rounds / 8:
@@ -221,7 +225,10 @@ def main() -> None:
     arguments = parse_arguments()
     raise_interrupt_on_signal()
     register_trainer()
-    options = {name: getattr(arguments, name) for name in ("peers", "sites", "parameters", "seed")}
+    options = {
+        name: getattr(arguments, name)
+        for name in ("peers", "sites", "parameters", "seed", "heartbeat_interval")
+    }
     try:
         with open_local_fleet(arguments.directory, {**options, "trainer": TRAINER_SPEC}) as fleet:
             result = run_benchmark(arguments, fleet)
