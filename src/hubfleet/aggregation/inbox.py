@@ -12,17 +12,18 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
+from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
-from hubfleet.storage.durable import CorruptionError, is_damage, publish_file, seal_value, unseal_value
+from hubfleet.storage.durable import CorruptionError, is_damage, seal_value, unseal_value
 from hubfleet.storage.spare_files import SCRATCH_DIRECTORY, SpareFiles
 
 logger = logging.getLogger(__name__)
 
 ORIGINAL_DIRECTORY = "updates"
-SPARE_FILE_COUNT = 2
+SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
 SWEEP_HEARTBEATS = 10
 
 
@@ -42,7 +43,8 @@ class Entry:
     digests: dict[int, bytes] = field(default_factory=dict)
     """The digest of each block that is in the file."""
     is_complete: bool = False
-    """All blocks are there and, for an original, durable."""
+    """All blocks can be read. This peer's own original is also durable by then, and a copy soon after."""
+    is_durable: bool = False
     is_created: bool = False
     used_time: float = field(default_factory=get_time)
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -62,7 +64,7 @@ class Inbox:
         self.layout = layout
         self._report_error = report_error
         self._file_count = 0
-        self._spare_files = SpareFiles(context.disk, "update", SPARE_FILE_COUNT)
+        self._spare_files = SpareFiles(context.disk, "update", SPARE_FILE_COUNT, syncs_removal=False)
 
     def list_complete(self, *purposes: Purpose) -> list[Entry]:
         return [entry for entry in self.entries.values() if entry.is_complete and entry.purpose in purposes]
@@ -114,6 +116,9 @@ class Inbox:
                 manifest = unseal_value(trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest)
                 digests = compute_block_digests(disk.read(path, 0, geometry.vector_size), geometry.block_size)
                 _check_original(manifest, digests)
+                if path != _name_original(manifest):
+                    raise CorruptionError("a power loss undid the renaming of a reused file")
+                disk.sync_file(path)  # A killed process may have left content that is not yet durable.
             except OSError as error:
                 if not is_damage(error):
                     raise
@@ -125,9 +130,8 @@ class Inbox:
             return manifest, digests
 
         if original := await disk.run(read_original):
-            entry = Entry(
-                original[0], Purpose.ORIGINAL, geometry.blocks, path, dict(enumerate(original[1])), True, True
-            )
+            entry = Entry(original[0], Purpose.ORIGINAL, geometry.blocks, path, dict(enumerate(original[1])))
+            entry.is_complete = entry.is_durable = entry.is_created = True
             self.entries[entry.key] = entry
 
     def open_entry(self, manifest: Manifest, purpose: Purpose, blocks: range) -> Entry:
@@ -143,7 +147,10 @@ class Inbox:
     async def write(
         self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None = None
     ) -> None:
-        """Add blocks to entry. Raises OSError. A cancelled caller does not interrupt the write."""
+        """Add blocks to entry. The last blocks of an original return once it is durable.
+
+        Raises OSError. A cancelled caller does not interrupt the write.
+        """
         if error := await asyncio.shield(
             self._context.tasks.spawn(self._write(entry, blocks, data, digests))
         ):
@@ -153,39 +160,61 @@ class Inbox:
         self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None
     ) -> OSError | None:
         disk, geometry = self._context.disk, self.geometry
+        is_original = entry.purpose == Purpose.ORIGINAL
+        # An update leaves its owner only once it is durable there. Otherwise the owner could forget it, and
+        # have other content for the same base round acknowledged and then superseded.
+        is_own = is_original and entry.manifest.updates[0].peer == self._context.peer_id
+
+        def sync_original() -> None:
+            disk.sync_file(entry.path)
+            disk.sync_directory(ORIGINAL_DIRECTORY)
+            entry.is_durable = True
 
         def write_blocks() -> None:
             if not entry.is_created:
-                (self._spare_files if entry.purpose == Purpose.ORIGINAL else disk).create(entry.path)
+                (self._spare_files if is_original else disk).create(entry.path)
                 entry.is_created = True
             disk.write(entry.path, geometry.get_offset(blocks) - geometry.get_offset(entry.blocks), [data])
             entry.digests.update(
                 zip(blocks, digests or compute_block_digests(data, geometry.block_size), strict=True)
             )
-            if entry.purpose == Purpose.ORIGINAL and len(entry.digests) == len(entry.blocks):
+            if is_original and len(entry.digests) == len(entry.blocks):
                 _check_original(entry.manifest, [entry.digests[index] for index in entry.blocks])
                 trailer = seal_value(entry.manifest)
                 disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
-                path = f"{ORIGINAL_DIRECTORY}/{entry.manifest.updates[0].id}"
-                publish_file(disk, entry.path, path)
+                disk.rename(entry.path, path := _name_original(entry.manifest))
                 entry.path = path
+                if is_own:
+                    sync_original()
 
         async with entry.lock:
             if not self.contains(entry):
                 return FileNotFoundError("the vector is no longer needed here")
-            if not entry.is_complete:
-                try:
-                    await disk.run(write_blocks)
-                except OSError as error:
-                    if not isinstance(error, CorruptionError):
-                        self._report_error(error)
-                    self.remove([entry])
-                    return error
+            if entry.is_complete:
+                return None
+            try:
+                await disk.run(write_blocks)
                 entry.used_time = get_time()
                 if len(entry.digests) == len(entry.blocks):
                     entry.is_complete = True
                     self.changed.notify()
+                    if is_original and not is_own:
+                        await disk.run(sync_original)  # The relay sums the copy meanwhile.
+            except OSError as error:
+                if not isinstance(error, CorruptionError):
+                    self._report_error(error)
+                self.remove([entry])
+                return error
         return None
+
+    async def is_stored(self, entry: Entry) -> bool:
+        """Return whether entry is complete and, for an original, durable. Waits for a sync in progress."""
+        if entry.purpose != Purpose.ORIGINAL:
+            return entry.is_complete
+        if entry.is_complete and not entry.is_durable:
+            async with entry.lock:
+                pass
+        return entry.is_complete and entry.is_durable
 
     def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
         geometry = self.geometry
@@ -266,6 +295,10 @@ class Inbox:
 
     def _remove_settled(self) -> None:
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
+
+
+def _name_original(manifest: Manifest) -> str:
+    return f"{ORIGINAL_DIRECTORY}/{manifest.updates[0].id}"
 
 
 def _is_expendable(entry: Entry) -> bool:

@@ -133,7 +133,7 @@ class Transfers:
         if not self._inbox.is_open(offer.manifest):
             raise RefusedError("an update of this batch is already settled")
         entry = self._inbox.open_entry(offer.manifest, offer.purpose, blocks)
-        if entry.is_complete:
+        if await self._inbox.is_stored(entry):
             return OfferReply(True), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
 
@@ -156,4 +156,4 @@ class Transfers:
         if len(payload) != geometry.get_size(blocks):
             raise RefusedError("the payload does not have the size of its blocks")
         await self._inbox.write(entry, blocks, payload)
-        return entry.is_complete, b""
+        return await self._inbox.is_stored(entry), b""

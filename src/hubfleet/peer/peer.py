@@ -8,6 +8,7 @@ import msgspec
 
 from hubfleet.aggregation.inbox import Purpose
 from hubfleet.context import PeerContext
+from hubfleet.distribution.latest_model import publish_latest_model
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
@@ -83,6 +84,7 @@ class Peer:
             parts.follower, parts.recovery.poller, parts.voter, parts.courier, parts.relay, self.driver,
         ):  # fmt: skip
             context.tasks.spawn(part.run())
+        context.tasks.spawn(publish_latest_model(context, parts.store, parts.spread))
         self._is_started = True
         self._changed.notify()
         recovery = parts.recovery

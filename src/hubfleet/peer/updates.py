@@ -161,7 +161,7 @@ class Updates:
 
     async def _serve_copies(self, sender: int, request: FindCopies, payload: Buffer) -> Reply:
         for entry in self._inbox.list_complete(Purpose.ORIGINAL):
-            if entry.manifest.updates[0].id == request.update_id:
+            if entry.manifest.updates[0].id == request.update_id and await self._inbox.is_stored(entry):
                 return (True, self._courier.replicas.get(entry)), b""
         return (False, None), b""
 

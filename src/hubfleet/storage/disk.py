@@ -36,8 +36,8 @@ class Disk(Protocol):
     def get_identity(self, path: str) -> str:
         """Return a value that survives rename and reboot, and differs for a copy of the file."""
 
-    def count_links(self, path: str) -> int:
-        """Return the number of hard links to a file."""
+    def is_shared(self, path: str) -> bool:
+        """Return whether a file may have another hard link, or be open or mapped in any process."""
 
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         """Write buffers consecutively at offset of an existing file, extending it as needed."""
@@ -53,6 +53,9 @@ class Disk(Protocol):
 
     def rename(self, source: str, target: str) -> None:
         """Move a file atomically, replacing target."""
+
+    def export_file(self, source: str, target: str) -> None:
+        """Give a file the second name target, which must not exist, and let other users read it there."""
 
     def remove(self, path: str) -> None:
         """Remove a file if it exists."""

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import shutil
+import signal
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -13,7 +14,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.storage.disk import ResultT
 from hubfleet.storage.worker_pool import WorkerPool
 
-MAX_THREAD_COUNT = 4
+MAX_THREAD_COUNT = 12  # More than the fsyncs of a relay, so that its reads do not wait for them.
 _IOV_MAX = os.sysconf("SC_IOV_MAX")
 _LONG_SIZE = struct.calcsize("l")
 _FS_IOC_GETVERSION = 0x80007601 | _LONG_SIZE << 16  # _IOR('v', 1, long) in linux/fs.h
@@ -55,8 +56,16 @@ class LocalDisk:
         with self._open_file(path, os.O_RDONLY) as descriptor:
             return _read_identity(descriptor)
 
-    def count_links(self, path: str) -> int:
-        return os.stat(self._resolve_path(path)).st_nlink
+    def is_shared(self, path: str) -> bool:
+        """The kernel grants a write lease only on a file that nobody else has open (fcntl(2))."""
+        with self._open_file(path, os.O_RDONLY) as descriptor:
+            try:
+                # Whoever opens the file meanwhile signals this process, and the default SIGIO would end it.
+                fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+                fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            except OSError:
+                return True
+            return os.fstat(descriptor).st_nlink > 1
 
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         views = [memoryview(buffer) for buffer in buffers if len(buffer)]
@@ -95,6 +104,10 @@ class LocalDisk:
 
     def rename(self, source: str, target: str) -> None:
         os.replace(self._resolve_path(source), self._resolve_path(target))
+
+    def export_file(self, source: str, target: str) -> None:
+        os.link(self._resolve_path(source), self._resolve_path(target))
+        os.chmod(self._resolve_path(target), 0o644)
 
     def remove(self, path: str) -> None:
         with contextlib.suppress(FileNotFoundError):

@@ -7,12 +7,16 @@ from hubfleet.storage.disk import Disk
 
 SCRATCH_DIRECTORY = "scratch"
 """Emptied at each start."""
+MIN_FREE_BYTES = 4 * 2**30
+"""A disk with less free space keeps no further spare file."""
 
 
 class SpareFiles:
     """The methods block, and may run in several threads at once."""
 
-    def __init__(self, disk: Disk, name: str, max_count: int) -> None:
+    def __init__(self, disk: Disk, name: str, max_count: int, *, syncs_removal: bool = True) -> None:
+        """Without syncs_removal, a power loss can bring a removed name back with other content."""
+        self._syncs_removal = syncs_removal
         self._disk = disk
         self._name = name
         self._max_count = max_count
@@ -20,15 +24,19 @@ class SpareFiles:
         self._numbers = itertools.count()
 
     def remove(self, path: str) -> None:
-        """Remove path if it exists, and keep its blocks unless another name, such as a backup, shares them."""
+        """Remove path if it exists, and keep its blocks unless a backup or a reader shares them."""
         disk = self._disk
         try:
-            if len(self._paths) < self._max_count and disk.count_links(path) == 1:
+            if (
+                len(self._paths) < self._max_count
+                and disk.get_free_bytes() >= MIN_FREE_BYTES
+                and not disk.is_shared(path)
+            ):
                 spare_path = f"{SCRATCH_DIRECTORY}/{self._name}-{next(self._numbers)}"
                 disk.rename(path, spare_path)
-                # Otherwise a power loss could bring the old name back with new content.
-                disk.sync_directory(SCRATCH_DIRECTORY)
-                disk.sync_directory(posixpath.dirname(path))
+                if self._syncs_removal:
+                    disk.sync_directory(SCRATCH_DIRECTORY)
+                    disk.sync_directory(posixpath.dirname(path))
                 self._paths.append(spare_path)
                 return
         except OSError:
