@@ -48,6 +48,8 @@ class State(msgspec.Struct, frozen=True):
     snapshot: Snapshot
     acceptor: Acceptor
     held_round: int
+    awaited_lineage_id: bytes | None = None
+    """Set while the peer is frozen for a recovery: it adopts only a ledger of this lineage."""
 
 
 def mark_portable(disk: Disk) -> None:
@@ -69,6 +71,7 @@ class DurableState:
         self.fence: Fence | None = None
         self.is_unused = False
         self.held_round = -1
+        self.awaited_lineage_id: bytes | None = None
         self.storage_error: str | None = None
         self.changed = Signal()
         self._context = context
@@ -107,7 +110,7 @@ class DurableState:
         self.fence, self.is_unused = state.fence, state.is_unused
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
-        self.held_round = state.held_round
+        self.held_round, self.awaited_lineage_id = state.held_round, state.awaited_lineage_id
         if state.identity not in (None, identity):
             self.set_fence("the store is a restored copy")
         return state.identity != identity
@@ -189,6 +192,7 @@ class DurableState:
             ledger.to_snapshot(),
             self.acceptor,
             self.held_round,
+            self.awaited_lineage_id,
         )
 
         def build_content(identity: str) -> list[bytes]:

@@ -70,6 +70,8 @@ class LedgerTransfer:
         if ledger.round <= request.known_round:
             return LedgerUpdate(), b""
         is_near = ledger.round - request.known_round <= MAX_STEPPED_ROUND_COUNT and not request.must_skip
+        if (lineage := ledger.roster.lineage) and lineage.first_round > request.known_round + 1:
+            is_near = False  # A peer that is frozen for a recovery adopts no commit of the old lineage.
         if is_near and (commit := self._store.find_cached_commit(request.known_round + 1)):
             return LedgerUpdate(commit=StoredCommit.from_commit(commit)), b""
         changes, size = ledger.changes[request.known_version :], 0

@@ -1,7 +1,8 @@
 """An operator's change of the roster, and the roster that results from it. No I/O."""
 
-from collections.abc import Sequence
-from typing import Annotated
+import math
+from collections.abc import Callable, Sequence
+from typing import Annotated, Any
 
 import msgspec
 
@@ -18,6 +19,9 @@ from hubfleet.ledger.roster import (
 
 SIGNATURE_PURPOSE = "roster-change"
 MAX_CHANGE_BYTES = 2 * 2**20
+VALID_SECONDS = 600.0
+MIN_VALID_ROUND_COUNT = 12
+MIN_ROUND_SECONDS = 0.05
 
 _Count = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
 
@@ -53,6 +57,23 @@ class CommittedChange(msgspec.Struct, frozen=True, array_like=True):
     round: _Count
     """The round whose record holds the change. The new roster decides the rounds after it."""
     signed: SignedChange
+
+
+def sign_change(
+    roster: Roster, round_number: int, sign: Callable[[str, bytes], bytes], **fields: Any
+) -> SignedChange:
+    """Return a Change of roster with fields, valid for VALID_SECONDS or more after round_number.
+
+    sign takes a purpose and data. Raises ValueError if the change is invalid or too large.
+    """
+    round_count = math.ceil(VALID_SECONDS / max(roster.settings.round_period, MIN_ROUND_SECONDS))
+    last_round = round_number + max(MIN_VALID_ROUND_COUNT, round_count)
+    data = msgspec.msgpack.encode(Change(roster.version, roster.digest, last_round, **fields))
+    if len(data) > MAX_CHANGE_BYTES:
+        raise ValueError(f"the change has {len(data)} bytes, and the limit is {MAX_CHANGE_BYTES}; split it")
+    signed = SignedChange(data, sign(SIGNATURE_PURPOSE, data))
+    apply_changes(roster, [CommittedChange(round_number + 1, signed)])
+    return signed
 
 
 def apply_changes(roster: Roster, entries: Sequence[CommittedChange]) -> Roster:

@@ -8,6 +8,7 @@ from hubfleet.aggregation.collector import Submit
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Notice, Pulse, Report
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
+from hubfleet.distribution.archive_progress import compute_progress
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.peer.collection import Collection, RoundContent
@@ -205,9 +206,7 @@ class Coordinator:
         parts, ledger = self._parts, self._ledger
         if self._staging and self._staging.is_needed:
             self._archived_rounds.clear()  # The confirmations may come from peers that the change removes.
-        archived_round_count = ledger.record.body.archived_round_count
-        while archived_round_count in self._archived_rounds:
-            archived_round_count += 1
+        archived_round_count, unarchived_rounds = compute_progress(ledger, self._archived_rounds)
         record = ledger.build_record(
             content.manifest,
             hubs=self._hub_plan.hubs,
@@ -218,6 +217,7 @@ class Coordinator:
             present=self._roll_call.get_healthy(get_time()) & ledger.roster.bitmap,
             promised=self._promises.promised & ledger.roster.bitmap,
             archived_round_count=archived_round_count,
+            unarchived_rounds=unarchived_rounds,
             change=self._staging.change if self._staging else None,
         )
         parts.records.add_candidate(record)

@@ -46,4 +46,4 @@ class HandOver:
             roster = context.ledger.build_roster(request.change)
         except ValueError as error:
             raise RefusedError(str(error)) from error
-        return 0 * len(roster.members), b""
+        return len(await self._parts.archive.hand_over(roster)), b""

@@ -164,6 +164,9 @@ class Peer:
             roster_version=context.roster.version,
             membership="member" if context.is_enrolled else "removed" if context.is_removed else "joining",
             denial_reason=context.messenger.admission.denial_reason,
+            oldest_round=context.roster.pruned_round_count,
+            free_disk_bytes=parts.archive.space.free_bytes,
+            is_disk_low=parts.archive.space.state.is_low,
         )
 
     def get_overlay(self) -> OverlayView:

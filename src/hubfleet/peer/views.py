@@ -31,6 +31,10 @@ class StatusView(msgspec.Struct, frozen=True):
     """What this peer's own roster says of it."""
     denial_reason: str | None = None
     """Why another peer has recently locked this one out. A removed peer may never see its removal."""
+    oldest_round: int = 0
+    """An operator has pruned the rounds below this one."""
+    free_disk_bytes: int | None = None
+    is_disk_low: bool = False
 
 
 class HubFrequency(msgspec.Struct, frozen=True):

@@ -1,0 +1,40 @@
+"""The client of the routes that an operator uses to read and change the roster."""
+
+import msgspec
+
+from hubfleet.api.client import Client
+from hubfleet.errors import HubfleetError
+from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
+from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.peer.views import ChangeView, RosterView
+
+__all__ = ["AdminClient", "ChangeRefusedError", "InvalidSignatureError"]
+
+
+class AdminClient(Client):
+    def get_members(self) -> RosterView:
+        return self._get_json("/v1/members", RosterView)
+
+    def get_genesis(self) -> Genesis:
+        """Return the fleet's genesis, with the peer's current ledger as its checkpoint."""
+        try:
+            return msgspec.msgpack.decode(self._send_request("GET", "/v1/ledger"), type=Genesis)
+        except ValueError as error:
+            raise HubfleetError(f"the peer at {self.address} sent an invalid ledger: {error}") from None
+
+    def get_ledger(self) -> Ledger:
+        return Ledger.from_genesis(self.get_genesis())
+
+    def submit_change(
+        self, change: SignedChange, wait_seconds: float = 30.0, skips_hand_over: bool = False
+    ) -> ChangeView:
+        """Offer change for up to wait_seconds. Repeat the call while the result is pending.
+
+        Raises InvalidSignatureError or ChangeRefusedError if the change will not be committed.
+        """
+        target = f"/v1/changes?wait={wait_seconds:.3f}&skip_hand_over={skips_hand_over:d}"
+        return self._decode_response(
+            self._send_request("POST", target, msgspec.msgpack.encode(change)), ChangeView
+        )

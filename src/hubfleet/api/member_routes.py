@@ -1,0 +1,77 @@
+"""The routes that show the roster and take changes of it. docs/operations.md describes them."""
+
+import asyncio
+
+import msgspec
+from aiohttp import web
+
+from hubfleet.api.parameters import parse_integer, parse_wait_seconds, read_query
+from hubfleet.api.routes import STALL_TIMEOUT_SECONDS, create_json_response
+from hubfleet.api.schema import BadRequestError, BodyTooLargeError, RequestTimeoutError
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.change import MAX_CHANGE_BYTES, SignedChange
+from hubfleet.peer.peer import Peer
+from hubfleet.peer.views import MemberView, RosterView
+
+MAX_BODY_BYTES = MAX_CHANGE_BYTES + 1024
+
+
+class MemberRoutes:
+    def __init__(self, peer: Peer) -> None:
+        self._peer = peer
+
+    def list_definitions(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/members", self.get_members),
+            web.get("/v1/ledger", self.get_ledger),
+            web.post("/v1/changes", self.submit_change),
+        ]
+
+    async def get_members(self, request: web.Request) -> web.Response:
+        ledger = await self._peer.get_ledger()
+        roster, present = ledger.roster, ledger.record.present
+        members = [
+            MemberView(
+                member.name,
+                member.site,
+                member.address,
+                member.id,
+                member.uplink_mbit,
+                member.downlink_mbit,
+                member.batch_bits,
+                has_bit(present, member.id),
+            )
+            for member in roster.members
+        ]
+        return create_json_response(
+            RosterView(ledger.round, roster.version, roster.quorum_size, roster.settings, members)
+        )
+
+    async def get_ledger(self, request: web.Request) -> web.Response:
+        body = msgspec.msgpack.encode(await self._peer.get_genesis())
+        return web.Response(body=body, content_type="application/msgpack")
+
+    async def submit_change(self, request: web.Request) -> web.Response:
+        query = read_query(request, ("wait", "skip_hand_over"))
+        timeout = parse_wait_seconds(query.get("wait", "30"))
+        skips_hand_over = parse_integer(
+            "skip_hand_over", query.get("skip_hand_over", "0"), 0, 1, BadRequestError
+        )
+        view = await self._peer.changes.submit(await _read_change(request), timeout, bool(skips_hand_over))
+        return create_json_response(view, 200 if view.state == "committed" else 202)
+
+
+async def _read_change(request: web.Request) -> SignedChange:
+    size = request.content_length
+    if size is None:
+        raise BadRequestError("the request needs a Content-Length header")
+    if size > MAX_BODY_BYTES:
+        raise BodyTooLargeError(f"a change has at most {MAX_BODY_BYTES} bytes, not {size}")
+    try:
+        async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
+            body = await request.content.readexactly(size)
+        return msgspec.msgpack.decode(body, type=SignedChange)
+    except TimeoutError:
+        raise RequestTimeoutError(f"the body did not arrive within {STALL_TIMEOUT_SECONDS:g} s") from None
+    except (ValueError, EOFError, ConnectionError, RecursionError) as error:
+        raise BadRequestError(f"the body is not a signed change: {error}") from None

@@ -1,0 +1,72 @@
+"""What the commands that change the roster share: signing a change, and waiting for its commit."""
+
+import math
+import sys
+import time
+from pathlib import Path
+from typing import Annotated, Any, TypeAlias
+
+import typer
+
+from hubfleet.api.admin_client import AdminClient
+from hubfleet.cli.common import escape_text
+from hubfleet.errors import ConfigurationError, UnavailableError
+from hubfleet.ledger.change import sign_change
+from hubfleet.ledger.errors import ChangeRefusedError
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.provisioning.admin import AdminDirectory
+
+DEFAULT_TIMEOUT_SECONDS = 600.0
+POLL_SECONDS = 1.0
+
+AdminDirectoryOption: TypeAlias = Annotated[
+    Path,
+    typer.Option(
+        "--admin-directory",
+        envvar="HUBFLEET_ADMIN_DIRECTORY",
+        metavar="DIR",
+        help="fleet/admin, whose key authorizes the change.",
+    ),
+]
+TimeoutOption: TypeAlias = Annotated[
+    float, typer.Option("--timeout", metavar="SECONDS", help="How long to wait for the commit.")
+]
+
+
+def commit_change(
+    client: AdminClient,
+    admin: AdminDirectory,
+    ledger: Ledger,
+    *,
+    timeout: float = DEFAULT_TIMEOUT_SECONDS,
+    skips_hand_over: bool = False,
+    **fields: Any,
+) -> int:
+    """Commit a Change of ledger.roster with fields, and return its round. What it waits for goes to stderr.
+
+    After InvalidSignatureError or ChangeRefusedError nothing has changed. After UnavailableError, which
+    is raised at timeout, the outcome is unknown.
+    """
+    if math.isnan(timeout) or timeout <= 0:
+        raise ConfigurationError(f"--timeout must be greater than 0, not {timeout:g}")
+    try:
+        signed = sign_change(ledger.roster, ledger.round, admin.sign, **fields)
+    except ValueError as error:
+        raise ChangeRefusedError(str(error)) from None
+    deadline, shown = time.monotonic() + timeout, None
+    while (remaining_seconds := deadline - time.monotonic()) > 0:
+        try:
+            view = client.submit_change(signed, min(POLL_SECONDS, remaining_seconds), skips_hand_over)
+            if view.round is not None:
+                return view.round
+            waiting_for = str(view.waiting_for)
+        except UnavailableError as error:
+            waiting_for = f"the peer: {error}"
+            time.sleep(min(POLL_SECONDS, remaining_seconds))
+        if waiting_for != shown:
+            print(f"Waiting for {escape_text(waiting_for)}", file=sys.stderr, flush=True)
+            shown = waiting_for
+    raise UnavailableError(
+        f"the change is not committed after {timeout:g} s, waiting for {shown}; the open round may still "
+        f"commit it, which `hubfleet members` then shows as roster version {ledger.roster.version + 1}"
+    )

@@ -1,0 +1,105 @@
+"""The directories of new members. They are durable before the change, and get their names after it."""
+
+import contextlib
+import dataclasses
+import os
+import shutil
+import tempfile
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.roster import Member
+from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.credentials import choose_key_generation
+from hubfleet.provisioning.files import link_or_copy
+from hubfleet.provisioning.fleet import build_configs
+from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
+from hubfleet.provisioning.validation import InventoryRow
+
+RETIRED_DIRECTORY = ".retired"
+
+
+class Enrolment:
+    def __init__(
+        self, admin: AdminDirectory, ledger: Ledger, rows: Mapping[int, InventoryRow], output_directory: Path
+    ) -> None:
+        """rows describes each new member, by id. Raises ConfigurationError if a directory is in the way."""
+        self.key_generation = choose_key_generation()
+        """It locks out a directory that an earlier, failed change issued for the same id."""
+        self.pending_directory = output_directory
+        self._admin = admin
+        self._ledger = ledger
+        self._output_directory = output_directory
+        self._former_configs = {
+            row.name: config for row in rows.values() if (config := self._read_former_config(row.name))
+        }
+        addresses = [member.address for member in ledger.roster.members]
+        configs = build_configs(list(map(self._inherit_addresses, rows.values())), rows, addresses)
+        self._configs = list(map(self._inherit_trainer_settings, configs))
+
+    def _read_former_config(self, name: str) -> PeerConfig | None:
+        """Return the configuration in the directory of an earlier member of this name, if it is there."""
+        former = PeerDirectory(self._output_directory / name)
+        if not os.path.lexists(former.path):
+            return None
+        try:
+            with former.lock():
+                if former.ca_path.read_bytes() != PeerDirectory(self._admin.path).ca_path.read_bytes():
+                    raise ConfigurationError("it belongs to another fleet")
+                return former.config
+        except (ConfigurationError, OSError) as error:
+            raise ConfigurationError(
+                f"{former.path} exists and cannot be retired: {error}; "
+                "stop its peer, or choose another --output-directory"
+            ) from error
+
+    def _inherit_addresses(self, row: InventoryRow) -> InventoryRow:
+        former, member = self._former_configs.get(row.name), self._ledger.roster.by_name.get(row.name)
+        if former is None or member is None or member.address != row.address:
+            return row
+        return dataclasses.replace(
+            row,
+            api_address=row.api_address or former.api_address,
+            listen_address=row.listen_address or former.listen_address,
+        )
+
+    def _inherit_trainer_settings(self, config: PeerConfig) -> PeerConfig:
+        former = self._former_configs.get(config.name)
+        return msgspec.structs.replace(config, trainer_settings=former.trainer_settings) if former else config
+
+    def write_directories(self, members: Sequence[Member]) -> None:
+        """Issue the directories under pending_directory. members are the new entries of the roster."""
+        checkpoint = msgspec.structs.replace(self._ledger.to_checkpoint(), joining=tuple(members))
+        genesis = msgspec.structs.replace(self._admin.read_genesis(), checkpoint=checkpoint)
+        self._output_directory.mkdir(parents=True, exist_ok=True)
+        self.pending_directory = Path(tempfile.mkdtemp(prefix=".pending-", dir=self._output_directory))
+        with contextlib.ExitStack() as rollback:
+            rollback.callback(self.discard_directories)
+            first, *others = (PeerDirectory(self.pending_directory / item.name) for item in self._configs)
+            self._admin.issue_peer_directory(first.path, self._configs[0], self.key_generation, genesis)
+            for directory, config in zip(others, self._configs[1:], strict=True):
+                # They share the first one's checkpoint, which at 4,000 peers is about a megabyte.
+                self._admin.issue_peer_directory(directory.path, config, self.key_generation)
+                directory.genesis_path.unlink()
+                link_or_copy(first.genesis_path, directory.genesis_path)
+            os.sync()
+            rollback.pop_all()
+
+    def discard_directories(self) -> None:
+        shutil.rmtree(self.pending_directory)
+
+    def publish_directories(self) -> list[Path]:
+        """Move each directory to its name, and that of an earlier member to RETIRED_DIRECTORY."""
+        paths = [self._output_directory / config.name for config in self._configs]
+        for path in paths:
+            if former := self._former_configs.get(path.name):
+                retired_directory = self._output_directory / RETIRED_DIRECTORY
+                retired_directory.mkdir(mode=0o700, exist_ok=True)
+                path.rename(retired_directory / f"{path.name}-{former.peer_id}")
+            (self.pending_directory / path.name).rename(path)
+        self.pending_directory.rmdir()
+        return paths
