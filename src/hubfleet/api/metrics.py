@@ -3,15 +3,18 @@
 from collections.abc import Callable, Iterator
 from typing import get_args, get_type_hints
 
-from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from hubfleet.aggregation.inbox import Purpose
+from hubfleet.api.monitoring.diagnosis import is_locked_out, list_absent_sites
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import StatusView
 
 _STATES = get_args(get_type_hints(StatusView)["state"])
 _ROLES = ("coordinator", "hub", "relay")
+_FINGERPRINT_HEX_DIGITS = 12  # 48 bits, which a float64 sample holds exactly.
 _SECONDS_BUCKETS = (0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 120, 180, 300, 360, 600, 1800, 3600)
 
 
@@ -34,11 +37,24 @@ class PeerMetrics(Collector):
             buckets=_SECONDS_BUCKETS,
             registry=self.registry,
         )
+        self.rejected_updates = Counter(
+            "hubfleet_rejected_updates",
+            "Updates that this process acknowledged and the fleet then rejected.",
+            ["reason"],
+            registry=self.registry,
+        )
+        for reason in ("expired", "other"):
+            self.rejected_updates.labels(
+                reason
+            )  # A series must exist at 0 for increase() to see its first step.
 
     def collect(self) -> Iterator[Metric]:
         status, traffic = self._peer.get_status(), self._peer.get_traffic()
+        fingerprint = int(status.model_hash[:_FINGERPRINT_HEX_DIGITS], 16) if status.model_hash else None
         for name, description, value in (
             ("round", "The committed round on this disk. Absent while recovering.", status.round),
+            ("model_fingerprint", "The first 48 bits of that round's model hash.", fingerprint),
+            ("locked_out", "1 if this peer is removed or denied by others.", is_locked_out(status)),
             ("is_voter", "1 if this peer votes.", status.is_voter),
             ("fenced", "1 if the store is fenced.", status.fence_reason is not None),
             ("storage_failing", "1 if the last write failed.", status.storage_error is not None),
@@ -48,6 +64,7 @@ class PeerMetrics(Collector):
             ("quorum_peers", "Peers needed to commit a round.", status.quorum_size),
             ("heard_peers", "Peers that recently answered the coordinator.", status.heard_peer_count),
             ("overlay_links", "Overlay links of this peer.", len(self._peer.get_overlay().links)),
+            *self._list_ledger_gauges(),
         ):
             yield GaugeMetricFamily(f"hubfleet_{name}", description, value)
         for label, values, current_values in (
@@ -65,3 +82,34 @@ class PeerMetrics(Collector):
             ("catch_up_served_bytes", "Model bytes served for catch-up.", traffic.catch_up_served_bytes),
         ):
             yield CounterMetricFamily(f"hubfleet_{name}", description, count)
+
+    def _list_ledger_gauges(self) -> list[tuple[str, str, float | None]]:
+        parts = self._peer.parts
+        ledger, space = parts.context.ledger, parts.archive.space
+        body, roster = ledger.record.body, ledger.roster
+        base_rounds = (entry.manifest.base_round for entry in parts.inbox.list_complete(Purpose.ORIGINAL))
+        staleness = max(0, ledger.round - min(base_rounds, default=ledger.round))
+        return [
+            ("round_updates", "Updates in the latest record.", len(ledger.record.updates)),
+            (
+                "absent_sites",
+                "Sites that missed the latest record's roll call.",
+                len(list_absent_sites(ledger)),
+            ),
+            (
+                "unarchived_rounds",
+                "Old rounds that lack confirmed archive copies.",
+                len(body.unarchived_rounds),
+            ),
+            (
+                "archive_lag_rounds",
+                "Rounds since the archive's watermark.",
+                ledger.round + 1 - body.archived_round_count,
+            ),
+            ("oldest_round", "The oldest round that is not pruned.", roster.pruned_round_count),
+            ("held_update_staleness_rounds", "Rounds missed by the oldest update on this disk.", staleness),
+            ("max_staleness_rounds", "The setting max_staleness.", roster.settings.max_staleness),
+            ("roster_version", "The number of committed roster changes.", roster.version),
+            ("free_disk_bytes", "Free space for the data directory.", space.free_bytes),
+            ("disk_low", "1 if free space is below the reserve.", space.state.is_low),
+        ]

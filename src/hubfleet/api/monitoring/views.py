@@ -8,6 +8,8 @@ from hubfleet.api.schema import Status
 
 Level: TypeAlias = Literal["healthy", "degraded", "stalled"]
 Phase: TypeAlias = Literal[
+    "locked_out",
+    "joining",
     "no_quorum",
     "too_few_voters",
     "no_coordinator",

@@ -1,0 +1,185 @@
+"""Explains in one line what the open round is waiting for, and what is wrong. No I/O."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import msgspec
+
+from hubfleet.api.monitoring.census import Census
+from hubfleet.api.monitoring.views import Health, Level, Phase
+from hubfleet.api.schema import Status
+from hubfleet.consensus.messages import Condition, Pulse
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.roster import Roster
+from hubfleet.peer.views import StatusView
+
+MAX_LISTED_NAME_COUNT = 5
+MAX_COMMIT_GAP_SECONDS = 600.0  # Promise P5.
+CONDITION_LABELS = {
+    Condition.FENCED: "fenced",
+    Condition.STORAGE_ERROR: "disk error",
+    Condition.LOW_DISK: "low disk space",
+    Condition.TRAINER_ERROR: "trainer error",
+}
+_STALLED_PHASES = ("locked_out", "joining", "no_quorum", "too_few_voters", "no_coordinator")
+
+
+def format_names(names: Sequence[str]) -> str:
+    omitted_count = len(names) - MAX_LISTED_NAME_COUNT
+    listed = ", ".join(names[:MAX_LISTED_NAME_COUNT])
+    return f"{listed} and {omitted_count:,} more" if omitted_count > 0 else listed
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def format_duration(seconds: float) -> str:
+    minutes, remainder = divmod(max(0, round(seconds)), 60)
+    if minutes >= 60:
+        return f"{minutes // 60} h {minutes % 60} min"
+    return f"{minutes} min {remainder} s" if minutes else f"{remainder} s"
+
+
+def is_locked_out(status: StatusView) -> bool:
+    return status.membership == "removed" or status.denial_reason is not None
+
+
+def list_absent_sites(ledger: Ledger) -> list[str]:
+    """Return the sites of which no peer answered the roll call of the latest record."""
+    present = set(list_bits(ledger.record.present))
+    return _list_sites_without(present, ledger.roster) if present else []
+
+
+def _list_sites_without(peer_ids: set[int], roster: Roster) -> list[str]:
+    return sorted(site for site, members in roster.by_site.items() if peer_ids.isdisjoint(members))
+
+
+@dataclass(frozen=True)
+class Observation:
+    """Everything that one peer knows of the fleet at one moment."""
+
+    status: Status
+    ledger: Ledger
+    census: Census | None
+    pulse: Pulse | None
+    """Of a live coordinator."""
+    pulse_age: float
+    idle_seconds: float
+    """Since the peer last learnt of a commit."""
+
+    def decode_peers(self, bitmap: bytes) -> set[int]:
+        """A census can be one roster older or newer than the ledger, so unknown peers are left out."""
+        return set(list_bits(decode_bitmap(bitmap) & self.ledger.roster.bitmap))
+
+    def list_names(self, peer_ids: Iterable[int]) -> list[str]:
+        return sorted(map(self.ledger.roster.get_name, peer_ids))
+
+    @cached_property
+    def heard(self) -> set[int]:
+        return self.decode_peers(self.census.heard) if self.census else set()
+
+    @cached_property
+    def peers_by_condition(self) -> dict[Condition, set[int]]:
+        peers: dict[Condition, set[int]] = {condition: set() for condition in Condition}
+        for peer_id, condition, _ in self.census.notices if self.census else ():
+            if peer_id in self.heard:
+                peers[condition].add(peer_id)
+        return peers
+
+    @cached_property
+    def unreachable_sites(self) -> list[str]:
+        return _list_sites_without(self.heard, self.ledger.roster) if self.census else []
+
+
+def diagnose_fleet(observation: Observation) -> Health:
+    status, roster = observation.status, observation.ledger.roster
+    heard_count = len(observation.heard) if observation.census else status.heard_peer_count
+    counts = f"hears {heard_count:,} of {len(roster.members):,} peers, needs {roster.quorum_size:,}"
+    phase, progress = _describe_progress(observation)
+    problems = _list_own_problems(status)
+    if phase not in ("locked_out", "joining"):
+        problems += _list_fleet_problems(observation)
+    max_gap = max(MAX_COMMIT_GAP_SECONDS, roster.settings.round_period + roster.settings.collect_timeout)
+    is_overdue = observation.idle_seconds > max_gap
+    if is_overdue:
+        problems.append(f"no commit for {format_duration(observation.idle_seconds)}")
+    level: Level = "degraded" if problems else "healthy"
+    if is_overdue or phase in _STALLED_PHASES:
+        level = "stalled"
+    clauses = [counts] if phase == "no_quorum" else [progress, counts]
+    return Health(
+        **msgspec.structs.asdict(msgspec.structs.replace(status, heard_peer_count=heard_count)),
+        level=level,
+        phase=phase,
+        progress=counts if phase == "no_quorum" else progress,
+        problems=problems,
+        summary=f"{level}: {'; '.join(clauses + problems)}",
+        unreachable_sites=observation.unreachable_sites,
+    )
+
+
+def _describe_progress(observation: Observation) -> tuple[Phase, str]:
+    census, pulse, roster = observation.census, observation.pulse, observation.ledger.roster
+    if is_locked_out(observation.status):
+        reason = observation.status.denial_reason or "this peer was removed from the roster"
+        return "locked_out", f"locked out: {reason}"
+    if observation.status.membership == "joining":
+        return "joining", "this peer waits for the roster change that adds it"
+    if census is None:
+        return "no_coordinator", "no coordinator answers"
+    if len(observation.heard) < roster.quorum_size:
+        return "no_quorum", ""
+    if (eligible_count := len(observation.decode_peers(census.eligible))) < roster.quorum_size:
+        return "too_few_voters", f"only {format_count(eligible_count, 'peer')} can vote"
+    if census.is_poll:
+        return "polling", "the start-up poll is waiting for answers"
+    name = f"round {observation.ledger.round + 1:,}"
+    if pulse and pulse.proposal and pulse.round == census.round:
+        vote_count = len(observation.decode_peers(census.voters))
+        return "voting", f"{name} is spreading its model, and has {format_count(vote_count, 'vote')}"
+    if pulse is None or not pulse.plan_id or pulse.round != census.round:
+        return "roll_call", f"{name} is taking its roll call"
+    updates = f"updates from {format_count(len(observation.decode_peers(census.contributors)), 'peer')}"
+    if census.is_closed:
+        return "combining", f"{name} is combining {updates}"
+    if (open_seconds := pulse.open_milliseconds / 1000 + observation.pulse_age) < 0:
+        return "waiting_for_period", f"{name} opens in {format_duration(-open_seconds)}, and has {updates}"
+    time_left = format_duration(pulse.left_milliseconds / 1000 - observation.pulse_age)
+    if awaited := observation.list_names(observation.decode_peers(census.awaited)):
+        subject = f"updates from {format_count(len(awaited), 'peer')} ({format_names(awaited)})"
+        return "waiting_for_updates", f"{name} waits at most {time_left} more for {subject}"
+    return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}"
+
+
+def _list_own_problems(status: Status) -> list[str]:
+    problems = [
+        f"{label}: {cause}"
+        for label, cause in (
+            ("this peer is fenced", status.fence_reason),
+            ("this peer's disk fails", status.storage_error),
+            ("this peer's trainer fails", status.trainer_error),
+        )
+        if cause
+    ]
+    return problems or (["this peer is recovering"] if status.state == "recovering" else [])
+
+
+def _list_fleet_problems(observation: Observation) -> list[str]:
+    if observation.census is None:
+        return []
+    roster, sites = observation.ledger.roster, observation.unreachable_sites
+    problems = [f"unreachable sites: {format_names(sites)}"] if sites else []
+    in_unreachable_sites = (roster.by_site[site] for site in sites)
+    if missing := set(roster.by_id).difference(observation.heard, *in_unreachable_sites):
+        problems.append(f"unreachable peers: {format_names(observation.list_names(missing))}")
+    for condition, label in CONDITION_LABELS.items():
+        names = observation.list_names(observation.peers_by_condition[condition])
+        is_explained = names == [observation.status.peer] and condition != Condition.LOW_DISK
+        if names and not is_explained:
+            problems.append(f"{label}: {format_names(names)}")
+    if observation.ledger.round > 0 and not observation.ledger.record.body.batches:
+        problems.append(f"round {observation.ledger.round:,} included no update")
+    return problems

@@ -1,0 +1,48 @@
+"""Observes the fleet through one peer."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from hubfleet.aggregation.inbox import Purpose
+from hubfleet.api.monitoring.census import CensusExchange
+from hubfleet.api.monitoring.diagnosis import Observation, diagnose_fleet
+from hubfleet.api.monitoring.overview import build_overview
+from hubfleet.api.monitoring.round_log import RoundLog
+from hubfleet.api.monitoring.views import Health, Overview
+from hubfleet.api.schema import Status
+from hubfleet.peer.peer import Peer
+from hubfleet.runtime.tasks import get_time
+
+
+class FleetMonitor:
+    """Construct it before the peer runs, and on every peer, since each passes census requests on."""
+
+    def __init__(self, peer: Peer, get_trainer_error: Callable[[], str | None]) -> None:
+        self._peer = peer
+        self._get_trainer_error = get_trainer_error
+        self._round_log = RoundLog(peer.parts)
+        self._census_exchange = CensusExchange(peer, self._round_log, get_trainer_error)
+
+    async def fetch_health(self) -> Health:
+        return diagnose_fleet(await self._observe_fleet())
+
+    async def fetch_overview(self) -> Overview:
+        self._round_log.start_backfill()
+        observation = await self._observe_fleet()
+        entries = self._peer.parts.inbox.list_complete(Purpose.ORIGINAL)
+        return build_overview(
+            observation, self._round_log, (entry.manifest.updates[0].key for entry in entries)
+        )
+
+    async def _observe_fleet(self) -> Observation:
+        census, parts = await self._census_exchange.fetch_census(), self._peer.parts
+        fields = msgspec.structs.asdict(self._peer.get_status())
+        return Observation(
+            status=Status(**fields, trainer_error=self._get_trainer_error()),
+            ledger=parts.context.ledger,
+            census=census,
+            pulse=parts.follower.pulse if parts.follower.is_live else None,
+            pulse_age=get_time() - parts.follower.heard_time,
+            idle_seconds=self._round_log.get_idle_seconds(),
+        )

@@ -1,0 +1,108 @@
+"""Derives the dashboard's data from one observation and the round log. No I/O."""
+
+from collections.abc import Iterable
+
+from hubfleet.api.monitoring.diagnosis import CONDITION_LABELS, Observation, diagnose_fleet, format_names
+from hubfleet.api.monitoring.round_log import MAX_ISSUE_COUNT, RoundLog
+from hubfleet.api.monitoring.views import HubView, Overview, SiteState, SiteView, UpdateIssue
+from hubfleet.consensus.messages import Condition
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import UpdateKey
+
+
+def build_overview(observation: Observation, round_log: RoundLog, held_keys: Iterable[UpdateKey]) -> Overview:
+    """held_keys are the unsettled updates on this peer's disk, whose owners may be unreachable."""
+    ledger, status = observation.ledger, observation.status
+    sites_by_name = {member.name: member.site for member in ledger.roster.members}
+    deferred_keys = _list_deferred_keys(observation, held_keys)
+    rejected_count, rejections = _list_rejections(ledger, round_log)
+    return Overview(
+        health=diagnose_fleet(observation),
+        committed_round=ledger.round,
+        commit_age_seconds=round_log.get_commit_age(),
+        round_period=ledger.roster.settings.round_period,
+        rounds=round_log.list_summaries(),
+        hubs=[HubView(name, sites_by_name.get(name, ""), name == status.coordinator) for name in status.hubs],
+        sites=_list_sites(observation),
+        update_issues=_describe_deferrals(observation, deferred_keys[:MAX_ISSUE_COUNT]) + rejections,
+        deferred_update_count=len(deferred_keys),
+        rejected_update_count=rejected_count,
+    )
+
+
+def compute_site_lags(ledger: Ledger) -> dict[str, int]:
+    """Return the lag of each site that has a settled update in the staleness window."""
+    lags: dict[str, int] = {}
+    unseen = ledger.roster.bitmap
+    for base_round, bitmap in sorted(ledger.settled.bitmaps.items(), reverse=True):
+        if peers := decode_bitmap(bitmap) & unseen:
+            unseen &= ~peers
+            for peer_id in list_bits(peers):
+                lags.setdefault(ledger.roster.by_id[peer_id].site, ledger.round - 1 - base_round)
+    return lags
+
+
+def _list_sites(observation: Observation) -> list[SiteView]:
+    ledger, lags, sites = observation.ledger, compute_site_lags(observation.ledger), []
+    for name, peer_ids in sorted(ledger.roster.by_site.items()):
+        heard, lag = observation.heard.intersection(peer_ids), lags.get(name)
+        groups = {"unreachable": set(peer_ids) - heard if heard else set()} | {
+            label: observation.peers_by_condition[condition] & heard
+            for condition, label in CONDITION_LABELS.items()
+        }
+        problems = [
+            f"{label}: {format_names(observation.list_names(group))}"
+            for label, group in groups.items()
+            if group
+        ]
+        state: SiteState = "healthy" if lag == 0 or ledger.round == 0 else "lagging"
+        if not heard:
+            state = "unreachable" if observation.census else "unknown"
+        elif problems:
+            state = "degraded"
+        sites.append(SiteView(name, state, len(peer_ids), len(heard), lag, problems))
+    return sites
+
+
+def _list_deferred_keys(observation: Observation, held_keys: Iterable[UpdateKey]) -> list[UpdateKey]:
+    """Return the open keys that have missed a round, or whose round has no quorum, the oldest first."""
+    ledger, census = observation.ledger, observation.census
+    is_stalled = observation.status.state == "isolated"
+    keys = {key for key in held_keys if key[1] < ledger.round or is_stalled}
+    for peer_id, condition, base_round in census.notices if census else ():
+        if condition == Condition.DEFERRED_UPDATE:
+            keys.add((peer_id, base_round))
+    open_keys = (key for key in keys if ledger.roster.is_owner(*key) and ledger.settled.is_open(key))
+    return sorted(open_keys, key=lambda key: key[::-1])
+
+
+def _describe_deferrals(observation: Observation, keys: Iterable[UpdateKey]) -> list[UpdateIssue]:
+    ledger, census, issues = observation.ledger, observation.census, []
+    contributors = observation.decode_peers(census.contributors) if census else set()
+    for peer_id, base_round in keys:
+        if observation.status.state == "isolated":
+            reason = "no quorum can commit it"
+        elif peer_id not in observation.heard:
+            reason = "its peer is unreachable, and this peer holds a copy"
+        elif peer_id in contributors:
+            reason = f"missed round {base_round + 1:,}; its peer has now reached the hubs"
+        else:
+            reason = f"missed round {base_round + 1:,}, and has not reached the hubs"
+        reason += f"; expires after round {ledger.roster.get_last_round(base_round):,}"
+        member = ledger.roster.all_by_id[peer_id]
+        issues.append(UpdateIssue("deferred", member.name, member.site, base_round, reason))
+    return issues
+
+
+def _list_rejections(ledger: Ledger, round_log: RoundLog) -> tuple[int, list[UpdateIssue]]:
+    total_count, issues = 0, list[UpdateIssue]()
+    for summary, rejections in round_log.iterate_rejections():
+        total_count += summary.rejected_update_count
+        for rejection in rejections[: MAX_ISSUE_COUNT - len(issues)]:
+            update = rejection.update
+            member = ledger.roster.all_by_id[update.peer]
+            issues.append(
+                UpdateIssue("rejected", member.name, member.site, update.base_round, rejection.reason)
+            )
+    return total_count, issues

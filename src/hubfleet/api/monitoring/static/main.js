@@ -1,0 +1,91 @@
+// Takes the token from the link, and refreshes the page from the peer that served it.
+
+import { renderCurve, renderTimeline } from "./charts.js";
+import { createElement, getElement, renderChildren } from "./dom.js";
+import { renderBanner, renderFigures, renderHubs, renderSites, renderUpdateIssues, selectSite } from "./panels.js";
+
+const REFRESH_MILLISECONDS = 2000;
+const REQUEST_TIMEOUT_MILLISECONDS = 20000;
+const TOKEN_KEY = "hubfleet-dashboard-token";
+
+let overview = null;
+let selectedMetric = null;
+
+/** Move the token from the address bar to this tab's storage. */
+function storeToken() {
+  const token = /^#token=([0-9a-f]+)$/.exec(location.hash)?.[1];
+  if (token) sessionStorage.setItem(TOKEN_KEY, token);
+  history.replaceState(null, "", location.pathname);
+}
+
+function renderMetricChoice() {
+  const names = [...new Set(overview.rounds.flatMap((round) => Object.keys(round.metrics)))].sort();
+  const metric = names.includes(selectedMetric) ? selectedMetric : names.find((name) => /loss/i.test(name)) ?? names[0];
+  renderChildren("metric", names, () => names.map((name) => createElement("option", { value: name }, name)));
+  Object.assign(getElement("metric"), { value: metric, hidden: !names.length });
+  return metric;
+}
+
+function renderPage() {
+  if (!overview) return;
+  const { health } = overview;
+  document.title = `${health.level} · round ${overview.committed_round} · hubfleet`;
+  getElement("viewpoint").textContent = `as seen by ${health.peer} in ${health.site}`;
+  getElement("content").hidden = false;
+  renderCurve(overview.rounds, renderMetricChoice());
+  renderTimeline(overview.rounds, overview.committed_round);
+  for (const render of [renderBanner, renderFigures, renderSites, renderHubs, renderUpdateIssues]) render(overview);
+}
+
+/** With a message, the data on the page is no longer current, and must not look as if it were. */
+function setConnectionError(message) {
+  Object.assign(getElement("connection"), { textContent: message ?? "", hidden: !message });
+  getElement("content").classList.toggle("stale", Boolean(message));
+  if (message) document.title = "disconnected · hubfleet";
+}
+
+async function fetchOverview() {
+  const response = await fetch("v1/overview", {
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
+  }).catch(() => {
+    throw new Error("This peer does not answer. Retrying; any other peer serves the same dashboard.");
+  });
+  if (response.status === 401) throw new Error("Open the link that `hubfleet dashboard` prints for this peer.");
+  const body = await response.json();
+  if (!response.ok) throw new Error(`The peer answered ${response.status}: ${body.message}`);
+  return body;
+}
+
+async function refreshPage() {
+  try {
+    overview = await fetchOverview();
+    const start = performance.now();
+    renderPage();
+    performance.clearMeasures("render");
+    performance.measure("render", { start });
+    setConnectionError(null);
+    getElement("freshness").textContent = `updated ${new Date().toLocaleTimeString()}`;
+  } catch (error) {
+    setConnectionError(error.message);
+  }
+}
+
+getElement("metric").addEventListener("change", (event) => {
+  selectedMetric = event.target.value;
+  renderPage();
+});
+getElement("sites").addEventListener("click", (event) => {
+  const cell = event.target.closest("button");
+  if (cell) selectSite(cell);
+  renderPage();
+});
+getElement("site-filter").addEventListener("input", renderPage);
+addEventListener("resize", renderPage);
+addEventListener("hashchange", storeToken);
+
+storeToken();
+for (;;) {
+  await refreshPage();
+  await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS));
+}

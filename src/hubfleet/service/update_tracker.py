@@ -1,0 +1,71 @@
+"""Measures update latency, update outcomes and round intervals for the Prometheus metrics."""
+
+import asyncio
+import logging
+from collections import deque
+from contextlib import suppress
+
+from hubfleet.api.metrics import PeerMetrics
+from hubfleet.errors import HubfleetError, PrunedError
+from hubfleet.ledger.record import parse_update_key
+from hubfleet.peer.peer import Peer
+from hubfleet.runtime.tasks import get_time, run_concurrently
+
+_ARRIVAL_HISTORY_LENGTH = 64
+
+logger = logging.getLogger(__name__)
+
+
+class UpdateTracker:
+    """Follows the updates that this process acknowledged, whoever submitted them."""
+
+    def __init__(self, peer: Peer, metrics: PeerMetrics) -> None:
+        self._peer = peer
+        self._metrics = metrics
+        self._submit_times: dict[str, float] = {}
+        self._arrivals: deque[tuple[int, float]] = deque(maxlen=_ARRIVAL_HISTORY_LENGTH)
+        """Each round that the peer reported, with the time."""
+        self._round_arrived = asyncio.Event()
+        peer.on_acknowledged = self._add_update
+
+    async def run(self) -> None:
+        # Two tasks, since finding an outcome in a skipped round waits for other peers.
+        await run_concurrently([self._record_arrivals(), self._settle_updates()])
+
+    def _add_update(self, update_id: str, submit_time: float) -> None:
+        self._submit_times.setdefault(update_id, submit_time)
+
+    async def _record_arrivals(self) -> None:
+        round_number = -1
+        while True:
+            round_number = await self._peer.wait_for_round(round_number + 1)
+            if self._arrivals:
+                self._metrics.round_interval.observe(get_time() - self._arrivals[-1][1])
+            self._arrivals.append((round_number, get_time()))
+            self._round_arrived.set()
+
+    async def _settle_updates(self) -> None:
+        while True:
+            await self._round_arrived.wait()
+            self._round_arrived.clear()
+            for update_id in list(self._submit_times):
+                key = parse_update_key(update_id)
+                if key and not self._peer.parts.context.ledger.settled.is_open(key):
+                    with suppress(HubfleetError):
+                        await self._settle_update(update_id)
+
+    async def _settle_update(self, update_id: str) -> None:
+        try:
+            update = await self._peer.get_update(update_id)
+        except PrunedError:
+            del self._submit_times[update_id]
+            return
+        if update.round is None or update.state == "rejected":
+            del self._submit_times[update_id]
+            self._metrics.rejected_updates.labels("expired" if update.reason == "expired" else "other").inc()
+            fields = {"event": "update_rejected", "update_id": update_id, "reason": update.reason}
+            logger.warning("update %s is rejected: %s", update_id, update.reason, extra=fields)
+        elif arrival_times := [time for number, time in self._arrivals if number >= update.round]:
+            latency = arrival_times[0] - self._submit_times.pop(update_id)
+            if latency >= 0:  # Otherwise the submission repeated an update that was already committed.
+                self._metrics.update_latency.observe(latency)
