@@ -63,7 +63,7 @@ class Courier:
 
     async def _keep_copy(self, entry: Entry) -> None:
         context = self._context
-        if len(context.roster.by_site[context.member.site]) == 1:
+        if len(context.site_peer_ids) == 1:
             # The copy leaves the site, and a hub can take it without a further hop.
             await self._board.changed.wait_until(lambda: self._board.plan, context.heartbeat_interval)
         while True:

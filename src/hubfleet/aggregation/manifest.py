@@ -1,11 +1,13 @@
 """Describes a vector in transit: which updates it is the mean of, and how it divides into blocks."""
 
 import math
+import sys
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate, pairwise
-from typing import Self
+from typing import Annotated, Self, TypeAlias
 
 import msgspec
 
@@ -16,29 +18,40 @@ from hubfleet.runtime.buffers import compute_digest
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
 MAX_METRIC_COUNT = 64
+NORM_TOLERANCE = 4.0  # Rounding to a denormal number, and to 8 bits, can each double a value.
+
+_Norm: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
+Norms: TypeAlias = tuple[_Norm, _Norm]
+"""The L2 norms of a delta's floating-point tensors, and of its integer and bool tensors."""
+Measures: TypeAlias = tuple[float, ...]
+"""The two norms of an update and its sample count."""
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     batch: Batch
     metrics: dict[str, tuple[float, int]]
     """For each metric, its mean and the number of samples behind it."""
+    norms: tuple[Norms, ...] = ()
+    """One for each of updates. Empty for an original that release 0.1.0 stored, until a relay measures it."""
 
     def __post_init__(self) -> None:
         if len({update.base_round for update in self.updates}) != 1 or len(self.keys) != len(self.updates):
             raise ValueError("a batch needs at least one update, one base round and distinct keys")
+        if len(self.norms) not in (0, len(self.updates)):
+            raise ValueError(f"a batch of {len(self.updates)} updates has {len(self.norms)} norms")
 
     @classmethod
-    def from_update(cls, update: Update, metrics: Mapping[str, float]) -> Self:
-        return cls(
-            Batch((update,)), {name: (float(value), update.sample_count) for name, value in metrics.items()}
-        )
+    def from_update(cls, update: Update, metrics: Mapping[str, float], norms: Norms | None = None) -> Self:
+        weighted = {name: (float(value), update.sample_count) for name, value in metrics.items()}
+        return cls(Batch((update,)), weighted, (norms,) if norms else ())
 
     @classmethod
     def combine(cls, manifests: Sequence["Manifest"]) -> Self:
         """Describe the mean of manifests, which must list the single updates first, in summation order."""
         updates = tuple(item.updates[0] for item in manifests if len(item.updates) == 1)
         batches = tuple(item.batch for item in manifests if len(item.updates) > 1)
-        return cls(Batch(updates, batches), merge_metrics(manifests))
+        norms = tuple(norms for item in manifests for norms in item.norms)
+        return cls(Batch(updates, batches), merge_metrics(manifests), norms)
 
     @cached_property
     def id(self) -> bytes:
@@ -60,17 +73,35 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def base_round(self) -> int:
         return self.updates[0].base_round
 
+    def list_measured_updates(self) -> list[tuple[Update, Measures]]:
+        pairs = zip(self.updates, self.norms, strict=True)
+        return [(update, (*norms, float(update.sample_count))) for update, norms in pairs]
+
+    @cached_property
+    def peak_measures(self) -> Measures:
+        """The largest value of each measure among updates."""
+        return tuple(map(max, zip(*(measures for _, measures in self.list_measured_updates()), strict=True)))
+
+
+def is_plausible_norm(norm: float, manifests: Sequence[Manifest]) -> bool:
+    """Return whether a weighted mean of manifests, or a part of it, can have this L2 norm. A NaN cannot."""
+    largest = max(math.hypot(*norms) for manifest in manifests for norms in manifest.norms)
+    return norm <= NORM_TOLERANCE * largest
+
 
 def merge_metrics(manifests: Sequence[Manifest]) -> dict[str, tuple[float, int]]:
-    """Return the sample-weighted mean of each metric."""
+    """Return the sample-weighted mean of each metric. Of too many names, the most widely reported are kept."""
     merged: dict[str, tuple[float, int]] = {}
+    update_counts: Counter[str] = Counter()
     for manifest in manifests:
         for name, (value, sample_count) in manifest.metrics.items():
-            if name in merged or len(merged) < MAX_METRIC_COUNT:
-                mean, known_count = merged.get(name, (0.0, 0))
-                share = sample_count / max(1, known_count + sample_count)
-                merged[name] = mean * (1 - share) + value * share, known_count + sample_count
-    return merged
+            mean, known_count = merged.get(name, (0.0, 0))
+            share = sample_count / max(1, known_count + sample_count)
+            if math.isfinite(mean := mean * (1 - share) + value * share):
+                merged[name] = mean, known_count + sample_count
+                update_counts[name] += len(manifest.updates)
+    kept_names = dict(update_counts.most_common(MAX_METRIC_COUNT))
+    return {name: item for name, item in merged.items() if name in kept_names}
 
 
 def compute_update_digest(block_digests: Sequence[bytes], sample_count: int) -> bytes:

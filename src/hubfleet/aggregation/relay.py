@@ -3,6 +3,8 @@
 A relay has no authority. Whatever it holds, the senders hold too, and they go around it when it fails.
 So the same update may travel in several batches. Each relay, and finally the coordinator, takes a key
 once and names the keys that were taken before; the sender then batches the rest again.
+
+An update that is much larger than the others travels by itself, so that its rejection costs them nothing.
 """
 
 import asyncio
@@ -11,13 +13,17 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeAlias
 
+import msgspec
+
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
-from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.manifest import Manifest, is_plausible_norm
+from hubfleet.aggregation.outliers import select_ordinary
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Uploader
 from hubfleet.context import PeerContext
+from hubfleet.errors import InvalidUpdateError
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import PlanBoard
 from hubfleet.runtime.tasks import Signal
@@ -33,6 +39,8 @@ Group: TypeAlias = tuple[int, bool]
 class _Output:
     group: Group
     inputs: list[Entry]
+    after: "list[_Output]"
+    """Outputs of smaller updates, which were separated from this one and go first."""
     task: "asyncio.Task[None] | None" = None
     is_delivered: bool = False
 
@@ -58,6 +66,8 @@ class Relay:
         self._taken: set[UpdateKey] = set()
         """Keys that travel in somebody else's batch under the present plan."""
         self._outputs: list[_Output] = []
+        self._unsummable: set[Entry] = set()
+        """Inputs whose sum came out wrong here, and which are sent on one by one."""
         self._batching: dict[Group, asyncio.Task[None]] = {}
         self._changed = Signal(inbox.changed)
         self._admitted_changed = Signal()
@@ -101,6 +111,7 @@ class Relay:
         """A batch is immutable, so one settled or taken update makes all of it useless."""
         invalid = {entry for entry in dict.fromkeys(self._admitted.values()) if not self._is_valid(entry)}
         if invalid:
+            self._unsummable -= invalid
             self._admitted = {key: entry for key, entry in self._admitted.items() if entry not in invalid}
             for output in [item for item in self._outputs if not invalid.isdisjoint(item.inputs)]:
                 self._outputs.remove(output)
@@ -135,12 +146,35 @@ class Relay:
         await self._admitted_changed.wait_until(
             lambda: all(output.is_delivered for output in self._outputs if output.group == group)
         )
+        while unmeasured := [entry for entry in self._list_waiting() if not entry.manifest.norms]:
+            await self._measure_original(unmeasured[0])
         del self._batching[group]
-        if inputs := [entry for entry in self._list_waiting() if self._get_group(entry) == group]:
-            output = _Output(group, inputs)
+        inputs = [entry for entry in self._list_waiting() if self._get_group(entry) == group]
+        earlier: list[_Output] = []
+        while inputs:
+            selected = self._select_inputs(inputs)
+            output = _Output(group, selected, list(earlier))
             self._outputs.append(output)
             output.task = self._context.tasks.spawn(self._run_output(output, is_root))
+            earlier.append(output)
+            inputs = [entry for entry in inputs if entry not in selected]
         self._changed.notify()
+
+    async def _measure_original(self, entry: Entry) -> None:
+        try:
+            vector = await self._inbox.sum_blocks([(1.0, entry)], entry.blocks)
+            norms = await self._context.disk.run(lambda: self._inbox.layout.measure_norms(vector))
+            entry.manifest = msgspec.structs.replace(entry.manifest, norms=(norms,))
+        except (OSError, InvalidUpdateError) as error:
+            logger.debug("an update could not be measured: %s", error)
+            await asyncio.sleep(self._context.heartbeat_interval)
+
+    def _select_inputs(self, inputs: list[Entry]) -> list[Entry]:
+        """Return the inputs of the next batch."""
+        ordinary = select_ordinary(self._context.ledger, [entry.manifest for entry in inputs])
+        manifest_ids = {manifest.id for manifest in ordinary}
+        selected = [entry for entry in inputs if entry.manifest.id in manifest_ids]
+        return [entry for entry in selected if entry not in self._unsummable] or selected[:1]
 
     async def _run_output(self, output: _Output, is_root: bool) -> None:
         def on_delivered() -> None:
@@ -153,9 +187,12 @@ class Relay:
             if len(output.inputs) > 1:
                 entry = await self._sum_inputs(output.inputs)
             conflicts = await self._inbox.run_while_present(
-                entry, self._send(entry, output.group, is_root, on_delivered)
+                entry, self._send(entry, output, is_root, on_delivered)
             )
             self._taken.update(conflicts or ())
+        except ArithmeticError as error:
+            logger.warning("sending %d inputs on without summing them: %s", len(output.inputs), error)
+            self._unsummable.update(filter(self._is_valid, output.inputs))
         except OSError as error:
             logger.debug("a batch could not be computed: %s", error)
             await asyncio.sleep(self._context.heartbeat_interval)
@@ -167,8 +204,17 @@ class Relay:
             self._changed.notify()
 
     async def _send(
-        self, entry: Entry, group: Group, is_root: bool, on_delivered: Callable[[], None]
+        self, entry: Entry, output: _Output, is_root: bool, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:
+        group = output.group
+        if is_root and output.after:
+            # The coordinator judges the announcement by the updates that it has received before.
+            await self._admitted_changed.wait_until(
+                lambda: all(item.is_delivered or item not in self._outputs for item in output.after)
+            )
+            on_delivered()
+            if conflicts := await self._uploader.announce(entry.manifest):
+                return conflicts
         if is_root:
             return await self._uploader.send_to_hubs(entry, group[1], on_delivered)
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
@@ -178,6 +224,7 @@ class Relay:
         return []
 
     async def _sum_inputs(self, inputs: list[Entry]) -> Entry:
+        """Raises OSError, or ArithmeticError if this machine's result cannot be the mean of inputs."""
         inbox, geometry = self._inbox, self._inbox.geometry
         inputs = sorted(
             inputs, key=lambda entry: (len(entry.manifest.updates) > 1, entry.manifest.updates[0].peer)
@@ -187,7 +234,11 @@ class Relay:
         entry = inbox.open_entry(manifest, Purpose.SUM, geometry.blocks)
         try:
             for blocks in geometry.split_blocks(geometry.blocks, MAX_PIECE_BYTES):
-                await inbox.write(entry, blocks, await inbox.sum_blocks(terms, blocks))
+                data = await inbox.sum_blocks(terms, blocks)
+                norm = inbox.layout.measure_range_norm(geometry.get_offset(blocks), data)
+                if not is_plausible_norm(norm, [manifest]):
+                    raise ArithmeticError(f"the mean has the norm {norm:.3g}, more than any of its terms")
+                await inbox.write(entry, blocks, data)
         except BaseException:
             inbox.remove([entry])
             raise

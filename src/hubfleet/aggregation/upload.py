@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from hubfleet.aggregation.collector import Submit
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
@@ -88,6 +89,18 @@ class Uploader:
             if conflicts:
                 return conflicts
 
+    async def announce(self, manifest: Manifest) -> list[UpdateKey]:
+        """Return no keys once a coordinator asks for the batch. An outlier is rejected without an upload."""
+        board = self._board
+        while True:
+            await board.changed.wait_until(lambda: board.plan)
+            plan = board.plan
+            assert plan is not None
+            request = Submit(plan.id, manifest, is_announcement=True)
+            conflicts = await run_until_first(self._submit(plan, request), self._wait_for_change(plan))
+            if board.plan == plan:
+                return conflicts
+
     async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:
         await self._board.changed.wait_until(lambda: self._board.plan != plan)
         return []
@@ -97,18 +110,20 @@ class Uploader:
     ) -> list[UpdateKey]:
         slices = self._inbox.geometry.split_among_hubs(plan)
         await run_concurrently(self._send_slice(entry, hub, blocks) for hub, blocks in slices)
-        request = Submit(plan.id, entry.manifest)
+        conflicts = await self._submit(plan, Submit(plan.id, entry.manifest))
+        on_delivered()
+        return conflicts or await self._wait_for_change(plan)
+
+    async def _submit(self, plan: Plan, request: Submit) -> list[UpdateKey]:
         while True:
             try:
                 conflicts, _ = await self._context.messenger.call(
                     plan.coordinator, request, list[UpdateKey], may_detour=True
                 )
-                break
+                return conflicts
             except OSError as error:
                 logger.debug("the coordinator does not take a batch: %s", error)
                 await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
-        on_delivered()
-        return conflicts or await self._wait_for_change(plan)
 
     async def _send_slice(self, entry: Entry, hub: int, blocks: range) -> None:
         """A dead hub is the coordinator's to replace, so this only retries."""

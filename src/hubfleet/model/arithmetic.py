@@ -15,6 +15,7 @@ BLOCK_LENGTH = 2**15
 FLOAT64_MAX = float(np.finfo(np.float64).max)
 FLOAT32_MAX = float(np.finfo(np.float32).max)
 BFLOAT16_MAX = (2 - 2.0**-7) * 2.0**127
+_MIN_FLOAT32_SQUARES = 1e-30  # A smaller sum of squares may have lost terms to underflow.
 
 
 def iterate_blocks(length: int) -> Iterator[slice]:
@@ -33,26 +34,31 @@ def is_finite(values: Array) -> bool:
 
 
 def measure_float32_norm(values: Array) -> float:
-    """Return the L2 norm, which is finite exactly if every value is."""
-    scratch = np.empty(min(len(values), BLOCK_LENGTH))
+    """Return the L2 norm to about 6 digits, which is finite exactly if every value is.
+
+    This is the one kernel that uses BLAS: a norm is computed by one peer, and never compared bit by bit.
+    """
     total = 0.0
-    with np.errstate(invalid="ignore"):
+    with np.errstate(all="ignore"):
         for block in iterate_blocks(len(values)):
-            squares = scratch[: block.stop - block.start]
-            squares[:] = values[block]
-            squares *= squares
-            total += float(squares.sum())
+            part = values[block]
+            squares = float(part @ part)
+            if not _MIN_FLOAT32_SQUARES < squares < math.inf and part.any():
+                squares = float(np.square(part, dtype=np.float64).sum())
+            total += squares
     return math.sqrt(total)
 
 
 def measure_float64_norm(values: Array) -> float:
-    """Return the L2 norm of finite values, or infinity if float64 cannot represent it."""
+    """Return the L2 norm, saturated at the largest float64, or NaN unless every value is finite."""
     norm = 0.0
     for block in iterate_blocks(len(values)):
         peak = float(np.abs(values[block]).max())
+        if not math.isfinite(peak):
+            return math.nan
         if peak > 0:
             norm = math.hypot(norm, peak * math.sqrt(np.square(values[block] / peak).sum()))
-    return norm
+    return min(norm, FLOAT64_MAX)
 
 
 def accumulate_float32(total: Array, coefficient: float, values: Array, scratch: Array) -> None:

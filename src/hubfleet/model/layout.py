@@ -43,6 +43,7 @@ class Layout:
         self._segments: dict[str, _Segment] = {}
         self.wide_size = self._append_section(parsed.tensors, _WIDE, 0)
         self.vector_size = self._append_section(parsed.tensors, _NARROW, self.wide_size)
+        self.value_count = sum(tensor.element_count for tensor in parsed.tensors)
         self.is_float32 = all(tensor.dtype == _NARROW for tensor in parsed.tensors)
         """Whether a vector has the same layout as the model file after its header."""
         self._merged_segments = _merge_segments(self._segments.values())
@@ -73,7 +74,7 @@ class Layout:
     def decode_delta_file(self, data: Buffer) -> Buffer:
         """Convert a user's safetensors file of deltas to a vector. Raises InvalidUpdateError.
 
-        measure_norm, which every submission passes, is the check for NaN and infinity.
+        measure_norms, which every submission passes, is the check for NaN and infinity.
         """
         try:
             tensors = {tensor.name: tensor for tensor in parse_file(data).tensors}
@@ -115,26 +116,34 @@ class Layout:
                 arithmetic.subtract_integers(values, base, segment.get_delta(vector))
         return vector
 
-    def measure_norm(self, vector: Buffer) -> float:
-        """Return the L2 norm of the floating-point tensors, saturated at the largest float64.
+    def measure_norms(self, vector: Buffer) -> tuple[float, float]:
+        """Return the L2 norms of the floating-point tensors and of the others, saturated at the largest float64.
 
         Raises InvalidUpdateError for a NaN, an infinity or a wrong size.
         """
         if len(vector) != self.vector_size:
             raise InvalidUpdateError(f"the update has {len(vector)} bytes, expected {self.vector_size}")
-        wide, narrow = self.split_range(0, vector)
-        norm = arithmetic.measure_float32_norm(narrow)
-        if not (math.isfinite(norm) and arithmetic.is_finite(wide)):
+        float_norms = [arithmetic.measure_float32_norm(self.split_range(0, vector)[1])]
+        integer_norms: list[float] = []
+        for segment in self._merged_segments:
+            if segment.vector_dtype == _WIDE:
+                norm = arithmetic.measure_float64_norm(segment.get_delta(vector))
+                (float_norms if segment.is_float else integer_norms).append(norm)
+        if not all(map(math.isfinite, float_norms + integer_norms)):
             name = next(
                 name
                 for name, segment in self._segments.items()
                 if not arithmetic.is_finite(segment.get_delta(vector))
             )
             raise InvalidUpdateError(f"tensor {name!r} contains a NaN or an infinity")
-        for segment in self._merged_segments:
-            if segment.tensor.dtype == _WIDE:
-                norm = math.hypot(norm, arithmetic.measure_float64_norm(segment.get_delta(vector)))
-        return min(norm, arithmetic.FLOAT64_MAX)
+        limit = arithmetic.FLOAT64_MAX
+        return min(math.hypot(*float_norms), limit), min(math.hypot(*integer_norms), limit)
+
+    def measure_range_norm(self, offset: int, data: Buffer) -> float:
+        """Return the L2 norm of data, the range of a vector from offset, or NaN unless every value is finite."""
+        wide, narrow = self.split_range(offset, data)
+        norms = arithmetic.measure_float64_norm(wide), arithmetic.measure_float32_norm(narrow)
+        return math.hypot(*norms) if all(map(math.isfinite, norms)) else math.nan
 
     def count_range_values(self, offset: int, size: int) -> tuple[int, int]:
         """Return the numbers of float64 and float32 values in a range of a vector. Raises ValueError."""

@@ -6,7 +6,7 @@ import math
 from dataclasses import dataclass
 
 from hubfleet.aggregation.collector import Collector, Submit
-from hubfleet.aggregation.manifest import merge_metrics
+from hubfleet.aggregation.manifest import Manifest, is_plausible_norm, merge_metrics
 from hubfleet.consensus.messages import Report
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.ledger.record import Batch, ModelManifest, Rejection, UpdateKey
@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 
 EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the deadline, for an update in its last round.
 MAX_EXTENSION_SECONDS = 60.0  # How far the replacement of hubs can move the collect deadline.
+MAX_CORRUPT_BATCH_COUNT = 4  # With more, a hub is at fault, and the search for intact batches ends.
 
 
 @dataclass(frozen=True)
@@ -32,7 +33,7 @@ class RoundContent:
     batches: list[Batch]
     rejections: list[Rejection]
     metrics: dict[str, float]
-    scales: tuple[Scale, ...] = ()
+    scales: tuple[Scale, ...]
 
 
 class Collection:
@@ -52,7 +53,7 @@ class Collection:
         self._changed = changed
         self._expiring_owners: set[int] = set()
         self._on_time = self._ledger.record.present or context.roster.bitmap
-        self._collector = Collector(self._ledger)
+        self._collector = Collector(self._ledger, parts.layout.value_count)
         self._combining: asyncio.Task[None] | None = None
 
     def on_report(self, report: Report) -> None:
@@ -66,8 +67,16 @@ class Collection:
     def on_submit(self, request: Submit) -> list[UpdateKey]:
         if not self.plan_id or request.plan_id != self.plan_id or self._combining:
             raise RefusedError("the plan is not collecting updates")
+        manifest, collector = request.manifest, self._collector
+        if not manifest.norms:
+            raise RefusedError("the batch has no norms")
         self._changed.notify()
-        return self._collector.add(request.manifest)
+        if not request.is_announcement:
+            return collector.add(manifest)
+        conflicts = collector.announce(manifest)
+        if not conflicts and manifest.keys <= collector.judge_updates().excluded:
+            raise RefusedError("the batch is an outlier among the updates so far")
+        return conflicts
 
     def open(self) -> None:
         """Count the round as open from now, unless it opened earlier or is due later."""
@@ -110,7 +119,7 @@ class Collection:
         repair_seconds = min(settings.collect_timeout, settings.request_timeout + 1.5 * slice_seconds)
         self.deadline = max(self.deadline, min(get_time() + repair_seconds, limit))
         self.plan_id = 1 + self._context.rng.getrandbits(31)
-        self._collector = Collector(self._ledger)
+        self._collector = Collector(self._ledger, self._parts.layout.value_count)
         self.cancel()
 
     def _list_awaited(self) -> int:
@@ -136,37 +145,65 @@ class Collection:
 
     async def _combine(self) -> None:
         """Compute the next model from what was accepted."""
-        ledger, accepted = self._ledger, self._collector.accepted
-        manifest, model = ledger.record.body.model, None
+        verdict = self._collector.judge_updates()
         try:
-            if accepted:
-                model, manifest = await self._compute_model()
+            included, model, manifest = await self._compute_model(self._collector.list_included())
         except OSError as error:
-            logger.info("collecting round %d again: %s", ledger.round + 1, error)
+            logger.info("collecting round %d again: %s", self._ledger.round + 1, error)
             await asyncio.sleep(self._context.heartbeat_interval / 4)
             self._combining = None
             self._start_plan()
         else:
-            metrics = {name: mean for name, (mean, _) in merge_metrics(accepted).items()}
-            self.content = RoundContent(manifest, model, [item.batch for item in accepted], [], metrics)
+            for rejection in verdict.rejections:
+                logger.warning("rejecting update %s as an %s", rejection.update.id, rejection.reason)
+            batches = [item.batch for item in included]
+            metrics = {name: mean for name, (mean, _) in merge_metrics(included).items()}
+            self.content = RoundContent(
+                manifest, model, batches, list(verdict.rejections), metrics, verdict.scales
+            )
         self._changed.notify()
 
-    async def _compute_model(self) -> tuple[Buffer, ModelManifest]:
+    async def _compute_model(
+        self, included: list[Manifest]
+    ) -> tuple[list[Manifest], Buffer | None, ModelManifest]:
+        """Return included without its corrupt batches, and the model with them if any remain."""
         parts, ledger = self._parts, self._ledger
-        parent = ledger.record.body.model
-        plan = Plan(
-            ledger.round + 1,
-            self._context.peer_id,
-            tuple(self._hub_plan.hubs),
-            self._hub_plan.shares,
-            self.plan_id,
-        )
-        delta = await parts.reduction.gather_delta(plan, self._collector.accepted)
+        parent, delta = ledger.record.body.model, None
+        if included and (delta := await self._gather_delta(included)) is None:
+            included = await self._select_intact(included)
+            delta = await self._gather_delta(included) if included else None
+        if delta is None:
+            return [], None, parent
         while (previous_model := await parts.spread.read_model(ledger.round, parent)) is None:
             await parts.store.changed.wait(self._context.heartbeat_interval)
 
-        def apply_delta() -> tuple[Buffer, ModelManifest]:
+        def apply_delta() -> tuple[list[Manifest], Buffer, ModelManifest]:
             model = parts.layout.apply_delta(previous_model, delta)
-            return model, ModelManifest.from_model(model, parent.chunk_size)
+            return included, model, ModelManifest.from_model(model, parent.chunk_size)
 
         return await self._context.disk.run(apply_delta)
+
+    async def _gather_delta(self, manifests: list[Manifest]) -> Buffer | None:
+        """Return None if a relay or a hub has computed a sum that the updates' norms rule out."""
+        parts, hub_plan = self._parts, self._hub_plan
+        plan = Plan(
+            self._ledger.round + 1, self._context.peer_id, tuple(hub_plan.hubs), hub_plan.shares, self.plan_id
+        )
+        delta = await parts.reduction.gather_delta(plan, manifests)
+        norm = await self._context.disk.run(lambda: parts.layout.measure_range_norm(0, delta))
+        return delta if is_plausible_norm(norm, manifests) else None
+
+    async def _select_intact(self, manifests: list[Manifest]) -> list[Manifest]:
+        """Bisect manifests, whose sum is corrupt. What is left out stays deferred, for the next round's hubs."""
+        intact: list[Manifest] = []
+        groups, corrupt_count = [manifests], 0
+        while groups and corrupt_count < MAX_CORRUPT_BATCH_COUNT:
+            group = groups.pop()
+            if group is not manifests and await self._gather_delta(group) is not None:
+                intact += group
+            elif len(group) > 1:
+                groups += group[len(group) // 2 :], group[: len(group) // 2]
+            else:
+                logger.warning("leaving out the corrupt batch of update %s", group[0].updates[0].id)
+                corrupt_count += 1
+        return intact

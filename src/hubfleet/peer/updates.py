@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 from hubfleet.aggregation.courier import Courier
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
-from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, compute_update_digest
+from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Norms, compute_update_digest
 from hubfleet.aggregation.routes import Routes
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
@@ -53,11 +53,10 @@ class Updates:
         context, geometry = self._context, self._inbox.geometry
         _check_numbers(base_round, sample_count, metrics)
 
-        def inspect_vector() -> list[bytes]:
-            self._layout.measure_norm(vector)
-            return compute_block_digests(vector, geometry.block_size)
+        def inspect_vector() -> tuple[Norms, list[bytes]]:
+            return self._layout.measure_norms(vector), compute_block_digests(vector, geometry.block_size)
 
-        digests = await context.disk.run(inspect_vector)
+        norms, digests = await context.disk.run(inspect_vector)
         await self._check_base_round(base_round)
         update = Update(
             context.peer_id, base_round, sample_count, compute_update_digest(digests, sample_count)
@@ -69,7 +68,7 @@ class Updates:
             ):
                 raise ConflictError(f"another update for base round {base_round} is already pending")
             entry = self._inbox.open_entry(
-                Manifest.from_update(update, metrics), Purpose.ORIGINAL, geometry.blocks
+                Manifest.from_update(update, metrics, norms), Purpose.ORIGINAL, geometry.blocks
             )
             try:
                 await self._inbox.write(entry, entry.blocks, vector, digests)
@@ -113,11 +112,11 @@ class Updates:
 
     async def get_state(self, update_id: str) -> UpdateView:
         ledger, key = self._context.ledger, parse_update_key(update_id)
-        if key is None or key[0] not in ledger.roster.by_id:
+        if key is None or key[0] not in ledger.roster.all_by_id:
             raise NotFoundError("no update can have this id")
         if ledger.settled.is_open(key):
             holders = [
-                ledger.roster.by_id[peer_id].name for peer_id in await self._find_holders(update_id, key)
+                ledger.roster.get_name(peer_id) for peer_id in await self._find_holders(update_id, key)
             ]
             if self._context.ledger.settled.is_open(key):
                 return UpdateView(self._context.ledger.round, "deferred", holders=holders)
@@ -127,7 +126,7 @@ class Updates:
         """Scan the records of the staleness window for a key that is no longer open."""
         as_of_round = self._context.ledger.round
         first_round, width = key[1] + 1, 1
-        stop_round = min(as_of_round, first_round + self._context.settings.max_staleness) + 1
+        stop_round = min(as_of_round, self._context.roster.get_last_round(key[1])) + 1
         while first_round < stop_round:
             rounds = range(first_round, min(first_round + width, stop_round))
             for commit in await run_concurrently(map(self._history.fetch_commit, rounds)):

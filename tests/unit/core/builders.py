@@ -38,4 +38,4 @@ def create_update(peer_id, base_round=0, variant=0):
 
 def create_manifest(*peer_ids, base_round=0, variant=0):
     updates = [create_update(peer_id, base_round, variant) for peer_id in peer_ids]
-    return Manifest.combine([Manifest.from_update(update, {}) for update in updates])
+    return Manifest.combine([Manifest.from_update(update, {}, (1.0, 0.0)) for update in updates])

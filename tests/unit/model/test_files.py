@@ -96,5 +96,5 @@ def test_corrupted_delta_file_raises_only_invalid_update_error(replacements):
         data[index] = value
     with contextlib.suppress(InvalidUpdateError):
         vector = LAYOUT.decode_delta_file(data)
-        LAYOUT.measure_norm(vector)
+        LAYOUT.measure_norms(vector)
         validate_model(LAYOUT.apply_delta(MODEL, vector))

@@ -116,7 +116,9 @@ def test_sum_saturates():
     vector = np.float64(1e308).tobytes() + np.float32(-3e38).tobytes()
     total = layout.decode_vector(layout.sum_weighted(0, [(2.0, vector)]))
     assert (total["wide"][0], total["narrow"][0]) == (FLOAT64_MAX, -FLOAT32_MAX)
-    assert math.isfinite(layout.measure_norm(layout.sum_weighted(0, [(9.0, vector), (-9.0, vector)])))
+    assert math.isfinite(
+        layout.measure_range_norm(0, layout.sum_weighted(0, [(9.0, vector), (-9.0, vector)]))
+    )
 
 
 @pytest.mark.parametrize(
@@ -163,7 +165,9 @@ def test_norm_covers_floats_only_and_stays_finite():
 
     def measure(a, b):
         delta = {"a": np.full(4, a, np.float32), "b": np.float64([b]), "c": np.int64([1000])}
-        return layout.measure_norm(layout.decode_delta_file(encode_weights(delta)))
+        float_norm, integer_norm = layout.measure_norms(layout.decode_delta_file(encode_weights(delta)))
+        assert integer_norm == 1000
+        return float_norm
 
     assert measure(0, 0) == 0
     assert measure(2, 3) == 5
@@ -178,13 +182,13 @@ def test_norm_names_the_non_finite_tensor(name, value):
     layout, model = create_model(**weights)
     weights[name][2, 4] = value
     with pytest.raises(InvalidUpdateError, match=f"'{name}' contains a NaN"):
-        layout.measure_norm(layout.subtract_weights(weights, model))
+        layout.measure_norms(layout.subtract_weights(weights, model))
 
 
 def test_norm_refuses_a_wrong_size():
     layout, _ = create_model(a=np.zeros(4, np.float32))
     with pytest.raises(InvalidUpdateError, match="12 bytes, expected 16"):
-        layout.measure_norm(bytes(12))
+        layout.measure_norms(bytes(12))
 
 
 @pytest.mark.parametrize(
@@ -241,7 +245,7 @@ def test_operations_allocate_at_most_one_vector(dtype):
     for operation in (
         lambda: layout.decode_delta_file(model),
         lambda: layout.subtract_weights(weights, model),
-        lambda: layout.measure_norm(vector),
+        lambda: layout.measure_norms(vector),
         lambda: layout.apply_delta(model, vector),
     ):
         tracemalloc.start()

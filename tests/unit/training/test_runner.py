@@ -55,7 +55,7 @@ class FakePeer:
         return self.model
 
     async def submit_update(self, base_round, sample_count, vector, metrics):
-        self.layout.measure_norm(vector)
+        self.layout.measure_norms(vector)
         self.attempts.append((sample_count, vector, metrics))
         if self.submit_errors:
             raise self.submit_errors.pop()
@@ -234,7 +234,7 @@ def test_built_in_trainer_allocates_about_one_model(spec):
             _, vector, _ = await peer.run_round(0)
             _, peak_size = tracemalloc.get_traced_memory()
             tracemalloc.stop()
-        assert 0 < peer.layout.measure_norm(vector) < 10
+        assert 0 < peer.layout.measure_norms(vector)[0] < 10
         assert peak_size < 1.5 * len(peer.model)
 
     with threadpool_limits(1):

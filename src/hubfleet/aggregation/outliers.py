@@ -1,0 +1,164 @@
+"""Decides which updates are too large, compared with those of other peers, to be included. No I/O.
+
+An update has three measures: the norm of its floating-point tensors, the norm of its integer tensors, and its
+sample count. Each is compared with the median of a reference set: the updates of the same base round, filled
+up to REFERENCE_SIZE peers from the nearest base rounds and from the samples in the last record. A peer counts
+once in that set, so one peer cannot move the median out of the others' range, and two peers that agree on a
+new scale establish it. A value of 0 says nothing about scale and is left out. See journal/faulty-updates.md.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from itertools import zip_longest
+
+from hubfleet.aggregation.manifest import Manifest, Measures
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import Rejection, Update, UpdateKey
+from hubfleet.ledger.scale import Sample, Scale
+
+REFERENCE_SIZE = 3
+MEASURE_NAMES = ("norm", "integer norm", "sample_count")
+MAX_MEDIAN_RATIOS = (200.0, 1e4, 1e6)
+MAX_PERCENTILE_RATIO = 20.0
+"""An update within this multiple of the 90th percentile of the smaller ones is never an outlier."""
+MAX_UNREFERENCED_RMS = 1e4
+"""The limit for the root mean square of a delta when no other peer has ever sent a non-zero one."""
+MAX_UNREFERENCED_INTEGER_NORM = 2.0**53
+SEPARATION_MARGIN = 4.0
+"""A relay sees only its site, so it keeps an update out of the site's batch this much earlier."""
+MAX_MEDIAN_COUNT = 24
+
+
+@dataclass(frozen=True)
+class Verdict:
+    excluded: frozenset[UpdateKey]
+    """The outliers. One that is not in rejections stays deferred, and is judged again in the next round."""
+    rejections: tuple[Rejection, ...]
+    scales: tuple[Scale, ...]
+    """For the next record."""
+
+
+def judge_updates(ledger: Ledger, updates: Sequence[tuple[Update, Measures]], value_count: int) -> Verdict:
+    """Judge the updates of the round after ledger.round. value_count is the number of values in a delta."""
+    fallback_limits = (MAX_UNREFERENCED_RMS * math.sqrt(value_count), MAX_UNREFERENCED_INTEGER_NORM, math.inf)
+    excluded: set[UpdateKey] = set()
+    rejections: dict[UpdateKey, Rejection] = {}
+    scales = []
+    for index, scale in enumerate(_list_scales(ledger)):
+        samples = [
+            Sample(item.peer, item.base_round, values[index]) for item, values in updates if values[index]
+        ]
+        limits, medians = _compute_limits(samples, scale, MAX_MEDIAN_RATIOS[index], fallback_limits[index])
+        scales.append(Scale(_select_samples(samples, scale), _merge_medians(scale, medians, ledger)))
+        for update, values in updates:
+            value, limit = values[index], limits.get(update.base_round, math.inf)
+            if value <= limit:
+                continue
+            excluded.add(update.key)
+            # A single update may be the first of a fleet-wide change of scale, which the next round shows.
+            sample = Sample(update.peer, update.base_round, value)
+            is_new = sample in scales[-1].samples and sample not in scale.samples
+            if not (len(updates) == 1 and is_new and _outlasts_round(ledger, update.base_round)):
+                reason = f"outlier: {MEASURE_NAMES[index]} {value:.3g} exceeds the limit of {limit:.3g}"
+                rejections.setdefault(update.key, Rejection(update, reason))
+    return Verdict(frozenset(excluded), tuple(rejections.values()), tuple(scales))
+
+
+def select_ordinary(ledger: Ledger, manifests: Sequence[Manifest]) -> list[Manifest]:
+    """Return at least one of manifests: those that a relay can sum without risking a rejection of the batch."""
+    limits = []
+    for index, scale in enumerate(_list_scales(ledger)):
+        smallest = min(item.peak_measures[index] for item in manifests)
+        recent = _find_median(sorted(sample.value for sample in scale.samples)) if scale.samples else 0.0
+        reference = max(smallest, recent, scale.get_peak_median(manifests[0].base_round))
+        limits.append(reference * MAX_MEDIAN_RATIOS[index] / SEPARATION_MARGIN)
+    ordinary = [
+        item
+        for item in manifests
+        if all(value <= limit for value, limit in zip(item.peak_measures, limits, strict=True))
+    ]
+    return ordinary or [min(manifests, key=lambda item: item.peak_measures)]
+
+
+def _outlasts_round(ledger: Ledger, base_round: int) -> bool:
+    """Return whether an update of base_round can still be included after the open round."""
+    return ledger.roster.get_last_round(base_round) > ledger.round + 1
+
+
+def _list_scales(ledger: Ledger) -> list[Scale]:
+    return [scale or Scale() for _, scale in zip_longest(MEASURE_NAMES, ledger.record.body.scales)]
+
+
+def _find_median(sorted_values: Sequence[float]) -> float:
+    """Of two values this is the smaller one."""
+    return sorted_values[(len(sorted_values) - 1) // 2]
+
+
+def _compute_limits(
+    samples: Sequence[Sample], scale: Scale, max_ratio: float, fallback_limit: float
+) -> tuple[dict[int, float], dict[int, float]]:
+    """Return by base round the largest acceptable value, and the median if several peers determine it."""
+    known = _group_by_base_round([*samples, *scale.samples])
+    limits, medians = {}, {}
+    for base_round, reference in _group_by_base_round(samples).items():
+        if len(reference) < REFERENCE_SIZE:
+            nearest = sorted(known, key=lambda other: (other < base_round, abs(other - base_round)))
+            reference = _take_distinct_peers(sample for other in nearest for sample in known[other])
+        values = sorted(sample.value for sample in reference)
+        if len(values) == 1:
+            limits[base_round] = fallback_limit
+            continue
+        medians[base_round] = median = _find_median(values)
+        limit = max_ratio * max(median, scale.get_peak_median(base_round))
+        # A fleet whose values spread without a gap is heterogeneous, not faulty.
+        for count, value in enumerate(values):
+            if count and value > limit:
+                limit = max(limit, MAX_PERCENTILE_RATIO * values[count * 9 // 10])
+                if value > limit:
+                    break
+        limits[base_round] = limit
+    return limits, medians
+
+
+def _group_by_base_round(samples: Iterable[Sample]) -> dict[int, list[Sample]]:
+    groups: dict[int, list[Sample]] = {}
+    for sample in samples:
+        groups.setdefault(sample.base_round, []).append(sample)
+    return groups
+
+
+def _take_distinct_peers(samples: Iterable[Sample]) -> list[Sample]:
+    """Return the first sample of each of the first REFERENCE_SIZE peers."""
+    selected: dict[int, Sample] = {}
+    for sample in samples:
+        selected.setdefault(sample.peer, sample)
+        if len(selected) == REFERENCE_SIZE:
+            break
+    return list(selected.values())
+
+
+def _select_samples(samples: Sequence[Sample], scale: Scale) -> tuple[Sample, ...]:
+    """Outliers count too, so that a change of scale is noticed even if its updates arrive one per round."""
+    candidates = []
+    for group in _group_by_base_round(samples).values():
+        group.sort(key=lambda sample: sample.value)
+        candidates += [group[(len(group) - 1) * tenths // 10] for tenths in (5, 7, 8)] + group[
+            :REFERENCE_SIZE
+        ]
+    candidates += scale.samples
+    return tuple(_take_distinct_peers(sorted(candidates, key=lambda sample: -sample.base_round)))
+
+
+def _merge_medians(scale: Scale, medians: dict[int, float], ledger: Ledger) -> tuple[tuple[int, float], ...]:
+    """Keep, to within a factor of 2, the largest median since each base round of the staleness window."""
+    merged: list[tuple[int, float]] = []
+    for base_round, median in sorted([*scale.medians, *medians.items()]):
+        if not _outlasts_round(ledger, base_round):
+            continue
+        while merged and merged[-1][1] <= median:
+            merged.pop()
+        if merged and (merged[-1][1] <= 2 * median or len(merged) == MAX_MEDIAN_COUNT):
+            median = merged.pop()[1]
+        merged.append((base_round, median))
+    return tuple(merged)
