@@ -2,11 +2,13 @@
 
 import hashlib
 import http.client
+import ipaddress
 import json
 import math
 import os
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self, TypeVar
@@ -16,10 +18,12 @@ import msgspec
 
 from hubfleet.api.schema import Acknowledgement, ErrorBody, HeldUpdateList, HolderList, Status
 from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
-from hubfleet.model.files import decode_file, encode_weights
+from hubfleet.model.arithmetic import allocate_buffer
+from hubfleet.model.files import decode_file, encode_parts
 from hubfleet.model.header import Array
 from hubfleet.peer.views import OverlayView, RoundView, UpdateView
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.runtime.buffers import Buffer
 
 _LONG_POLL_SECONDS = 30.0
 _MIN_RETRY_DELAY_SECONDS = 0.05
@@ -60,8 +64,18 @@ class Client:
         status = self.wait_for_round(min_round, timeout)
         round_number, model_hash = status.round, status.model_hash
         assert round_number is not None and model_hash is not None
-        model_file = _retry_until(deadline, lambda: self.get_model_file(round_number, model_hash))
-        return Model(round_number, model_hash, decode_file(bytearray(model_file)))
+        model_file = _retry_until(deadline, lambda: self._download_model(round_number, model_hash))
+        return Model(round_number, model_hash, decode_file(model_file))
+
+    def _download_model(self, round_number: int, model_hash: str) -> Buffer:
+        """The peer verifies what it sends. SHA-256 costs several copies, so only a remote peer's is checked."""
+        with self._open_response("GET", f"/v1/rounds/{round_number}/model") as (response, is_local):
+            model_file = allocate_buffer(response.length or 0)
+            if response.readinto(model_file) != len(model_file):
+                raise ConnectionError("the model is truncated")
+        if not is_local:
+            _verify_model(model_file, round_number, model_hash)
+        return model_file
 
     def wait_for_round(self, min_round: int, timeout: float | None = None) -> Status:
         """Return the status once its round is at least min_round, also across restarts of the peer.
@@ -93,16 +107,21 @@ class Client:
     ) -> str:
         """Submit trained weights minus the weights of base_round, and return the acknowledged update id.
 
-        delta is a mapping of tensors or a safetensors file. The same bytes are sent again until timeout,
-        which is safe since the id depends on them. After UnavailableError the outcome is unknown.
+        delta is a mapping of tensors or a safetensors file. It must not change during the call, since it is
+        sent again until timeout. After UnavailableError the outcome is unknown.
         """
-        body = delta if isinstance(delta, bytes) else encode_weights(delta)
+        body = [delta] if isinstance(delta, bytes) else encode_parts(delta)
         query: dict[str, int | str] = {"base_round": base_round, "sample_count": sample_count}
         if metrics:
             query["metrics"] = json.dumps({name: float(value) for name, value in metrics.items()})
         target = f"/v1/updates?{urlencode(query)}"
         response = _retry_until(_compute_deadline(timeout), lambda: self._send_request("POST", target, body))
         return self._decode_response(response, Acknowledgement).update_id
+
+    def skip_round(self, base_round: int, timeout: float | None = 300.0) -> None:
+        """Tell the fleet not to wait for an update of this peer for base_round."""
+        target = f"/v1/skips?{urlencode({'base_round': base_round})}"
+        _retry_until(_compute_deadline(timeout), lambda: self._send_request("POST", target))
 
     def get_update_status(self, update_id: str) -> UpdateView:
         return self._get_json(f"/v1/updates/{quote(update_id, safe='')}", UpdateView)
@@ -127,8 +146,7 @@ class Client:
         """Return a round's safetensors file, verified against model_hash or else the round's record."""
         expected_hash = model_hash or self.get_round(round_number).model_hash
         model_file = self._send_request("GET", f"/v1/rounds/{round_number}/model")
-        if hashlib.sha256(model_file).hexdigest() != expected_hash:
-            raise HubfleetError(f"the model of round {round_number} does not have SHA-256 {expected_hash}")
+        _verify_model(model_file, round_number, expected_hash)
         return model_file
 
     def get_metrics(self) -> str:
@@ -144,22 +162,39 @@ class Client:
         except msgspec.DecodeError as error:
             raise HubfleetError(f"the server at {self.address} is not a hubfleet API: {error}") from None
 
-    def _send_request(self, method: str, target: str, body: bytes | None = None) -> bytes:
+    def _send_request(self, method: str, target: str, body: bytes | Sequence[Buffer] | None = None) -> bytes:
+        with self._open_response(method, target, [body] if isinstance(body, bytes) else body) as (
+            response,
+            _,
+        ):
+            return response.read()
+
+    @contextmanager
+    def _open_response(
+        self, method: str, target: str, parts: Sequence[Buffer] | None = None
+    ) -> Iterator[tuple[http.client.HTTPResponse, bool]]:
+        """Send parts as the body. Yield a successful response, and whether it comes over loopback."""
         try:
             connection = http.client.HTTPConnection(self.address, timeout=self._request_timeout)
         except http.client.InvalidURL:
             raise ConfigurationError(f"address must be host:port, got {self.address!r}") from None
+        length_header = {"Content-Length": str(sum(map(len, parts)))} if parts else {}
         try:
-            connection.request(method, target, body, self._headers)
-            response = connection.getresponse()
-            response_body = response.read()
+            connection.request(method, target, parts, self._headers | length_header)
+            is_local = ipaddress.ip_address(connection.sock.getpeername()[0]).is_loopback
+            with connection.getresponse() as response:
+                if response.status >= 300:
+                    raise _create_error(response.status, self._decode_response(response.read(), ErrorBody))
+                yield response, is_local
         except (OSError, http.client.HTTPException) as error:
             raise UnavailableError(f"cannot reach the peer's API at {self.address}: {error}") from None
         finally:
             connection.close()
-        if response.status >= 300:
-            raise _create_error(response.status, self._decode_response(response_body, ErrorBody))
-        return response_body
+
+
+def _verify_model(model_file: Buffer, round_number: int, model_hash: str) -> None:
+    if hashlib.sha256(model_file).hexdigest() != model_hash:
+        raise HubfleetError(f"the model of round {round_number} does not have SHA-256 {model_hash}")
 
 
 def _create_error(http_status: int, body: ErrorBody) -> HubfleetError:

@@ -28,6 +28,7 @@ from hubfleet.api.schema import (
 )
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT, parse_update_key
+from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.peer.peer import Peer
 from hubfleet.storage.disk import Disk
 
@@ -64,6 +65,7 @@ class Routes:
             web.get("/v1/rounds/{round}/model", self.get_model, allow_head=False),
             web.get("/v1/rounds/{round}/holders", self.get_holders),
             web.post("/v1/updates", self.submit_update),
+            web.post("/v1/skips", self.skip_round),
             web.get("/v1/updates", self.list_held_updates),
             web.get("/v1/updates/{update_id}", self.get_update),
             web.get("/metrics", self.get_metrics),
@@ -108,9 +110,7 @@ class Routes:
 
     async def submit_update(self, request: web.Request) -> web.Response:
         query = read_query(request, ("base_round", "sample_count", "metrics"))
-        base_round = parse_integer(
-            "base_round", query.get("base_round"), 0, MAX_ROUND_NUMBER, InvalidUpdateError
-        )
+        base_round = _parse_base_round(query)
         sample_count = parse_integer(
             "sample_count", query.get("sample_count"), 1, MAX_SAMPLE_COUNT, InvalidUpdateError
         )
@@ -118,10 +118,19 @@ class Routes:
         self._check_body_size(request.content_length or 0)
         async with _acquire_slot(self._upload_slots):
             vector = await asyncio.to_thread(
-                self._peer.layout.decode_delta_file, await self._read_body(request)
+                self._peer.layout.decode_delta_file, await self._read_body(request), may_overwrite=True
             )
             update_id = await self._peer.submit_update(base_round, sample_count, vector, metrics)
         return create_json_response(Acknowledgement(update_id), status=202)
+
+    async def skip_round(self, request: web.Request) -> web.Response:
+        base_round = _parse_base_round(read_query(request, ("base_round",)))
+        if base_round > (latest_round := self._peer.parts.context.ledger.round) + 1:
+            raise InvalidUpdateError(
+                f"base_round {base_round} is in the future: the latest is {latest_round}"
+            )
+        self._peer.skip_round(base_round)
+        return web.Response(status=204)
 
     async def list_held_updates(self, request: web.Request) -> web.Response:
         try:
@@ -144,21 +153,26 @@ class Routes:
                 f"the body exceeds {self._max_body_bytes} bytes, the limit for this model"
             )
 
-    async def _read_body(self, request: web.Request) -> bytearray:
+    async def _read_body(self, request: web.Request) -> memoryview:
         """Read a body with or without Content-Length, up to the size limit."""
-        body = bytearray()
+        body, size = allocate_buffer(request.content_length or self._max_body_bytes), 0
         try:
             while True:
                 async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
                     chunk = await request.content.readany()
                 if not chunk:
-                    return body
-                self._check_body_size(len(body) + len(chunk))
-                body += chunk
+                    return body[:size]
+                self._check_body_size(size + len(chunk))
+                body[size : size + len(chunk)] = chunk
+                size += len(chunk)
         except TimeoutError:
             raise RequestTimeoutError(f"no body bytes arrived for {STALL_TIMEOUT_SECONDS:g} s") from None
         except (ConnectionError, web.RequestPayloadError, HttpProcessingError):
-            raise BadRequestError(f"the body is truncated or malformed after {len(body)} bytes") from None
+            raise BadRequestError(f"the body is truncated or malformed after {size} bytes") from None
+
+
+def _parse_base_round(query: dict[str, str]) -> int:
+    return parse_integer("base_round", query.get("base_round"), 0, MAX_ROUND_NUMBER, InvalidUpdateError)
 
 
 def _parse_round(request: web.Request) -> int:

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hubfleet.model.header import BFLOAT16, Array, DType
+from hubfleet.model.header import Array, DType, is_bfloat16
 
 BLOCK_LENGTH = 2**15
 FLOAT64_MAX = float(np.finfo(np.float64).max)
@@ -70,6 +70,16 @@ def accumulate_float32(total: Array, coefficient: float, values: Array, scratch:
         total[block] += products
 
 
+def scale_float32(coefficient: float, values: Array) -> Array:
+    """Return coefficient * values in float64."""
+    total = np.empty(len(values))
+    for block in iterate_blocks(len(values)):
+        products = total[block]
+        products[:] = values[block]
+        products *= coefficient
+    return total
+
+
 def accumulate_float64(total: Array, coefficient: float, values: Array) -> None:
     """Add coefficient * values to total. Each step saturates, since opposite infinities would give NaN."""
     with np.errstate(over="ignore"):
@@ -95,7 +105,7 @@ def subtract_floats(values: Array, base: Array, output: Array) -> None:
 
 def add_floats(base: Array, delta: Array, output: Array) -> None:
     """Store base + delta in output, saturating. Raises ValueError for a NaN."""
-    limit = BFLOAT16_MAX if base.dtype == BFLOAT16 else float(np.finfo(base.dtype).max)
+    limit = BFLOAT16_MAX if is_bfloat16(base.dtype) else float(np.finfo(base.dtype).max)
     scratch = None if base.dtype == delta.dtype else np.empty(min(len(base), BLOCK_LENGTH), delta.dtype)
     with np.errstate(over="ignore", invalid="ignore"):
         for block in iterate_blocks(len(base)):

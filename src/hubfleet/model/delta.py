@@ -4,8 +4,8 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from hubfleet.model.files import encode_weights
-from hubfleet.model.header import Array, extract_header, is_float_dtype
+from hubfleet.model.files import encode_parts
+from hubfleet.model.header import Array, is_float_dtype
 from hubfleet.model.layout import Layout
 
 _MAX_INTEGER_DELTA = float(np.nextafter(2.0**63, 0))
@@ -16,9 +16,8 @@ def compute_delta(weights: Mapping[str, Array], base_weights: Mapping[str, Array
 
     Plain subtraction wraps around for unsigned integers, fails for bool and rounds 16-bit floats.
     """
-    model = encode_weights(base_weights)
-    layout = Layout(extract_header(model))
-    delta = layout.decode_vector(layout.subtract_weights(weights, model))
+    layout = Layout(bytes(encode_parts(base_weights)[0]))
+    delta = layout.decode_vector(layout.subtract_tensors(weights, base_weights))
     for name, base in base_weights.items():
         if not is_float_dtype(base.dtype):
             delta[name] = np.asarray(delta[name].clip(-_MAX_INTEGER_DELTA, _MAX_INTEGER_DELTA), np.int64)

@@ -2,13 +2,25 @@
 
 from collections.abc import Mapping
 
+import msgspec
 import numpy as np
 import safetensors.numpy
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.arithmetic import is_finite
-from hubfleet.model.header import DTYPES, METADATA_KEY, Array, FormatError, is_float_dtype, parse_file
+from hubfleet.model.header import (
+    DTYPE_NAMES,
+    METADATA_KEY,
+    PREFIX_SIZE,
+    Array,
+    FormatError,
+    is_float_dtype,
+    parse_file,
+)
 from hubfleet.runtime.buffers import Buffer
+
+_DTYPE_CODES = {name: code for code, name in DTYPE_NAMES.items()}
+_FILE_ORDER = ("U64", "I64", "F64", "F32", "U32", "I32", "BF16", "F16", "U16", "I16", "I8", "U8", "BOOL")
 
 
 def validate_model(data: Buffer) -> None:
@@ -29,23 +41,49 @@ def validate_model(data: Buffer) -> None:
 
 def encode_weights(weights: Mapping[str, Array]) -> bytes:
     """Return a safetensors file of weights. Raises ConfigurationError for a tensor that it cannot hold."""
+    return safetensors.numpy.save(_convert_tensors(weights))
+
+
+def encode_parts(weights: Mapping[str, Array]) -> list[Buffer]:
+    """Return the header and the tensors of a safetensors file. Unlike encode_weights, this copies no tensor.
+
+    The order is that of the safetensors library, so that the tensors line up with those of a model file.
+    """
+    tensors = _convert_tensors(weights)
+    names = sorted(
+        tensors, key=lambda name: (_FILE_ORDER.index(_DTYPE_CODES[tensors[name].dtype.name]), name)
+    )
+    table, parts, offset = {}, [], 0
+    for name in names:
+        tensor = tensors[name]
+        table[name] = {
+            "dtype": _DTYPE_CODES[tensor.dtype.name],
+            "shape": tensor.shape,
+            "data_offsets": (offset, offset + tensor.nbytes),
+        }
+        parts.append(tensor.reshape(-1).view(np.uint8).data)
+        offset += tensor.nbytes
+    header = msgspec.json.encode(table)
+    header += b" " * (-len(header) % PREFIX_SIZE)
+    return [len(header).to_bytes(PREFIX_SIZE, "little") + header, *parts]
+
+
+def _convert_tensors(weights: Mapping[str, Array]) -> dict[str, Array]:
+    """Return C-contiguous, little-endian arrays. Raises ConfigurationError."""
     tensors = {}
     for name, values in weights.items():
         if not isinstance(name, str) or name == METADATA_KEY:
             raise ConfigurationError(f"{name!r} is not a valid tensor name")
         # The safetensors library reads the memory of an array and ignores its strides.
         tensor = np.asarray(values, order="C")
-        if tensor.dtype.name not in _DTYPE_NAMES:
+        if tensor.dtype.name not in _DTYPE_CODES:
             raise ConfigurationError(
-                f"tensor {name!r} has dtype {tensor.dtype}, expected one of {', '.join(_DTYPE_NAMES)}"
+                f"tensor {name!r} has dtype {tensor.dtype}, expected one of {', '.join(_DTYPE_CODES)}"
             )
-        tensors[name] = tensor
-    return safetensors.numpy.save(tensors)
+        tensors[name] = tensor if tensor.dtype.isnative else tensor.astype(tensor.dtype.name)
+    return tensors
 
 
 def decode_file(data: Buffer) -> dict[str, Array]:
     """Return views of the tensors in a safetensors file, bfloat16 included. Raises FormatError."""
     return {tensor.name: tensor.get_values(data).reshape(tensor.shape) for tensor in parse_file(data).tensors}
-
-
-_DTYPE_NAMES = [dtype.name for dtype in DTYPES.values()]

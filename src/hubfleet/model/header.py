@@ -4,7 +4,6 @@ import math
 from dataclasses import dataclass
 from typing import Annotated, Any, TypeAlias
 
-import ml_dtypes
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -19,30 +18,43 @@ MAX_HEADER_BYTES = 16 * 2**20
 MAX_ELEMENT_COUNT = 2**40
 METADATA_KEY = "__metadata__"
 
-BFLOAT16: DType = np.dtype(ml_dtypes.bfloat16)
-DTYPES: dict[str, DType] = {
-    "F64": np.dtype("<f8"),
-    "F32": np.dtype("<f4"),
-    "F16": np.dtype("<f2"),
-    "BF16": BFLOAT16,
-    "I64": np.dtype("<i8"),
-    "I32": np.dtype("<i4"),
-    "I16": np.dtype("<i2"),
-    "I8": np.dtype("i1"),
-    "U64": np.dtype("<u8"),
-    "U32": np.dtype("<u4"),
-    "U16": np.dtype("<u2"),
-    "U8": np.dtype("u1"),
-    "BOOL": np.dtype("?"),
+DTYPE_NAMES = {
+    "F64": "float64",
+    "F32": "float32",
+    "F16": "float16",
+    "BF16": "bfloat16",
+    "I64": "int64",
+    "I32": "int32",
+    "I16": "int16",
+    "I8": "int8",
+    "U64": "uint64",
+    "U32": "uint32",
+    "U16": "uint16",
+    "U8": "uint8",
+    "BOOL": "bool",
 }
+"""The NumPy name of each supported safetensors dtype."""
 
 
 class FormatError(ValueError):
     """The bytes are not a supported safetensors file."""
 
 
+def get_dtype(code: str) -> DType:
+    """Return the dtype for a key of DTYPE_NAMES."""
+    if code == "BF16":
+        from hubfleet.model.bfloat16 import BFLOAT16
+
+        return BFLOAT16
+    return np.dtype(DTYPE_NAMES[code])
+
+
+def is_bfloat16(dtype: DType) -> bool:
+    return dtype.type.__name__ == "bfloat16"
+
+
 def is_float_dtype(dtype: DType) -> bool:
-    return dtype.kind == "f" or dtype == BFLOAT16
+    return dtype.kind == "f" or is_bfloat16(dtype)
 
 
 @dataclass(frozen=True, slots=True)
@@ -131,9 +143,11 @@ def _parse_tensor(name: str, raw_entry: msgspec.Raw, header_size: int) -> Tensor
         entry = _entry_decoder.decode(raw_entry)
     except _DECODE_ERRORS as error:
         raise FormatError(f"tensor {name!r} has an invalid header entry: {error}") from None
-    dtype = DTYPES.get(entry.dtype)
-    if dtype is None:
-        raise FormatError(f"tensor {name!r} has dtype {entry.dtype!r}, expected one of {', '.join(DTYPES)}")
+    if entry.dtype not in DTYPE_NAMES:
+        raise FormatError(
+            f"tensor {name!r} has dtype {entry.dtype!r}, expected one of {', '.join(DTYPE_NAMES)}"
+        )
+    dtype = get_dtype(entry.dtype)
     # NumPy also refuses an empty array whose other dimensions overflow.
     if math.prod(max(1, dimension) for dimension in entry.shape) > MAX_ELEMENT_COUNT:
         raise FormatError(f"tensor {name!r} has shape {entry.shape}, over {MAX_ELEMENT_COUNT} elements")

@@ -33,7 +33,7 @@ class _Segment:
 
 
 class Layout:
-    """Immutable. Every method is blocking and thread-safe, and leaves its arguments unchanged."""
+    """Immutable. Every method is blocking and thread-safe, and changes an argument only if it says so."""
 
     def __init__(self, header: bytes) -> None:
         """header is the length prefix and the JSON header of a valid model file."""
@@ -71,9 +71,10 @@ class Layout:
             for name, segment in self._segments.items()
         }
 
-    def decode_delta_file(self, data: Buffer) -> Buffer:
+    def decode_delta_file(self, data: Buffer, may_overwrite: bool = False) -> Buffer:
         """Convert a user's safetensors file of deltas to a vector. Raises InvalidUpdateError.
 
+        With may_overwrite, data is writable, and becomes the vector if its tensors line up with it.
         measure_norms, which every submission passes, is the check for NaN and infinity.
         """
         try:
@@ -85,20 +86,43 @@ class Layout:
             _check_tensor(segment, tensors[name].shape, tensors[name].dtype)
             if segment.is_float and tensors[name].dtype.itemsize > segment.vector_dtype.itemsize:
                 raise _create_dtype_error(segment, tensors[name].dtype)
-        vector = arithmetic.allocate_buffer(self.vector_size)
+        start = len(data) - self.vector_size
+        is_in_place = (
+            may_overwrite
+            and start >= 0
+            and start % _WIDE.itemsize == 0
+            and all(
+                (tensors[name].dtype, tensors[name].file_offset) == (_NARROW, start + segment.vector_offset)
+                for name, segment in self._segments.items()
+                if segment.vector_dtype == _NARROW and segment.tensor.element_count
+            )
+        )
+        vector = arithmetic.allocate_buffer(self.wide_size if is_in_place else self.vector_size)
         for name, segment in self._segments.items():
-            delta = segment.get_delta(vector)
-            with np.errstate(invalid="ignore"):
-                delta[:] = tensors[name].get_values(data)
-            if segment.tensor.dtype.kind == "b":
-                _check_range(name, delta, -1, 1)
+            if segment.vector_dtype == _WIDE or not is_in_place:
+                delta = segment.get_delta(vector)
+                with np.errstate(invalid="ignore"):
+                    delta[:] = tensors[name].get_values(data)
+                if segment.tensor.dtype.kind == "b":
+                    _check_range(name, delta, -1, 1)
+        if is_in_place:
+            wide_section, vector = vector, memoryview(data)[start:]
+            vector[: self.wide_size] = wide_section
         return vector
 
     def subtract_weights(
         self, weights: Mapping[str, Array], model: Buffer, output: memoryview | None = None
     ) -> Buffer:
         """Return the vector weights - model, in output if given. Raises InvalidUpdateError."""
-        self._check_model(model)
+        return self.subtract_tensors(weights, self.decode_weights(model), output)
+
+    def subtract_tensors(
+        self,
+        weights: Mapping[str, Array],
+        base_weights: Mapping[str, Array],
+        output: memoryview | None = None,
+    ) -> Buffer:
+        """Like subtract_weights, with the model as tensors of this layout."""
         self._check_names(weights)
         vector = arithmetic.allocate_buffer(self.vector_size) if output is None else output
         for name, segment in self._segments.items():
@@ -107,7 +131,7 @@ class Layout:
                     f"tensor {name!r} has type {type(weights[name]).__name__}, expected a NumPy array"
                 )
             _check_tensor(segment, weights[name].shape, weights[name].dtype)
-            values, base = np.asarray(weights[name]).reshape(-1), segment.tensor.get_values(model)
+            values, base = np.asarray(weights[name]).reshape(-1), np.asarray(base_weights[name]).reshape(-1)
             if segment.is_float:
                 arithmetic.subtract_floats(values, base, segment.get_delta(vector))
             else:
@@ -175,13 +199,14 @@ class Layout:
                 result = arithmetic.allocate_buffer(len(data))
                 wide_total, narrow_result = self.split_range(offset, result)
                 wide_total.fill(0)
-                narrow_total = np.zeros(len(narrow))
+                narrow_total = arithmetic.scale_float32(coefficient, narrow)
                 scratch = np.empty(min(len(narrow), arithmetic.BLOCK_LENGTH))
             elif len(data) != len(result):
                 raise ValueError(f"a term has {len(data)} bytes, expected {len(result)}")
+            else:
+                arithmetic.accumulate_float32(narrow_total, coefficient, narrow, scratch)
             if len(wide):
                 arithmetic.accumulate_float64(wide_total, coefficient, wide)
-            arithmetic.accumulate_float32(narrow_total, coefficient, narrow, scratch)
         if result is None:
             raise ValueError("terms is empty")
         arithmetic.round_to_float32(narrow_total, narrow_result)

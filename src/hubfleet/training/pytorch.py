@@ -1,5 +1,6 @@
 """Adapts a PyTorch module to the Trainer protocol. Needs the `torch` extra; nothing else imports this."""
 
+import warnings
 from collections.abc import Callable, Mapping
 from typing import TypeAlias
 
@@ -7,7 +8,7 @@ import numpy as np
 import torch  # type: ignore[import-not-found, unused-ignore]
 
 from hubfleet.errors import ConfigurationError
-from hubfleet.model.header import BFLOAT16, Array
+from hubfleet.model.header import Array, get_dtype, is_bfloat16
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 
 TrainFunction: TypeAlias = Callable[[torch.nn.Module, FitContext], tuple[int, Mapping[str, float]] | None]
@@ -28,7 +29,7 @@ def export_weights(module: torch.nn.Module) -> dict[str, Array]:
             )
         try:
             if tensor.dtype == torch.bfloat16:
-                weights[name] = tensor.view(torch.int16).numpy(force=True).view(BFLOAT16)
+                weights[name] = tensor.view(torch.int16).numpy(force=True).view(get_dtype("BF16"))
             else:
                 weights[name] = tensor.numpy(force=True)
         except TypeError as error:
@@ -38,19 +39,25 @@ def export_weights(module: torch.nn.Module) -> dict[str, Array]:
 
 def load_weights(module: torch.nn.Module, weights: Weights) -> None:
     """Copy weights into module, with load_state_dict(strict=True)."""
-    module.load_state_dict({name: _convert_array(values) for name, values in weights.items()}, strict=True)
+    with warnings.catch_warnings():
+        # The tensors are only read, so a read-only array needs no copy.
+        warnings.filterwarnings("ignore", "The given NumPy array is not writable")
+        state_dict = {name: _convert_array(values) for name, values in weights.items()}
+    module.load_state_dict(state_dict, strict=True)
 
 
 def _convert_array(values: Array) -> torch.Tensor:
-    # PyTorch supports no read-only or unaligned array, and no negative stride.
-    values = np.require(values, requirements=("C", "ALIGNED", "WRITEABLE"))
-    if values.dtype == BFLOAT16:
+    # PyTorch supports no unaligned array, and no negative stride.
+    values = np.require(values, requirements=("C", "ALIGNED"))
+    if is_bfloat16(values.dtype):
         return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(values)
 
 
 class TorchTrainer:
     """Each fit loads the committed weights, calls evaluate on them without gradients, and calls train."""
+
+    accepts_shared_weights = True
 
     def __init__(
         self, module: torch.nn.Module, train: TrainFunction, evaluate: EvaluateFunction | None = None

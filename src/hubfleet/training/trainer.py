@@ -29,7 +29,11 @@ class FitResult:
 
 
 class Trainer(Protocol):
-    """A trainer may also define get_initial_weights() -> Weights, which supplies round 0 for `cluster up`."""
+    """A trainer may also define get_initial_weights() -> Weights, which supplies round 0 for `cluster up`.
+
+    A trainer whose attribute accepts_shared_weights is true saves a copy of the model: its weights are
+    read-only, and valid only until fit returns.
+    """
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
         """Train on local data, or return None if there is no new data.

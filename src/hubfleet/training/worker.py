@@ -56,7 +56,9 @@ def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) ->
     connection.sendall(encode_message(Ready()))
     while message := read_message():
         context = msgspec.msgpack.decode(message, type=Fit).context
-        update = compute_update(trainer, layout, context, model, copy_model(model), vector)
+        private_model = model if getattr(trainer, "accepts_shared_weights", False) else copy_model(model)
+        update = compute_update(trainer, layout, context, model, private_model, vector)
+        del private_model
         connection.sendall(
             encode_message(Fitted(update.sample_count, update.metrics) if update else Fitted())
         )

@@ -9,11 +9,13 @@ from hypothesis import strategies as st
 
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.model.arithmetic import BLOCK_LENGTH, FLOAT32_MAX, FLOAT64_MAX, get_integer_range
+from hubfleet.model.bfloat16 import BFLOAT16
 from hubfleet.model.delta import compute_delta
 from hubfleet.model.files import decode_file, encode_weights
-from hubfleet.model.header import BFLOAT16, DTYPES, extract_header, is_float_dtype
+from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout
 
+DTYPES = {code: get_dtype(code) for code in DTYPE_NAMES}
 FLOAT_DTYPES = [dtype for dtype in DTYPES.values() if is_float_dtype(dtype)]
 INTEGER_DTYPES = [dtype for dtype in DTYPES.values() if not is_float_dtype(dtype)]
 

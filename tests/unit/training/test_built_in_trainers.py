@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from threadpoolctl import threadpool_limits
 
+from hubfleet.model.bfloat16 import BFLOAT16
 from hubfleet.model.files import decode_file
-from hubfleet.model.header import BFLOAT16
 from hubfleet.training import synthetic, wheel_images
 from hubfleet.training.loader import create_initial_model
 from hubfleet.training.noop import NOISE_SCALE, NoopTrainer
