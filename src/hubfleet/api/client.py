@@ -16,6 +16,7 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
+from hubfleet.api.monitoring.views import Health
 from hubfleet.api.schema import Acknowledgement, ErrorBody, HeldUpdateList, HolderList, Status
 from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.model.arithmetic import allocate_buffer
@@ -132,6 +133,10 @@ class Client:
 
     def get_status(self) -> Status:
         return self._get_json("/v1/status", Status)
+
+    def get_health(self) -> Health:
+        """Return the status with a diagnosis, for which the peer asks its coordinator."""
+        return self._get_json("/v1/health", Health)
 
     def get_overlay(self) -> OverlayView:
         return self._get_json("/v1/overlay", OverlayView)
