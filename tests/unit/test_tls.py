@@ -2,7 +2,6 @@
 
 import asyncio
 import fcntl
-import functools
 import os
 import random
 import socket
@@ -12,97 +11,21 @@ import termios
 import time
 
 import pytest
-import uvloop
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.provisioning.credentials import CertificateAuthority
+from hubfleet.transport import tls
 from hubfleet.transport.framing import encode_preamble, encode_prefix
 from hubfleet.transport.network import MAX_PAYLOAD_BYTES, WIRE_VERSION
 from hubfleet.transport.tls import TlsNetwork
 from hubfleet.transport.tls_connection import MAX_SEND_QUEUE_BYTES
 from hubfleet.transport.tls_identity import create_context
-
-
-class Endpoint:
-    """One network, and the frame handler that records its events."""
-
-    def __init__(self, peer_id, paths, address, **options):
-        self.peer_id, self.paths, self.address = peer_id, paths, address
-        self.network = TlsNetwork(address, *paths, **options)
-        self.frames, self.closed = asyncio.Queue(), asyncio.Queue()
-
-    def on_frame(self, connection, header, payload):
-        if header == b"raise":
-            raise ValueError("handler bug")
-        self.frames.put_nowait((connection, bytes(header), payload))
-
-    def on_close(self, connection):
-        self.closed.put_nowait(connection)
-
-    async def dial(self, other):
-        return await self.network.connect(other.peer_id, other.address)
-
-    def dial_blocking(self, other):
-        """Return a blocking TLS socket, for tests that control the bytes on the stream."""
-        context = create_context(*self.paths, is_server=False)
-        return context.wrap_socket(socket.create_connection(("127.0.0.1", other.port), timeout=30))
-
-
-class Fleet:
-    def __init__(self, directory):
-        self.directory, self.authority = directory, CertificateAuthority.create(b"fleet")
-        self.endpoints, self.reservations = [], []
-
-    async def start_endpoint(self, host="127.0.0.1", issuer=None, **options):
-        peer_id = len(self.endpoints)
-        credentials = (issuer or self.authority).issue_credentials(peer_id)
-        paths = [self.directory / f"{peer_id}.{suffix}" for suffix in ("ca", "crt", "key")]
-        paths[0].write_bytes(self.authority.encode_certificate())
-        paths[1].write_bytes(credentials.encode_certificate())
-        paths[2].write_bytes(credentials.encode_key())
-        # A bound socket that does not listen keeps other processes from being assigned the port.
-        reservation = socket.socket(socket.AF_INET6 if host == "[::1]" else socket.AF_INET)
-        self.reservations.append(reservation)
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("::1" if host == "[::1]" else "127.0.0.1", 0))
-        port = reservation.getsockname()[1]
-        endpoint = Endpoint(peer_id, paths, f"{host}:{port}", **options)
-        endpoint.port = port
-        self.endpoints.append(endpoint)
-        await endpoint.network.listen(endpoint)
-        return endpoint
+from tests.unit.tls_support import Fleet, run_on_uvloop, wait_until
 
 
 @pytest.fixture
 def fleet(tmp_path):
     return Fleet(tmp_path)
-
-
-def run_on_uvloop(test):
-    @functools.wraps(test)
-    def run_test(fleet, **arguments):
-        async def run_and_close():
-            loop_errors = []
-            asyncio.get_running_loop().set_exception_handler(lambda _, context: loop_errors.append(context))
-            try:
-                async with asyncio.timeout(60):
-                    await test(fleet, **arguments)
-            finally:
-                for endpoint in fleet.endpoints:
-                    endpoint.network.close()
-                for reservation in fleet.reservations:
-                    reservation.close()
-            await asyncio.sleep(0)
-            assert not loop_errors
-
-        uvloop.run(run_and_close())
-
-    return run_test
-
-
-async def wait_until(predicate):
-    while not predicate():
-        await asyncio.sleep(0.005)
 
 
 def count_descriptors():
@@ -282,6 +205,41 @@ async def test_inbound_limit_is_enforced_and_released(fleet):
         await client.dial(server)
     first.close()
     await server.closed.get()
+    assert (await client.dial(server)).peer_id == 1
+
+
+@run_on_uvloop
+async def test_silent_clients_cannot_keep_a_member_out(fleet):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint(max_inbound_connections=3)
+    streams = [await asyncio.open_connection("127.0.0.1", server.port) for _ in range(10)]
+    (await client.dial(server)).send(b"request")
+    assert (await server.frames.get())[1] == b"request"
+    for reader, _ in streams[:8]:
+        assert await reader.read() == b""
+    assert not any(reader.at_eof() for reader, _ in streams[8:])
+    for _, writer in streams:
+        writer.close()
+
+
+@run_on_uvloop
+async def test_failed_handshakes_are_limited_for_each_host(fleet, monkeypatch):
+    monkeypatch.setattr(tls, "FAILED_HANDSHAKES_PER_SECOND", 0.001)
+    monkeypatch.setattr(tls, "FAILED_HANDSHAKE_BURST_SIZE", 3)
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    context = create_context(*client.paths, is_server=False)
+
+    async def connect_from(host, **options):
+        return await asyncio.open_connection("127.0.0.1", server.port, local_addr=(host, 0), **options)
+
+    for _ in range(5):  # Successful handshakes do not count.
+        (await connect_from("127.0.0.2", ssl=context))[1].close()
+    for _ in range(3):
+        reader, writer = await connect_from("127.0.0.2")
+        writer.write(b"GET /")
+        await reader.read()
+        writer.close()
+    with pytest.raises(ConnectionError):
+        await connect_from("127.0.0.2", ssl=context)
     assert (await client.dial(server)).peer_id == 1
 
 

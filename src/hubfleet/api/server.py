@@ -11,6 +11,7 @@ from http import HTTPStatus
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from hubfleet.api.monitoring.access import OVERVIEW_PATH, STATIC_PATHS, derive_dashboard_token
 from hubfleet.api.routes import PUBLIC_PATHS, create_json_response
 from hubfleet.api.schema import ErrorBody, UnauthorizedError
 from hubfleet.errors import HubfleetError
@@ -132,7 +133,7 @@ async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamR
 
 def _create_access_check(token: str) -> Middleware:
     """A request past its rate limit is delayed, so that a client that polls in a loop sees no error."""
-    expected_token = token.encode()
+    api_token, dashboard_token = token.encode(), derive_dashboard_token(token).encode()
     limiters = {
         True: RateLimiter(REQUESTS_PER_SECOND, REQUESTS_PER_SECOND),
         False: RateLimiter(ANONYMOUS_REQUESTS_PER_SECOND, ANONYMOUS_REQUESTS_PER_SECOND),
@@ -140,9 +141,11 @@ def _create_access_check(token: str) -> Middleware:
 
     @web.middleware
     async def check_access(request: web.Request, handler: Handler) -> web.StreamResponse:
+        resource = request.match_info.route.resource
+        path = resource.canonical if resource is not None else None
         scheme, _, given_token = request.headers.get("Authorization", "").partition(" ")
-        is_valid = hmac.compare_digest(given_token.encode(errors="surrogateescape"), expected_token)
-        has_token = is_valid and scheme.lower() == "bearer"
+        given_bytes = given_token.encode(errors="surrogateescape") if scheme.lower() == "bearer" else b""
+        has_token = hmac.compare_digest(given_bytes, api_token)
         connection = request.protocol
         assert isinstance(connection, _Connection)
         connection.cancel_first_request_timer()
@@ -160,8 +163,8 @@ def _create_access_check(token: str) -> Middleware:
         if delay:
             await asyncio.sleep(delay)
 
-        resource = request.match_info.route.resource
-        if resource is not None and resource.canonical not in PUBLIC_PATHS and not has_token:
+        is_viewer = path == OVERVIEW_PATH and hmac.compare_digest(given_bytes, dashboard_token)
+        if not (has_token or is_viewer or path is None or path in PUBLIC_PATHS or path in STATIC_PATHS):
             raise UnauthorizedError("send the peer's api.token as 'Authorization: Bearer TOKEN'")
         return await handler(request)
 

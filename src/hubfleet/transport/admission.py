@@ -1,5 +1,6 @@
 """Applies the roster's decision, and the limits for one peer, to the channels of a messenger."""
 
+import asyncio
 import enum
 import logging
 import math
@@ -17,6 +18,8 @@ logger = logging.getLogger(__name__)
 MAX_CONNECTIONS_PER_PEER = 16
 MESSAGES_PER_SECOND = 5000
 MESSAGE_BURST_SIZE = 20_000
+MAX_PROOF_BYTES = 3 * 2**20
+PROOF_TIMEOUT_SECONDS = 10.0
 DENIAL_SECONDS = 60.0
 """How long a Denied message is reported, and the least time between two log entries about one."""
 
@@ -36,6 +39,8 @@ class Denied(Message, frozen=True):
 
     reason: Annotated[str, msgspec.Meta(max_length=200)]
     key_generation: int
+    proof: Annotated[bytes, msgspec.Meta(max_length=MAX_PROOF_BYTES)] = b""
+    """Signed evidence for reason, which the receiver verifies."""
 
 
 class Admission:
@@ -46,6 +51,8 @@ class Admission:
         """Takes a certificate's peer id and key generation. It is called for every frame."""
         self.on_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
         """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
+        self.get_removal_proof: Callable[[int], bytes] = lambda peer_id: b""
+        self.on_removal_proof: Callable[[bytes], None] = lambda proof: None
         self.key_generation = 0
         """That of this peer's current certificate."""
         self.denied_connection_count = 0
@@ -55,6 +62,7 @@ class Admission:
         self._channels: dict[int, list[Channel]] = {}
         self._rate_limiter = RateLimiter(MESSAGES_PER_SECOND, MESSAGE_BURST_SIZE)
         self._unknown_channel: Channel | None = None
+        self._proof_receivers: set[int] = set()
         self._denial: tuple[str, float] = "", -math.inf
 
     @property
@@ -83,18 +91,36 @@ class Admission:
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open
         if access is Access.DENIED:
-            self.denied_connection_count += 1
-            if self._get_address(channel.peer_id) is None:
-                channel.send(Denied("this peer was removed from the roster", key_generation))
-            else:
-                channel.send(Denied("this peer's certificate was superseded by a later one", key_generation))
-            channel.close()
+            self._deny_channel(channel, key_generation)
         elif self._unknown_channel is None and self.on_unknown_peer:
             self._unknown_channel = channel
             self._tasks.spawn(self._ask_unknown_peer(channel, self.on_unknown_peer))
         elif channel is not self._unknown_channel:
             channel.close()
         return False
+
+    def _deny_channel(self, channel: Channel, key_generation: int) -> None:
+        self.denied_connection_count += 1
+        peer_id, proof = channel.peer_id, b""
+        if self._get_address(peer_id) is not None:
+            reason = "this peer's certificate was superseded by a later one"
+        else:
+            reason = "this peer was removed from the roster"
+            if peer_id not in self._proof_receivers:
+                proof = self.get_removal_proof(peer_id)
+        channel.send(Denied(reason, key_generation, proof))
+        if proof:
+            # Closing aborts what is unsent. Nothing else passes meanwhile, and the receiver closes first.
+            channel.is_open = False
+            self._proof_receivers.add(peer_id)
+            self._tasks.spawn(self._close_after_proof(channel))
+        else:
+            channel.close()
+
+    async def _close_after_proof(self, channel: Channel) -> None:
+        await asyncio.sleep(PROOF_TIMEOUT_SECONDS)
+        self._proof_receivers.remove(channel.peer_id)
+        channel.close()
 
     def close_unauthorized(self) -> None:
         """Apply a new roster to the open channels: links, pooled ones, and those that never sent a frame."""
@@ -113,6 +139,9 @@ class Admission:
         if self.denial_reason is None and message.key_generation >= self.key_generation:
             logger.error("locked out by peer %d: %r", channel.peer_id, message.reason)
             self._denial = message.reason, get_time()
+        channel.close()
+        if message.proof:
+            self.on_removal_proof(message.proof)
 
     async def _ask_unknown_peer(self, channel: Channel, ask: Callable[[Channel], Awaitable[None]]) -> None:
         try:

@@ -1,0 +1,170 @@
+"""Signatures, the credentials on a peer's disk, and the admin's side of a renewal."""
+
+import itertools
+import os
+import shutil
+import stat
+
+import msgspec
+import numpy as np
+import pytest
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+from hypothesis import given
+from hypothesis import strategies as st
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.roster import Settings
+from hubfleet.model.files import encode_weights
+from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.credentials import CertificateAuthority
+from hubfleet.provisioning.fleet import create_fleet
+from hubfleet.provisioning.key_store import open_keyring, replace_credentials
+from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.provisioning.renewal import (
+    MAX_BATCH_SIZE,
+    SIGNATURE_PURPOSE,
+    RenewalReply,
+    encode_reply_data,
+    renew_members,
+)
+from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.transport.credentials import CertificateKeyring, generate_key
+from hubfleet.transport.keyring import Signature
+
+AUTHORITY, OTHER_AUTHORITY = (CertificateAuthority.create(b"fleet") for _ in range(2))
+
+
+def create_keyring(peer_id, key_generation=0, authority=AUTHORITY):
+    return CertificateKeyring(authority.certificate, authority.issue_credentials(peer_id, key_generation))
+
+
+KEYRING = create_keyring(0)
+
+
+@pytest.fixture
+def peers(tmp_path):
+    rows = [InventoryRow(f"p{index}", "site", f"127.0.0.1:{7000 + index}") for index in range(3)]
+    create_fleet(rows, encode_weights({"w": np.zeros(4, np.float32)}), Settings(), tmp_path)
+    return [PeerDirectory(tmp_path / "peers" / row.name) for row in rows]
+
+
+def test_only_the_admin_key_of_this_fleet_signs_as_admin():
+    signature = AUTHORITY.sign("change", b"data")
+    assert KEYRING.verify_admin("change", b"data", signature)
+    assert not KEYRING.verify_admin("change", b"other", signature)
+    assert not KEYRING.verify_admin("prune", b"data", signature)
+    assert not KEYRING.verify_admin("change", b"data", OTHER_AUTHORITY.sign("change", b"data"))
+    assert not KEYRING.verify_admin("change", b"data", KEYRING.sign("change", b"data").value)
+
+
+def test_signature_names_its_signer_and_no_other():
+    signature = create_keyring(7, 3).sign("update", b"data")
+    assert KEYRING.find_signer("update", b"data", signature) == (7, 3)
+    for forged in (
+        Signature(signature.certificate, KEYRING.sign("update", b"data").value),
+        create_keyring(7, 3, OTHER_AUTHORITY).sign("update", b"data"),
+        create_keyring(7, 3).sign("update", b"other"),
+        create_keyring(7, 3).sign("other", b"data"),
+        CertificateKeyring(AUTHORITY.certificate, AUTHORITY).sign("update", b"data"),
+    ):
+        assert KEYRING.find_signer("update", b"data", forged) is None
+
+
+@given(st.data())
+def test_damaged_signature_raises_nothing_and_names_no_other_signer(data):
+    fields = [bytearray(field) for field in msgspec.structs.astuple(KEYRING.sign("update", b"data"))]
+    field = fields[data.draw(st.integers(0, 1))]
+    field[data.draw(st.integers(0, 1000)) % len(field)] ^= data.draw(st.integers(1, 255))
+    assert KEYRING.find_signer("update", b"data", Signature(*map(bytes, fields))) in (None, (0, 0))
+
+
+def test_open_secret_is_restricted_with_a_warning(peers, tmp_path, caplog):
+    paths = [peers[0].key_path, peers[0].token_path, tmp_path / "admin" / "ca.key"]
+    for path in paths:
+        path.chmod(0o644)
+    open_keyring(peers[0])
+    AdminDirectory(tmp_path / "admin").sign("change", b"")
+    assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o600] * 3
+    assert caplog.text.count("had mode 0644") == 3
+
+
+@pytest.mark.parametrize(
+    ("names", "expected_message"),
+    [(["peer.key"], "is not the key of"), (["peer.key", "peer.crt"], "belongs to peer 1, but")],
+)
+def test_credentials_of_another_peer_are_named(peers, names, expected_message):
+    for name in names:
+        shutil.copy(peers[1].path / name, peers[0].path)
+    with pytest.raises(ConfigurationError, match=expected_message):
+        open_keyring(peers[0])
+
+
+def test_foreign_ca_damaged_key_and_wrong_admin_directory_are_named(peers):
+    peers[0].ca_path.write_bytes(OTHER_AUTHORITY.encode_certificate())
+    with pytest.raises(ConfigurationError, match="was not issued by"):
+        open_keyring(peers[0])
+    peers[1].key_path.write_bytes(peers[1].key_path.read_bytes()[:100])
+    with pytest.raises(
+        ConfigurationError, match=r"peer\.key is not an unencrypted elliptic-curve key in PEM format$"
+    ):
+        open_keyring(peers[1])
+    with pytest.raises(ConfigurationError, match="expected the directory fleet/admin"):
+        AdminDirectory(peers[2].path).sign("change", b"")
+
+
+def test_interrupted_replacement_leaves_a_matching_key_and_certificate(peers, tmp_path, monkeypatch):
+    authority, outcomes = AdminDirectory(tmp_path / "admin").authority, []
+    for sync_count in itertools.count():
+        credentials, remaining = authority.issue_credentials(0, sync_count), iter(range(sync_count))
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fsync", lambda _, remaining=remaining: next(remaining))
+            try:
+                replace_credentials(peers[0], credentials)
+                break
+            except StopIteration:
+                pass
+        outcomes.append(open_keyring(peers[0]).credentials.certificate == credentials.certificate)
+    assert outcomes == [False] + [True] * 5
+    assert {path.name for path in peers[0].path.iterdir()} == {path.name for path in peers[1].path.iterdir()}
+    assert stat.S_IMODE(peers[0].key_path.stat().st_mode) == 0o600
+
+
+def answer_request(keyring, request):
+    point = generate_key().public_key().public_bytes(Encoding.X962, PublicFormat.UncompressedPoint)
+    point = b"" if request.certificate else point
+    return RenewalReply(
+        point, keyring.sign(SIGNATURE_PURPOSE, encode_reply_data(request.key_generation, point))
+    )
+
+
+@pytest.mark.parametrize("forgery", ["own key", "revoked key", "replayed answer", "false confirmation"])
+def test_relaying_peer_gets_no_certificate_and_revokes_no_key(forgery):
+    member, issued = create_keyring(1, 5), []
+
+    def forge_answer(request):
+        issued.append(bool(request.certificate))
+        if forgery == "replayed answer":
+            request = msgspec.structs.replace(request, key_generation=5)
+        return answer_request(
+            {"own key": KEYRING, "revoked key": create_keyring(1, 4)}.get(forgery, member), request
+        )
+
+    result = renew_members(AUTHORITY, {1: 5}, lambda requests: list(map(forge_answer, requests)))
+    assert result.key_generations == {} and "not signed with the member's current key" in result.failures[1]
+    assert any(issued) == (forgery == "false confirmation")
+
+
+def test_renewal_covers_several_batches_and_reports_each_failure():
+    def answer_requests(requests):
+        assert len(requests) <= MAX_BATCH_SIZE
+        return [
+            answer_request(create_keyring(item.peer_id, item.key_generation), item)
+            if item.peer_id % 100
+            else "off"
+            for item in requests
+        ]
+
+    future_generation = 2**47  # As after a renewal from a machine whose clock was far ahead.
+    result = renew_members(AUTHORITY, dict.fromkeys(range(300), future_generation), answer_requests)
+    assert result.failures == dict.fromkeys([0, 100, 200], "off")
+    assert list(result.key_generations.values()) == [future_generation + 1] * 297
