@@ -58,13 +58,13 @@ def init_fleet(
         f"Link bound: {compute_link_bound(roster, len(model_data)):.2f} s per round "
         f"({len(model_data) / 1e6:.1f} MB model, {roster.hub_count} hubs)."
     )
-    for warning in _iterate_warnings(roster, len(model_data)):
+    for warning in iterate_warnings(roster, len(model_data)):
         typer.echo(f"Warning: {warning}.")
     typer.echo(f"Copy {output_directory / 'peers'}/NAME to each box and start it with `hubfleet run`.")
     typer.echo(f"Keep {output_directory / 'admin'} private and backed up. No peer needs it.")
 
 
-def _iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
+def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
     settings = roster.settings
     unrated_sites = {
         member.site for member in roster.members if None in (member.uplink_mbit, member.downlink_mbit)

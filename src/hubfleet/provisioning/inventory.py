@@ -29,10 +29,13 @@ _NUMBER_PATTERN = re.compile(r"[+-]?([0-9]+[.,]?[0-9]*|[.,][0-9]+)([eE][+-]?[0-9
 _AMBIGUOUS_NUMBER_PATTERN = re.compile(r"\+?[1-9][0-9]{0,2}[.,][0-9]{3}")
 
 
-def read_inventory(path: Path) -> list[InventoryRow]:
-    """Return the validated rows. Raises ConfigurationError naming the file, row and column."""
+def read_inventory(path: Path, is_partial: bool = False) -> list[InventoryRow]:
+    """Return the validated rows. Raises ConfigurationError naming the file, row and column.
+
+    With is_partial, the file may list fewer peers than a fleet needs.
+    """
     try:
-        return _parse_inventory(_read_text(path))
+        return _parse_inventory(_read_text(path), is_partial)
     except ConfigurationError as error:
         raise ConfigurationError(f"{path}: {error}") from error
 
@@ -54,7 +57,7 @@ def _read_text(path: Path) -> str:
         ) from error
 
 
-def _parse_inventory(text: str) -> list[InventoryRow]:
+def _parse_inventory(text: str, is_partial: bool) -> list[InventoryRow]:
     delimiter, header_number, header = _find_header(text)
     indexes = _index_columns(header, header_number)
     rows, row_numbers = [], []
@@ -71,7 +74,7 @@ def _parse_inventory(text: str) -> list[InventoryRow]:
             continue  # Concatenated files repeat the header.
         rows.append(_parse_row({column: cells[index] for column, index in indexes.items()}, row_number))
         row_numbers.append(row_number)
-    validate_rows(rows, row_numbers)
+    validate_rows(rows, row_numbers, is_partial)
     return rows
 
 

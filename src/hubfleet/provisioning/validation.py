@@ -39,33 +39,46 @@ class InventoryRow:
 
 
 class CellError(ConfigurationError):
-    def __init__(self, row_number: int, column: str, reason: object) -> None:
-        super().__init__(f"row {row_number}, column {column}: {reason}")
+    def __init__(self, row_number: int | str, column: str, reason: object) -> None:
+        super().__init__(f"{_describe_row(row_number)}, column {column}: {reason}")
 
 
-def validate_rows(rows: Sequence[InventoryRow], row_numbers: Sequence[int] | None = None) -> None:
-    """Raise ConfigurationError for the first invalid row. row_numbers defaults to 1, 2, 3, ..."""
+def _describe_row(row_number: int | str) -> str:
+    return f"row {row_number}" if isinstance(row_number, int) else f"peer {row_number}"
+
+
+def validate_rows(
+    rows: Sequence[InventoryRow], row_numbers: Sequence[int | str] | None = None, is_partial: bool = False
+) -> None:
+    """Raise ConfigurationError for the first invalid row. With is_partial, rows need not be a whole fleet.
+
+    row_numbers defaults to 1, 2, 3, ... For rows that are not from one file, it holds the peers' names.
+    """
     first_uses: dict[tuple[str, Hashable], tuple[int, object]] = {}
-    for row_number, row in zip(row_numbers or range(1, len(rows) + 1), rows, strict=True):
+    labels: Sequence[int | str] = row_numbers or range(1, len(rows) + 1)
+    for index, (row_number, row) in enumerate(zip(labels, rows, strict=True)):
         _validate_cells(row, row_number)
         for column, key in _iterate_keys(row):
             value = getattr(row, column)
-            first_number, first_value = first_uses.setdefault((column, key), (row_number, value))
-            if first_number == row_number:
+            first_index, first_value = first_uses.setdefault((column, key), (index, value))
+            if first_index == index:
                 continue
+            first_row = _describe_row(labels[first_index])
             if column in ("name", "address"):
-                reason = f"{value!r} duplicates {first_value!r} in row {first_number}"
+                reason = f"{value!r} duplicates {first_value!r} in {first_row}"
             elif value == first_value:
                 continue
             elif column == "site":
-                reason = f"{value!r} is spelled {first_value!r} in row {first_number}; use one spelling"
+                reason = f"{value!r} is spelled {first_value!r} in {first_row}; use one spelling"
             else:
                 reason = (
-                    f"{value:g} conflicts with {first_value:g} in row {first_number}; "
+                    f"{value:g} conflicts with {first_value:g} in {first_row}; "
                     f"the peers of site {row.site!r} share one link"
                 )
             raise CellError(row_number, column, reason)
-    if not MIN_QUORUM_SIZE <= len(rows) <= MAX_PEER_ID + 1:
+    if is_partial and not rows:
+        raise ConfigurationError("the inventory has no peers")
+    if not is_partial and not MIN_QUORUM_SIZE <= len(rows) <= MAX_PEER_ID + 1:
         raise ConfigurationError(
             f"a fleet needs at least {MIN_QUORUM_SIZE} peers and at most {MAX_PEER_ID + 1}, "
             f"but the inventory has {len(rows)}"
@@ -86,7 +99,7 @@ def _fold_text(text: str) -> str:
     return " ".join(unicodedata.normalize("NFKC", text).casefold().split())
 
 
-def _validate_cells(row: InventoryRow, row_number: int) -> None:
+def _validate_cells(row: InventoryRow, row_number: int | str) -> None:
     for column in ("name", "site", "address"):
         if not getattr(row, column):
             raise CellError(row_number, column, "the cell is empty")

@@ -12,6 +12,7 @@ from typing import Any, Protocol
 import uvloop
 
 from hubfleet.api.certificate_routes import CertificateRoutes
+from hubfleet.api.member_routes import MemberRoutes
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.api.routes import Routes
 from hubfleet.api.server import serve_api
@@ -109,6 +110,7 @@ async def _serve_peer(
         peer.latency_tracker = LatencyTracker(peer, metrics)
         routes = Routes(peer, disk, get_trainer_error, metrics.registry).list_definitions()
         routes += CertificateRoutes(context).list_definitions()
+        routes += MemberRoutes(peer).list_definitions()
         metrics.registry.register(certificates)
         token = directory.read_token()
         with _explain_bind_error("api_address", config.api_address):
