@@ -1,9 +1,13 @@
 from collections import Counter
 
+import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hubfleet.distribution.placement import ARCHIVE_COPY_COUNT, Placement
+from hubfleet.ledger.change import Change, CommittedChange, SignedChange, apply_changes
+from hubfleet.ledger.ranking import mix_seed, shuffle_peers
+from hubfleet.ledger.roster import Member
 from tests.unit.core.builders import create_roster
 
 SEEDED = settings(derandomize=True, database=None, deadline=None, max_examples=300)
@@ -41,3 +45,48 @@ def test_rounds_are_spread_evenly_over_single_peer_sites():
         round_counts.update(placement.select_holders(round_number, lambda peer_id: True))
     expected_count = 2000 * ARCHIVE_COPY_COUNT / 20
     assert all(0.8 < round_counts[peer_id] / expected_count < 1.2 for peer_id in range(20))
+
+
+def change_roster(roster, added_count=0, removed=()):
+    peer_ids = range(roster.id_count, roster.id_count + added_count)
+    members = tuple(Member(item, f"p{item}", f"s{item}", f"p{item}.invalid:1") for item in peer_ids)
+    change = Change(roster.version, roster.digest, 100, members, tuple(removed))
+    return apply_changes(roster, [CommittedChange(1, SignedChange(msgspec.msgpack.encode(change), b""))])
+
+
+def list_holder_sets(roster, round_count=2000):
+    placement = Placement(roster)
+    return [set(placement.select_holders(number, lambda peer_id: True)) for number in range(round_count)]
+
+
+def test_first_roster_keeps_the_placement_of_store_version_1():
+    roster = create_roster(3, 4, 2, 5)
+    ring = shuffle_peers(roster.by_id, seed=0)
+    for round_number in range(100):
+        start = mix_seed(0, round_number) % len(ring)
+        assert list(Placement(roster).iterate_peers(round_number)) == ring[start:] + ring[:start]
+
+
+def test_removal_moves_only_the_copies_of_the_removed_peer():
+    roster = create_roster(*[1] * 40)
+    pairs = zip(list_holder_sets(roster), list_holder_sets(change_roster(roster, removed=[7])), strict=True)
+    assert all(before - after == before & {7} for before, after in pairs)
+
+
+def test_new_peers_take_their_share_and_little_else_moves():
+    roster = create_roster(*[1] * 40)
+    before, after = list_holder_sets(roster), list_holder_sets(change_roster(roster, added_count=4))
+    share = 2000 * ARCHIVE_COPY_COUNT / 44
+    assert all(0.7 < sum(peer_id in holders for holders in after) / share < 1.3 for peer_id in range(44))
+    assert sum(len(new - old) for old, new in zip(before, after, strict=True)) < 2 * 4 * share
+
+
+@SEEDED
+@given(ROSTERS, ROUND_NUMBERS, st.data())
+def test_peer_without_space_holds_a_round_only_if_too_few_have_space(roster, round_number, data):
+    placement = Placement(roster)
+    nearby = list(placement.iterate_peers(round_number))[:32]
+    with_space = draw_subset(data, nearby)
+    holders = placement.select_holders_with_space(round_number, lambda _: True, with_space.__contains__)
+    assert len(holders) == len(set(holders)) == placement.copy_count
+    assert len(with_space.intersection(holders)) == min(placement.copy_count, len(with_space))

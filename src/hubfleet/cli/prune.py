@@ -1,0 +1,70 @@
+"""The prune command, which is the only way to remove saved rounds."""
+
+from typing import Annotated
+
+import typer
+
+from hubfleet.api.admin_client import AdminClient
+from hubfleet.cli.changes import DEFAULT_TIMEOUT_SECONDS, AdminDirectoryOption, TimeoutOption, commit_change
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.provisioning.admin import AdminDirectory
+
+
+def prune_rounds(
+    peer_directory: PeerDirectoryOption,
+    admin_directory: AdminDirectoryOption,
+    before_round: Annotated[
+        int | None, typer.Option("--before", min=0, metavar="ROUND", help="Remove the rounds below this one.")
+    ] = None,
+    keep_count: Annotated[
+        int | None, typer.Option("--keep", min=1, metavar="COUNT", help="Remove all but the newest rounds.")
+    ] = None,
+    is_confirmed: Annotated[
+        bool, typer.Option("--yes", help="Remove them. Without it, the command only says what it would do.")
+    ] = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Remove old rounds from every peer, for good."""
+    if (before_round is None) == (keep_count is None):
+        raise ConfigurationError("give either --before or --keep")
+    client = AdminClient.from_peer_directory(peer_directory)
+    ledger = client.get_ledger()
+    first_round = ledger.roster.pruned_round_count
+    oldest_round = choose_oldest_round(ledger, before_round, keep_count)
+    round_count, committed_round = oldest_round - first_round, None
+    if round_count and is_confirmed:
+        admin = AdminDirectory(admin_directory)
+        committed_round = commit_change(
+            client, admin, ledger, timeout=timeout, pruned_round_count=oldest_round
+        )
+    subject = f"rounds {first_round} to {oldest_round - 1}"
+    model_bytes = round_count * ledger.record.body.model.size
+    if is_json:
+        print_json({"round": committed_round, "oldest_round": oldest_round, "round_count": round_count})
+    elif not round_count:
+        print(f"Nothing to prune: the oldest round is {first_round}.")
+    elif committed_round is None:
+        print(
+            f"This would remove {subject} ({model_bytes / 1e6:,.1f} MB per copy) for good. Add --yes to do it."
+        )
+    else:
+        print(
+            f"Round {committed_round} pruned {subject}. A peer that is off deletes its copies when it returns."
+        )
+
+
+def choose_oldest_round(ledger: Ledger, before_round: int | None, keep_count: int | None) -> int:
+    """Return the oldest round after pruning. Raises ConfigurationError if it is inside the staleness window."""
+    oldest_round = ledger.round + 1 - keep_count if keep_count is not None else before_round or 0
+    # A trainer may still fetch the oldest base round, and the records after it decide its update's state.
+    limit = ledger.settled.oldest_base_round
+    if oldest_round > limit:
+        raise ConfigurationError(
+            f"rounds {limit} to {ledger.round} are inside the staleness window and cannot be pruned: use at "
+            f"most --before {limit} or at least --keep {ledger.round + 1 - limit}, or first lower the window "
+            "with `hubfleet members update --max-staleness`"
+        )
+    return max(oldest_round, ledger.roster.pruned_round_count)

@@ -1,0 +1,202 @@
+"""A survivor's part in a recovery: it reports its store, freezes, and adopts only the recovery's lineage.
+
+A frozen peer is fenced and adopts no round of the old lineage, also after a restart. The new roster has only
+frozen and new peers, so none of its members can follow a lost majority that comes back. Such a majority
+halts too, once a member has shown it the signed recovery.
+"""
+
+import asyncio
+import logging
+
+import msgspec
+
+from hubfleet.consensus.paxos import Vote
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber
+from hubfleet.ledger.roster import Lineage
+from hubfleet.peer.parts import Parts
+from hubfleet.peer.recovery_plan import FreezeOrder, StoreReport, build_recovered_ledger
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.transport.messenger import Reply
+
+logger = logging.getLogger(__name__)
+
+FROZEN_REASON = "frozen by `hubfleet recover`; if this lasts, run the command again"
+NO_LINEAGE_ID = b"none"
+"""No lineage has this id, so a peer that awaits it never adopts another round."""
+SAVE_TIMEOUT_FACTOR = 4  # In request timeouts.
+
+
+class ReportStore(Message, frozen=True):
+    """Answered with a StoreReport. With order, the peer freezes first."""
+
+    order: FreezeOrder | None
+
+
+class GetParent(Message, frozen=True):
+    """Answered with the Checkpoint of the peer's ledger, after the record that it voted for if that is named."""
+
+    voted_record_hash: Digest | None
+
+
+class InstallRecovery(Message, frozen=True):
+    """Answered with the round of the recovery, once it is durable."""
+
+    change: SignedChange
+    parent_hash: Digest
+    model: ModelManifest
+    unarchived_rounds: tuple[RoundNumber, ...]
+
+
+def _get_first_round(lineage: Lineage | None) -> int:
+    return lineage.first_round if lineage else 0
+
+
+class Freezer:
+    def __init__(self, parts: Parts) -> None:
+        self._parts = parts
+        self._context = context = parts.context
+        self._state = parts.state
+        self._permitted: Ledger | None = None
+        context.may_adopt = self._may_adopt
+        context.roster_changed.subscribe(self._end_freeze)
+        context.messenger.serve(ReportStore, self._serve_report, slot_count=2)
+        context.messenger.serve(GetParent, self._serve_parent, slot_count=2)
+        context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
+        context.messenger.admission.get_removal_proof = self._get_removal_proof
+        context.messenger.admission.on_removal_proof = self._on_removal_proof
+
+    def _may_adopt(self, ledger: Ledger) -> bool:
+        current, lineage = self._context.ledger, ledger.roster.lineage
+        if (awaited_id := self._state.awaited_lineage_id) is not None:
+            return ledger is self._permitted or (lineage is not None and lineage.id == awaited_id)
+        # Into another lineage, only from a round that the two have in common.
+        return lineage == current.roster.lineage or current.round < _get_first_round(lineage)
+
+    def _freeze(self, lineage_id: bytes, reason: str) -> None:
+        if self._state.awaited_lineage_id != lineage_id:
+            self._state.awaited_lineage_id = lineage_id
+            self._parts.recovery.set_fence(reason)
+
+    def _end_freeze(self) -> None:
+        """The peer has not acted in the new lineage, so no vote that it may have forgotten matters."""
+        state, lineage, recovery = self._state, self._context.roster.lineage, self._parts.recovery
+        if lineage and lineage.id == state.awaited_lineage_id:
+            logger.warning("the fleet was recovered with round %d", lineage.first_round)
+            state.awaited_lineage_id = None
+            # Any other reason arose later: this may be a restored copy of the frozen store.
+            if state.fence and state.fence.reason == FROZEN_REASON:
+                state.fence = None
+            recovery.is_polled = False
+            recovery.poller.ask_again()
+            state.request_save()
+
+    async def _save_state(self) -> None:
+        save = self._context.tasks.spawn(self._state.save())
+        timeout = SAVE_TIMEOUT_FACTOR * self._context.settings.request_timeout
+        if not (await asyncio.wait([save], timeout=timeout))[0]:
+            raise RefusedError(f"the state cannot be saved: {self._state.storage_error}")
+
+    async def _serve_report(self, sender: int, request: ReportStore, payload: Buffer) -> Reply:
+        context, state, store = self._context, self._state, self._parts.store
+        if order := request.order:
+            if not order.is_signed(context.keyring):
+                raise RefusedError("the freeze order is not signed with this fleet's admin key")
+            if context.ledger.round <= order.last_round and state.awaited_lineage_id != NO_LINEAGE_ID:
+                self._freeze(order.lineage_id, FROZEN_REASON)
+                await self._save_state()
+        if state.awaited_lineage_id == NO_LINEAGE_ID:
+            raise RefusedError("an earlier recovery has removed this peer")
+        ledger, held = context.ledger, self._parts.spread.held
+        vote = await self._verify_vote()
+        is_held = held and await store.verify_model(held.round, held.record.body.model.sha256)
+        stored_rounds = store.list_complete_rounds()
+        has_started = state.is_unused and has_bit(ledger.started, context.peer_id)
+        report = StoreReport(
+            peer_id=context.peer_id,
+            round=ledger.round,
+            record_hash=ledger.record.hash,
+            roster_version=ledger.roster.version,
+            lineage=ledger.roster.lineage,
+            is_intact=state.fence is None and state.storage_error is None and not has_started,
+            awaited_lineage_id=state.awaited_lineage_id,
+            vote=vote,
+            held_round=held.round if held and is_held else None,
+            stored_rounds=tuple(stored_rounds),
+            recent_rounds=tuple(number for number in stored_rounds if number not in store.archived_rounds),
+        )
+        return report, b""
+
+    async def _verify_vote(self) -> Vote | None:
+        """Return the vote in the next round, if its model is intact."""
+        acceptor = self._state.acceptor
+        if acceptor.voted_record is None:
+            return None
+        body = EncodedRecord.decode(acceptor.voted_record).body
+        return acceptor.vote if await self._parts.store.verify_model(body.round, body.model.sha256) else None
+
+    def _get_parent(self, record_hash: bytes | None) -> Ledger:
+        ledger, acceptor = self._context.ledger, self._state.acceptor
+        if record_hash in (None, ledger.record.hash):
+            return ledger
+        if acceptor.vote and acceptor.voted_record and acceptor.vote.record_hash == record_hash:
+            return ledger.advance(Commit(EncodedRecord.decode(acceptor.voted_record), 0))
+        raise RefusedError("this peer no longer has the record that it reported")
+
+    async def _serve_parent(self, sender: int, request: GetParent, payload: Buffer) -> Reply:
+        return self._get_parent(request.voted_record_hash).to_checkpoint(), b""
+
+    async def _serve_installation(self, sender: int, request: InstallRecovery, payload: Buffer) -> Reply:
+        """The other survivors fetch the recovered ledger from this peer as they fetch any later round."""
+        context = self._context
+        parent = self._get_parent(request.parent_hash)
+        try:
+            context.verify_change(request.change)
+            ledger = build_recovered_ledger(parent, request.change, request.model, request.unarchived_rounds)
+        except ValueError as error:
+            raise RefusedError(str(error)) from error
+        lineage = ledger.roster.lineage
+        if not lineage or (lineage.id, lineage.first_round) != (self._state.awaited_lineage_id, ledger.round):
+            raise RefusedError("this peer is not frozen for this recovery")
+        if parent is not context.ledger:
+            self._permitted = parent
+            context.adopt(parent)
+            await self._save_state()
+        context.adopt(ledger)
+        await self._save_state()
+        return ledger.round, b""
+
+    def _get_removal_proof(self, peer_id: int) -> bytes:
+        """Return the recovery that removed peer_id, if one did."""
+        roster = self._context.roster
+        if roster.lineage:
+            last_round = next(
+                (item.last_round for item in roster.former_members if item.member.id == peer_id), None
+            )
+            for entry in self._context.ledger.changes:
+                if entry.round == last_round and entry.signed.decode().lineage:
+                    return msgspec.msgpack.encode(entry.signed)
+        return b""
+
+    def _on_removal_proof(self, proof: bytes) -> None:
+        context = self._context
+        if self._state.awaited_lineage_id == NO_LINEAGE_ID:
+            return
+        try:
+            signed = msgspec.msgpack.decode(proof, type=SignedChange)
+            context.verify_change(signed)
+            change = signed.decode()
+        except ValueError as error:
+            logger.debug("ignoring an invalid proof of removal: %s", error)
+            return
+        # A later recovery may have started from a side that an earlier, abandoned one had removed.
+        is_later = _get_first_round(change.lineage) > _get_first_round(context.roster.lineage)
+        if change.lineage and is_later and context.peer_id in change.removed:
+            self._freeze(
+                NO_LINEAGE_ID,
+                f"the fleet was recovered without this peer in round {change.lineage.first_round}; "
+                "enrol the box again with `hubfleet members add`",
+            )

@@ -1,0 +1,133 @@
+"""What the survivors of a lost majority report, and where a recovery continues the history. No I/O."""
+
+from collections.abc import Collection, Sequence
+from typing import Annotated
+
+import msgspec
+
+from hubfleet.consensus.paxos import Vote
+from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import Commit, Digest, ModelManifest, RoundNumber
+from hubfleet.ledger.roster import Lineage, PeerId, Roster
+from hubfleet.transport.keyring import Keyring
+
+FREEZE_PURPOSE = "recovery-freeze"
+LINEAGE_ID_BYTES = 16
+
+
+class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
+    """The admin's order to stop voting, and to adopt no round until that of the recovery."""
+
+    lineage_id: Annotated[bytes, msgspec.Meta(min_length=LINEAGE_ID_BYTES, max_length=LINEAGE_ID_BYTES)]
+    last_round: RoundNumber
+    """A peer that knows a later round ignores the order, so that it cannot be replayed."""
+    signature: bytes = b""
+
+    def encode_signed_fields(self) -> bytes:
+        return msgspec.msgpack.encode((self.lineage_id, self.last_round))
+
+    def is_signed(self, keyring: Keyring) -> bool:
+        return keyring.verify_admin(FREEZE_PURPOSE, self.encode_signed_fields(), self.signature)
+
+
+class StoreReport(msgspec.Struct, frozen=True):
+    """What one survivor knows and holds. Each model that it names was verified for this report."""
+
+    peer_id: PeerId
+    round: RoundNumber
+    record_hash: Digest
+    roster_version: int
+    lineage: Lineage | None
+    is_intact: bool
+    """The store is neither fenced nor failing, so it has forgotten no vote."""
+    awaited_lineage_id: bytes | None
+    vote: Vote | None
+    """Its vote in the round after round."""
+    held_round: RoundNumber | None
+    stored_rounds: tuple[RoundNumber, ...] = ()
+    recent_rounds: tuple[RoundNumber, ...] = ()
+    """Those of stored_rounds that are not archive copies."""
+
+
+class RecoveryPlan(msgspec.Struct, frozen=True):
+    survivors: list[PeerId]
+    intact_count: int
+    quorum_size: int
+    unfrozen: list[PeerId]
+    """Survivors that have not obeyed the freeze order, or all of them if there was none."""
+    committed_round: RoundNumber
+    """The latest round that a survivor knows to be committed."""
+    source: PeerId
+    """The survivor that holds the parent of the recovery's record."""
+    voted_record_hash: Digest | None
+    """The parent, if it is a proposal for the round after committed_round."""
+    model_round: RoundNumber | None
+    """The newest round whose model a survivor holds."""
+    missing_rounds: list[RoundNumber]
+    """The saved rounds that no survivor holds."""
+    unarchived_rounds: list[RoundNumber]
+    """The saved rounds whose only surviving copies are not archive copies, and must not be deleted."""
+
+
+def is_recovered(commit: Commit, ledger: Ledger) -> bool:
+    """Return whether a recovery in ledger adopted commit: as its own record, or as that record's parent."""
+    return not commit.voters and any(
+        entry.round - commit.round in (0, 1) and entry.signed.decode().lineage for entry in ledger.changes
+    )
+
+
+def is_compatible(report: StoreReport, lineage: Lineage | None) -> bool:
+    """Return whether all rounds in report belong to the history that continues with lineage."""
+    if report.lineage == lineage:
+        return True
+    return lineage is not None and report.round < lineage.first_round
+
+
+def create_plan(reports: Sequence[StoreReport], roster: Roster, lineage_id: bytes | None) -> RecoveryPlan:
+    """Choose as phase 1 of Paxos does: the vote with the highest ballot may have been committed."""
+    committed_round = max(report.round for report in reports)
+    latest = [report for report in reports if report.round == committed_round]
+    source = max(
+        latest, key=lambda report: (report.vote.ballot if report.vote else (), report.held_round or 0)
+    )
+    held_rounds = [report.held_round for report in reports if report.held_round is not None]
+    stored_rounds = {number for report in reports for number in report.stored_rounds}
+    archived_rounds = {
+        number for report in reports for number in set(report.stored_rounds).difference(report.recent_rounds)
+    }
+    retained_rounds = range(roster.pruned_round_count, committed_round + 1)
+    return RecoveryPlan(
+        survivors=sorted(report.peer_id for report in reports),
+        intact_count=sum(report.is_intact for report in reports),
+        quorum_size=roster.quorum_size,
+        unfrozen=[
+            report.peer_id
+            for report in reports
+            if lineage_id is None or report.awaited_lineage_id != lineage_id
+        ],
+        committed_round=committed_round,
+        source=source.peer_id,
+        voted_record_hash=source.vote.record_hash if source.vote else None,
+        model_round=committed_round + 1 if source.vote else max(held_rounds, default=None),
+        missing_rounds=[number for number in retained_rounds if number not in stored_rounds],
+        unarchived_rounds=sorted(
+            number for number in stored_rounds - archived_rounds if number in retained_rounds
+        ),
+    )
+
+
+def build_recovered_ledger(
+    parent: Ledger, change: SignedChange, model: ModelManifest, unarchived_rounds: Collection[int]
+) -> Ledger:
+    """Return the ledger after the recovery's record, which has no voters. Raises ValueError."""
+    body = parent.record.body
+    unarchived = {number for number in unarchived_rounds if number < body.archived_round_count}
+    record = parent.build_record(
+        model,
+        present=make_bitmap(parent.roster.by_id),
+        change=change,
+        unarchived_rounds=sorted(unarchived.union(body.unarchived_rounds)),
+    )
+    return parent.advance(Commit(record, 0))

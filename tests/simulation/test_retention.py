@@ -1,0 +1,70 @@
+"""The archive with a lost round and with low disks, in virtual time."""
+
+import pytest
+
+from hubfleet.distribution.archive_progress import MAX_CONFIRMATION_LAG
+from hubfleet.distribution.archive_space import MIN_RESERVE_BYTES
+from simulator import Simulation, store
+from tests.simulation.test_scenarios import create_config, start_fleet
+
+
+def get_record(host):
+    return host.peer.parts.context.ledger.record.body
+
+
+def count_copies(simulation, rounds, hosts):
+    return sum(host in hosts for number in rounds for host in simulation.list_round_holders(number))
+
+
+def test_unreachable_round_does_not_stop_deletion_and_is_archived_when_a_copy_returns():
+    with Simulation(create_config(*[1] * 9)) as simulation:
+        start_fleet(simulation, 3)
+        for host in simulation.hosts:  # The archive cannot confirm round 4 before its copies are damaged.
+            host.peer.parts.archive._holders.is_first_holder = lambda number: number < 4
+        simulation.wait_for_round(7, simulation.hosts)
+        absent, *others = simulation.hosts
+        absent.kill()
+        for host in others:
+            del host.peer.parts.archive._holders.is_first_holder
+            for path in store.get_model_paths(4, simulation.history.reports[4].model_hash):
+                if host.disk.files.find_inode(path):
+                    host.flip_bit(path)
+
+        simulation.wait_for_round(MAX_CONFIRMATION_LAG + 10, others)
+
+        assert get_record(others[0]).unarchived_rounds == (4,)
+        assert [len(simulation.list_round_holders(number)) for number in range(10, 20)] == [5] * 10
+        absent.start()
+        simulation.run_until(
+            lambda: not get_record(others[0]).unarchived_rounds, 600, "round 4 to be archived"
+        )
+        simulation.finish()
+
+
+@pytest.mark.parametrize("low_count", [2, 6, 9])
+def test_low_disks_give_their_copies_to_others_and_five_remain(low_count):
+    with Simulation(create_config(*[1] * 9), seed=low_count) as simulation:
+        start_fleet(simulation, 14)
+        low_hosts, rounds = simulation.hosts[:low_count], range(1, 10)
+        initial_count = count_copies(simulation, rounds, low_hosts)
+        expected_count = len(rounds) * max(0, low_count - 4)
+        copy_counts = []
+        simulation.remove_callbacks.append(
+            lambda host, path: copy_counts.extend(len(simulation.list_round_holders(item)) for item in rounds)
+        )
+
+        for host in low_hosts:
+            host.disk.free_bytes = MIN_RESERVE_BYTES - 1
+        simulation.wait_for_round(30)
+        simulation.run_until(
+            lambda: count_copies(simulation, rounds, low_hosts) == expected_count, 600, "the copies to move"
+        )
+
+        assert all(host.peer.parts.archive.space.state.is_low for host in low_hosts)
+        for host in low_hosts:
+            host.disk.free_bytes = 2 * MIN_RESERVE_BYTES
+        simulation.run_until(
+            lambda: count_copies(simulation, rounds, low_hosts) == initial_count, 600, "the copies to return"
+        )
+        assert min(copy_counts) >= 5
+        simulation.finish()
