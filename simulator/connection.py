@@ -34,6 +34,7 @@ class VirtualConnection:
     """Implements hubfleet.transport.network.Connection, and carries the frames that this end sends."""
 
     remote: "VirtualConnection"
+    key_generation = 0
 
     def __init__(self, interface: "NetworkInterface", peer_id: int) -> None:
         network = interface.network
