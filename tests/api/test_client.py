@@ -1,5 +1,6 @@
 """hubfleet.Client, and the commands that read through it, on real peers."""
 
+import functools
 import hashlib
 import subprocess
 import sys
@@ -10,8 +11,9 @@ import pytest
 
 from hubfleet import Client, HubfleetError
 from hubfleet.cluster.ports import reserve_ports
-from hubfleet.errors import ConflictError, NotFoundError, UnavailableError
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.model.files import decode_file
+from hubfleet.peer.updates import MAX_PENDING_COUNT
 from tests.api.support import create_delta, wait_for_unused_round
 from tests.launcher.support import (
     TIMEOUT_SECONDS,
@@ -84,6 +86,36 @@ def test_submission_is_retried_across_a_restart_and_listed_while_deferred():
         assert [row["update_id"] for row in parse_json_lines(result)] == [update_id]
         fleet.group.start(names[2])
         assert wait_for_commit(client, update_id) > base_round
+
+
+def test_round_does_not_wait_for_peers_that_skip_it():
+    with run_fleet(round_period=0, collect_timeout=10 * TIMEOUT_SECONDS) as fleet:
+        client, *others = fleet.clients
+        for base_round in range(2):
+            client.wait_for_round(base_round, TIMEOUT_SECONDS)
+            update_id = client.submit_update(create_delta(client, 0.1), base_round=base_round, sample_count=1)
+            for other in others:
+                other.skip_round(base_round)
+            assert wait_for_commit(client, update_id) == base_round + 1
+        with pytest.raises(InvalidUpdateError, match="base_round 9 is in the future"):
+            client.skip_round(9)
+
+
+def test_deferred_updates_do_not_pile_up():
+    with run_fleet(round_period=0, collect_timeout=0.1) as fleet:
+        client = fleet.clients[0]
+        client.wait_for_round(MAX_PENDING_COUNT, TIMEOUT_SECONDS)
+        fleet.group.kill(fleet.paths[2].name)
+        submit = functools.partial(client.submit_update, create_delta(client, 0.1), sample_count=1)
+        wait_until(lambda: client.get_status().state == "isolated")
+        update_ids = [submit(base_round=base_round) for base_round in range(MAX_PENDING_COUNT)]
+        with pytest.raises(UnavailableError, match="8 updates of this peer are still deferred"):
+            submit(base_round=MAX_PENDING_COUNT, timeout=0)
+        assert submit(base_round=0, timeout=0) == update_ids[0]
+        assert sorted(client.list_held_updates()) == sorted(update_ids)
+        fleet.group.start(fleet.paths[2].name)
+        for update_id in [submit(base_round=MAX_PENDING_COUNT), *update_ids]:
+            wait_for_commit(client, update_id)
 
 
 def test_commands_show_the_history(fleet, tmp_path):

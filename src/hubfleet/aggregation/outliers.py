@@ -22,6 +22,8 @@ MEASURE_NAMES = ("norm", "integer norm", "sample_count")
 MAX_MEDIAN_RATIOS = (200.0, 1e4, 1e6)
 MAX_PERCENTILE_RATIO = 20.0
 """An update within this multiple of the 90th percentile of the smaller ones is never an outlier."""
+MAX_STEP_RATIO = 4.0
+"""Nor is one within this multiple of the next smaller one: the norms of a converged fleet have a long tail."""
 MAX_UNREFERENCED_RMS = 1e4
 """The limit for the root mean square of a delta when no other peer has ever sent a non-zero one."""
 MAX_UNREFERENCED_INTEGER_NORM = 2.0**53
@@ -114,7 +116,9 @@ def _compute_limits(
         # A fleet whose values spread without a gap is heterogeneous, not faulty.
         for count, value in enumerate(values):
             if count and value > limit:
-                limit = max(limit, MAX_PERCENTILE_RATIO * values[count * 9 // 10])
+                limit = max(
+                    limit, MAX_PERCENTILE_RATIO * values[count * 9 // 10], MAX_STEP_RATIO * values[count - 1]
+                )
                 if value > limit:
                     break
         limits[base_round] = limit

@@ -1,6 +1,7 @@
 """Commands that read the committed history through a peer: rounds, updates and export."""
 
 import os
+import sys
 from collections.abc import Iterator
 from enum import StrEnum
 from pathlib import Path
@@ -9,12 +10,12 @@ from typing import Annotated, TypeAlias
 import msgspec
 import typer
 
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client import Client
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, format_metrics, print_json, print_table
 from hubfleet.errors import ConfigurationError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import parse_update_key
 from hubfleet.peer.views import RoundView, UpdateView
-from hubfleet.provisioning.peer_directory import PeerDirectory
 
 DEFAULT_ROUND_COUNT = 20
 
@@ -77,17 +78,19 @@ def list_updates(
     as_json: JsonOption = False,
 ) -> None:
     """List the updates that rounds included or rejected, and the deferred ones that this peer holds."""
-    roster = PeerDirectory(peer_directory).read_genesis().roster
-    if peer is not None and all(member.name != peer for member in roster.members):
+    client = AdminClient.from_peer_directory(peer_directory)
+    members = client.get_ledger().roster.all_by_id
+    if peer is not None and all(member.name != peer for member in members.values()):
         raise NotFoundError(f"the fleet has no peer {peer!r}")
-    if site is not None and site not in roster.by_site:
+    if site is not None and all(member.site != site for member in members.values()):
         raise NotFoundError(f"the fleet has no site {site!r}")
     rows = []
-    client = Client.from_peer_directory(peer_directory)
     for update_id, view, sample_count in _fetch_updates(client, state, first_round, last_round):
         key = parse_update_key(update_id)
         assert key is not None
-        member = roster.by_id[key[0]]
+        if key[0] not in members:  # It has joined since this command started.
+            members = client.get_ledger().roster.all_by_id
+        member = members[key[0]]
         if state in (None, view.state) and peer in (None, member.name) and site in (None, member.site):
             rows.append(
                 UpdateRow(
@@ -149,10 +152,13 @@ def _get_latest_round(client: Client) -> int:
 
 
 def _fetch_rounds(client: Client, first_round: int | None, last_round: int | None) -> Iterator[RoundView]:
-    latest_round = _get_latest_round(client)
+    latest_round, oldest_round = _get_latest_round(client), client.get_status().oldest_round
     last_round = latest_round if last_round is None else min(last_round, latest_round)
     if first_round is None:
-        first_round = max(0, last_round - DEFAULT_ROUND_COUNT + 1)
+        first_round = min(last_round, max(oldest_round, last_round - DEFAULT_ROUND_COUNT + 1))
+    elif first_round < oldest_round <= last_round:
+        print(f"note: the rounds before {oldest_round} were pruned", file=sys.stderr)
+        first_round = oldest_round
     if first_round > last_round:
         raise ConfigurationError(f"--first-round {first_round} is after the last round, {last_round}")
     return map(client.get_round, range(first_round, last_round + 1))

@@ -18,6 +18,7 @@ from hubfleet.runtime.tasks import Signal, run_concurrently
 _MAX_LONG_POLL_SECONDS = 20
 _IDLE_REQUESTS_PER_SECOND = 20
 _RETRY_DELAY_SECONDS = 0.25
+_TRAINER_FAILURE_TIMEOUT_SECONDS = 10.0
 
 
 class FleetListener(Protocol):
@@ -42,13 +43,16 @@ class FleetMonitor:
         self._first_active_round: int | None = None
         self._model_hashes: dict[int, str] = {}
         self._reported_trainer_errors: set[str] = set()
+        self._trainer_errors: dict[str, str] = {}
+        """The present failure of each running peer's trainer."""
         self._changed = Signal()
 
     async def run(self, start_round: int | None, round_count: int | None) -> None:
         """Report round_count rounds after start_round, or without end if round_count is None.
 
         A start_round of None stands for the round that the fleet resumes from. Raises HubfleetError once
-        too few peers run to commit a round, or if two peers report different models for one round.
+        too few peers run to commit a round, if two peers report different models for one round, or if a round
+        would wait for its collect timeout because every trainer has failed.
         """
         connector = aiohttp.TCPConnector(limit=0)
         timeout = aiohttp.ClientTimeout(total=3 * _MAX_LONG_POLL_SECONDS)
@@ -57,6 +61,7 @@ class FleetMonitor:
             tasks = (
                 asyncio.create_task(run_concurrently(followers)),
                 asyncio.create_task(self._report_rounds(start_round, round_count)),
+                asyncio.create_task(self._watch_trainers()),
             )
             try:
                 finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -78,9 +83,28 @@ class FleetMonitor:
             if holder_count < running_count:
                 await self._changed.wait()
                 continue
-            self._listener.on_round(await self._fetch_round(round_number))
+            view = await self._fetch_round(round_number)
+            for rejection in view.rejected:
+                self._listener.on_warning(f"update {rejection.update_id} was rejected: {rejection.reason}")
+            self._listener.on_round(view)
             self._model_hashes.pop(round_number - 1, None)
             round_number += 1
+
+    async def _watch_trainers(self) -> None:
+        def have_all_failed() -> bool:
+            return len(self._trainer_errors) == len(self._held_rounds)
+
+        async def wait_for_progress(round_number: int) -> bool:
+            return await self._changed.wait_until(
+                lambda: not have_all_failed() or max(self._peer_counts) > round_number,
+                _TRAINER_FAILURE_TIMEOUT_SECONDS,
+            )
+
+        await self._changed.wait_until(have_all_failed)
+        while await wait_for_progress(max(self._peer_counts)):
+            await self._changed.wait_until(have_all_failed)
+        name, error = min(self._trainer_errors.items())
+        raise HubfleetError(f"the trainer failed on all {len(self._held_rounds)} peers; on {name}: {error}")
 
     async def _fetch_round(self, round_number: int) -> RoundView:
         peer_index = round_number
@@ -114,6 +138,9 @@ class FleetMonitor:
         if status.trainer_error and status.trainer_error not in self._reported_trainer_errors:
             self._reported_trainer_errors.add(status.trainer_error)
             self._listener.on_warning(f"the trainer of peer {name} failed: {status.trainer_error}")
+        self._trainer_errors.pop(name, None)
+        if status.trainer_error:
+            self._trainer_errors[name] = status.trainer_error
         if status.round is None or status.model_hash is None:
             return
         expected_hash = self._model_hashes.setdefault(status.round, status.model_hash)
@@ -134,5 +161,6 @@ class FleetMonitor:
         if len(self._held_rounds) <= self._quorum_size:
             raise UnavailableError(f"{description}; fewer than {self._quorum_size} peers, the quorum, run")
         self._listener.on_warning(description)
+        self._trainer_errors.pop(name, None)
         self._peer_counts -= Counter([self._held_rounds.pop(name)])
         self._changed.notify()

@@ -1,5 +1,6 @@
 """Accepts this peer's updates, and derives the state of any update from the records."""
 
+import logging
 import math
 from collections.abc import Mapping
 
@@ -9,7 +10,7 @@ from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Norms, com
 from hubfleet.aggregation.routes import Routes
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
-from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT, Update, UpdateKey, parse_update_key
 from hubfleet.model.layout import Layout
 from hubfleet.peer.views import UpdateView
@@ -18,6 +19,9 @@ from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
+logger = logging.getLogger(__name__)
+
+MAX_PENDING_COUNT = 8
 MAX_METRIC_NAME_LENGTH = 64
 MAX_SCAN_WIDTH = 16
 ACKNOWLEDGE_TIMEOUT_FACTOR = 3  # In request timeouts, plus the time to copy one update over the uplink.
@@ -46,6 +50,14 @@ class Updates:
         self._routes = routes
         self._history = history
         context.messenger.serve(FindCopies, self._serve_copies)
+        context.ledger_changed.subscribe(self._log_rejections)
+
+    def _log_rejections(self) -> None:
+        for rejection in self._context.ledger.record.body.rejections:
+            if rejection.update.peer == self._context.peer_id:
+                logger.warning(
+                    "this peer's update %s was rejected: %s", rejection.update.id, rejection.reason
+                )
 
     async def submit(
         self, base_round: int, sample_count: int, vector: Buffer, metrics: Mapping[str, float]
@@ -62,11 +74,7 @@ class Updates:
             context.peer_id, base_round, sample_count, compute_update_digest(digests, sample_count)
         )
         if context.ledger.settled.is_open(update.key):
-            if any(
-                entry.manifest.base_round == base_round and entry.manifest.updates != [update]
-                for entry in self._courier.list_own()
-            ):
-                raise ConflictError(f"another update for base round {base_round} is already pending")
+            self._check_pending(update)
             entry = self._inbox.open_entry(
                 Manifest.from_update(update, metrics, norms), Purpose.ORIGINAL, geometry.blocks
             )
@@ -78,12 +86,26 @@ class Updates:
             del vector
             if await self._wait_for_replica(entry):
                 return update.id
-        outcome = await self._find_outcome(update.id, update.key)
+        try:
+            outcome = await self._find_outcome(update.id, update.key)
+        except PrunedError:
+            raise InvalidUpdateError(f"base_round {base_round} has expired") from None
         if outcome.reason == "superseded":
             raise ConflictError(f"another update for base round {base_round} is already settled")
         if outcome.reason == "expired":
             raise InvalidUpdateError(f"base_round {base_round} has expired")
         return update.id
+
+    def _check_pending(self, update: Update) -> None:
+        """Raise unless update repeats a pending update, or there is room for it."""
+        pending = {entry.manifest.base_round: entry.manifest.updates[0] for entry in self._courier.list_own()}
+        if pending.get(update.base_round, update) != update:
+            raise ConflictError(f"another update for base round {update.base_round} is already pending")
+        if update.base_round not in pending and len(pending) >= MAX_PENDING_COUNT:
+            raise UnavailableError(
+                f"{len(pending)} updates of this peer are still deferred, which is the limit; "
+                "retry when one is committed or rejected"
+            )
 
     async def _check_base_round(self, base_round: int) -> None:
         context = self._context
@@ -125,7 +147,8 @@ class Updates:
     async def _find_outcome(self, update_id: str, key: UpdateKey) -> UpdateView:
         """Scan the records of the staleness window for a key that is no longer open."""
         as_of_round = self._context.ledger.round
-        first_round, width = key[1] + 1, 1
+        oldest_round = self._context.roster.pruned_round_count
+        first_round, width = max(key[1] + 1, oldest_round), 1
         stop_round = min(as_of_round, self._context.roster.get_last_round(key[1])) + 1
         while first_round < stop_round:
             rounds = range(first_round, min(first_round + width, stop_round))
@@ -137,6 +160,11 @@ class Updates:
                         return UpdateView(as_of_round, "rejected", reason=reason)
                     return UpdateView(as_of_round, "committed", round=commit.round)
             first_round, width = rounds.stop, min(2 * width, MAX_SCAN_WIDTH)
+        if key[1] + 1 < oldest_round:
+            raise PrunedError(
+                f"the rounds that could have settled update {update_id} were pruned; "
+                f"the oldest round is {oldest_round}"
+            )
         return UpdateView(as_of_round, "rejected", reason="expired")
 
     async def _find_holders(self, update_id: str, key: UpdateKey) -> list[int]:

@@ -81,6 +81,7 @@ class TorchTrainer:
         if result is None:
             return None
         sample_count, training_metrics = result
-        return FitResult(
-            export_weights(self._module), sample_count, {**evaluation_metrics, **training_metrics}
-        )
+        metrics = dict(evaluation_metrics)
+        for name, value in training_metrics.items():
+            metrics[f"train_{name}" if name in evaluation_metrics else name] = value
+        return FitResult(export_weights(self._module), sample_count, metrics)

@@ -89,6 +89,10 @@ def test_large_heterogeneous_fleet_loses_nothing_but_the_absurd_update():
     assert len(msgspec.msgpack.encode(rounds.ledger.record.body.scales)) < 200
 
 
+def test_long_tail_of_a_converged_fleet_is_included():
+    assert Rounds(100).commit_norms(*[0.001] * 94, 0.05, 0.15, 0.4, 0.9, 1.2, 50).keys() == {99}
+
+
 def test_tiny_update_does_not_displace_the_only_other_one():
     rounds = Rounds()
     rounds.commit_norms(1, 1, 1)

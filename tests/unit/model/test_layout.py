@@ -1,4 +1,6 @@
 import math
+import subprocess
+import sys
 import tracemalloc
 
 import ml_dtypes
@@ -11,7 +13,7 @@ from hubfleet.errors import InvalidUpdateError
 from hubfleet.model.arithmetic import BLOCK_LENGTH, FLOAT32_MAX, FLOAT64_MAX, get_integer_range
 from hubfleet.model.bfloat16 import BFLOAT16
 from hubfleet.model.delta import compute_delta
-from hubfleet.model.files import decode_file, encode_weights
+from hubfleet.model.files import decode_file, encode_parts, encode_weights
 from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout
 
@@ -232,6 +234,31 @@ def test_wrong_tensor_is_named(delta, message):
         layout.decode_delta_file(encode_weights(delta))
     with pytest.raises(InvalidUpdateError, match=message):
         layout.subtract_weights(delta, model)
+
+
+@pytest.mark.parametrize("dtypes", [["f4"], ["f4", "i8", "f8", "?", "u1"], ["f2", "f4", BFLOAT16]], ids=str)
+def test_delta_file_becomes_the_vector_in_place_if_it_lines_up(dtypes):
+    base = {f"{-index}": np.zeros((index, 3), dtypes[index % len(dtypes)]) for index in range(12)}
+    weights = {
+        name: (np.arange(item.size) % 3).astype(item.dtype).reshape(item.shape) for name, item in base.items()
+    }
+    layout, model = create_model(**base)
+    delta = compute_delta(weights, base)
+    data = np.frombuffer(b"".join(encode_parts(delta)), np.uint8).copy()
+    assert bytes(data) == encode_weights(delta)
+    vector = layout.decode_delta_file(data.data, may_overwrite=True)
+    assert vector == layout.subtract_weights(weights, model)
+    assert np.shares_memory(data, np.frombuffer(vector, np.uint8)) == ("f2" not in dtypes)
+
+
+def test_ml_dtypes_is_loaded_only_for_a_bfloat16_model():
+    code = (
+        "import sys, hubfleet.peer.peer, hubfleet.api.client, hubfleet.model.files as files\n"
+        "files.validate_model(sys.stdin.buffer.read()); print('ml_dtypes' in sys.modules)"
+    )
+    for dtype, expected in (("f4", b"False\n"), (BFLOAT16, b"True\n")):
+        model = encode_weights({"a": np.ones(2, dtype)})
+        assert subprocess.check_output([sys.executable, "-c", code], input=model) == expected
 
 
 def test_float64_weights_are_subtracted_before_rounding():

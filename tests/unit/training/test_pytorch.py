@@ -70,6 +70,12 @@ def test_train_function_can_skip_the_round():
     assert trainer.fit(trainer.get_initial_weights(), FitContext(0, "peer", "site")) is None
 
 
+def test_training_metric_does_not_replace_an_evaluation_metric():
+    trainer = TorchTrainer(torch.nn.Linear(1, 1), lambda *_: (5, {"loss": 1.0}), lambda *_: {"loss": 2.0})
+    result = trainer.fit(trainer.get_initial_weights(), FitContext(0, "peer", "site"))
+    assert result.metrics == {"loss": 2.0, "train_loss": 1.0}
+
+
 def test_example_learns():
     trainers = [wheel_cnn.create_trainer(f"peer{index}", f"yard{index}", {}) for index in range(4)]
     model, history = run_federated_averaging(encode_weights(trainers[0].get_initial_weights()), trainers, 8)
