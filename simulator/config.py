@@ -7,6 +7,8 @@ from typing import Literal
 
 from hubfleet.ledger.roster import Member, Roster, Settings
 
+SPARE_COUNT = 8
+
 
 @dataclass(frozen=True)
 class Site:
@@ -49,14 +51,18 @@ class FleetConfig:
     round_view_stride: int = 1
     """One peer in this many shows each round to the checkers. A view costs O(peers)."""
 
+    spare_site_indexes: tuple[int, ...] = ()
+    """The site index of each host that an operator can add. Their ids follow those of the first roster."""
+
     @cached_property
     def site_indexes(self) -> list[int]:
-        """The site index of each peer id."""
-        return [index for index, site in enumerate(self.sites) for _ in range(site.peer_count)]
+        """The site index of each peer id, spares included."""
+        indexes = [index for index, site in enumerate(self.sites) for _ in range(site.peer_count)]
+        return [*indexes, *self.spare_site_indexes]
 
     @property
     def peer_count(self) -> int:
-        return len(self.site_indexes)
+        return len(self.site_indexes) - len(self.spare_site_indexes)
 
     @property
     def coordinate_count(self) -> int:
@@ -67,6 +73,9 @@ class FleetConfig:
         return self.scaled_model_bytes / (4 * self.coordinate_count) if self.scaled_model_bytes else 1
 
     def create_roster(self) -> Roster:
+        return Roster(tuple(self.create_members()[: self.peer_count]), self.settings)
+
+    def create_members(self) -> list[Member]:
         """Link rates are divided by byte_scale, so that a peer's estimate of a transfer time is right."""
         members = []
         for peer_id, site_index in enumerate(self.site_indexes):
@@ -76,7 +85,7 @@ class FleetConfig:
             name = f"p{peer_id}"
             address = f"{name}.invalid:7000"
             members.append(Member(peer_id, name, f"s{site_index}", address, *scaled_rates, site.batch_bits))
-        return Roster(tuple(members), self.settings)
+        return members
 
 
 def create_sites(*peer_counts: int) -> tuple[Site, ...]:
@@ -115,6 +124,13 @@ def generate_config(rng: random.Random, min_peer_count: int = 5, max_peer_count:
         scaled_model_bytes=heartbeat * 62_500,
         has_rates_in_roster=rng.random() < 0.7,
     )
+
+
+def add_spares(config: FleetConfig, rng: random.Random) -> FleetConfig:
+    """Return config with hosts that can be added, to its sites and to a new one."""
+    sites = (*config.sites, replace(max(config.sites, key=lambda site: site.uplink_mbit or 0), peer_count=0))
+    indexes = tuple(rng.choice((len(sites) - 1, rng.randrange(len(sites)))) for _ in range(SPARE_COUNT))
+    return replace(config, sites=sites, spare_site_indexes=indexes)
 
 
 def _generate_settings(rng: random.Random) -> Settings:

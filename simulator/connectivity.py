@@ -4,13 +4,14 @@ import math
 from collections.abc import Callable, Sequence
 
 from simulator.host import Host
+from simulator.membership import Membership
 from simulator.network import VirtualNetwork
 
 
 class Connectivity:
     """Two hosts are connected if a chain of healthy hosts joins them, each hop working in both directions."""
 
-    def __init__(self, hosts: Sequence[Host], network: VirtualNetwork, quorum_size: int) -> None:
+    def __init__(self, hosts: Sequence[Host], network: VirtualNetwork, membership: Membership) -> None:
         self.connected_since = [math.inf] * len(hosts)
         """For each peer id, when it joined the component that has a quorum of hosts, or infinity."""
         self.majority_since = math.inf
@@ -19,29 +20,36 @@ class Connectivity:
         """Since when no quorum of running hosts has been joined, even by paused hosts and one-way hops."""
         self._hosts = hosts
         self._network = network
-        self._quorum_size = quorum_size
+        self._membership = membership
         self._intact_since = [0.0] * len(hosts)
+
+    @property
+    def _quorum_size(self) -> int:
+        return self._membership.versions[-1].quorum_size
 
     def update(self) -> None:
         now, blocked = self._network.scheduler.now, self._network.blocked
         majority = self._find_majority(
-            [host.id for host in self._hosts if host.is_healthy],
+            [host.id for host in self._hosts if host.is_healthy and host.is_enrolled],
             lambda left, right: not (blocked[left] >> right | blocked[right] >> left) & 1,
         )
         is_quorum_possible = majority or self._find_majority(
-            [host.id for host in self._hosts if host.is_running],
+            [host.id for host in self._hosts if host.is_running and host.is_enrolled],
             lambda left, right: not blocked[left] >> right & blocked[right] >> left & 1,
         )
         self.quorum_impossible_since = (
             math.inf if is_quorum_possible else min(self.quorum_impossible_since, now)
         )
+        version = len(self._membership.versions) - 1
+        if version and all(self._hosts[peer_id].ledger.roster.version < version for peer_id in majority):
+            majority = set()  # A majority of a new roster can act only if one of its peers knows of it.
         for host in self._hosts:
             is_connected = host.id in majority
             self.connected_since[host.id] = (
                 min(self.connected_since[host.id], now) if is_connected else math.inf
             )
             self._intact_since[host.id] = (
-                min(self._intact_since[host.id], now) if host.is_intact else math.inf
+                min(self._intact_since[host.id], now) if host.is_intact and host.is_enrolled else math.inf
             )
         self.majority_since = sorted(map(max, self.connected_since, self._intact_since))[
             self._quorum_size - 1

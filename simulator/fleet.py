@@ -10,12 +10,14 @@ import numpy as np
 import safetensors.numpy
 
 from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.roster import Settings
 from simulator import store
 from simulator.config import FleetConfig
 from simulator.connectivity import Connectivity
 from simulator.history import History
 from simulator.host import Host
 from simulator.loop import Scheduler, VirtualLoop
+from simulator.membership import Membership, RosterVersion
 from simulator.network import VirtualNetwork
 
 TENSOR_NAME = "weights"
@@ -25,10 +27,7 @@ MAX_EVENTS_PER_PEER_SECOND = 10_000
 class Fleet:
     def __init__(self, config: FleetConfig, seed: int, timeline: TextIO | None) -> None:
         self.config = config
-        self.settings = config.settings
-        self.quorum_size = max(3, config.peer_count // 2 + 1)
-        """Computed here, so that the checkers do not depend on the code under test."""
-        self.scheduler = Scheduler(MAX_EVENTS_PER_PEER_SECOND * config.peer_count)
+        self.scheduler = Scheduler(MAX_EVENTS_PER_PEER_SECOND * len(config.site_indexes))
         self.history = History()
         self.last_fault_time = 0.0
         self.start_callbacks: list[Callable[[Host], None]] = []
@@ -48,17 +47,42 @@ class Fleet:
         fleet_id = self.create_rng("fleet id").randbytes(16)
         self.genesis = Genesis.create(fleet_id, self.roster, self.initial_model, chunk_size)
         self.network = VirtualNetwork(self.scheduler, config, self.create_rng("network"))
-        self.hosts = [Host(self, member, self.create_rng(member.name)) for member in self.roster.members]
-        self.hosts_by_name = {host.name: host for host in self.hosts}
-        self.connectivity = Connectivity(self.hosts, self.network, self.quorum_size)
+        self.all_hosts = [
+            Host(self, member, self.create_rng(member.name)) for member in config.create_members()
+        ]
+        """By peer id, with the spares and the removed hosts."""
+        self.hosts = self.all_hosts[: config.peer_count]
+        """The hosts of the latest roster."""
+        self.hosts_by_name = {host.name: host for host in self.all_hosts}
+        self.membership = Membership(RosterVersion(tuple(self.hosts), config.settings))
+        self.connectivity = Connectivity(self.all_hosts, self.network, self.membership)
         self.network.on_change = self._update_conditions
         for host in self.hosts:
+            host.genesis, host.is_enrolled, host.was_enrolled = self.genesis, True, True
+        for host in self.all_hosts:
             host.disk.files.on_durable = partial(self._notify_durable, host)
             host.disk.files.on_remove = partial(self._notify_remove, host)
 
     @property
     def now(self) -> float:
         return self.scheduler.now
+
+    @property
+    def settings(self) -> Settings:
+        return self.membership.versions[-1].settings
+
+    @property
+    def quorum_size(self) -> int:
+        return self.membership.versions[-1].quorum_size
+
+    def install_roster(self, version: RosterVersion) -> None:
+        self.membership.versions.append(version)
+        self.membership.pending.clear()
+        self.hosts = list(version.hosts)
+        for host in self.all_hosts:
+            host.is_enrolled = host in version.hosts
+            host.was_enrolled |= host.is_enrolled
+        self.record_fault("roster", f"round {version.first_round - 1} installs {self.hosts}")
 
     def create_rng(self, purpose: str) -> random.Random:
         """Return a generator that depends only on the seed and purpose."""
@@ -87,7 +111,7 @@ class Fleet:
 
     def heal_all(self) -> None:
         """Undo every fault that can be undone, and start every host."""
-        for host in self.hosts:
+        for host in self.all_hosts:
             host.cancel_pending_faults()
             host.set_disk_full(False)
             host.set_read_errno(None)
@@ -130,7 +154,7 @@ class Fleet:
 
     def write_host_states(self) -> None:
         """Write the status and the file names of every host to the timeline."""
-        for host in self.hosts if self._timeline else ():
+        for host in self.all_hosts if self._timeline else ():
             self.write_line(host.name, str(host.get_status()) if host.is_running else "is not running")
             self.write_line(host.name, " ".join(path[:24] for path in sorted(host.disk.files.get_files())))
 

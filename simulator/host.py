@@ -5,7 +5,8 @@ import random
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from hubfleet.ledger.genesis import UNUSED_MARKER
+from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import StatusView
@@ -30,7 +31,12 @@ class Host:
     def __init__(self, fleet: "Fleet", member: Member, rng: random.Random) -> None:
         self.id = member.id
         self.name = member.name
-        self.site = member.site
+        self.member = member
+        self.genesis: Genesis | None = None
+        """None until the host is provisioned."""
+        self.was_enrolled = self.is_enrolled = False
+        self.is_retired = False
+        """A removed host that never starts again."""
         self.disk = VirtualDisk(fleet.config.disk_latency, rng)
         self.disk.files.replace_files({UNUSED_MARKER: b""})
         self.is_running = False
@@ -55,6 +61,18 @@ class Host:
         return self.name
 
     @property
+    def site(self) -> str:
+        return self.member.site
+
+    @property
+    def ledger(self) -> Ledger:
+        """What the latest process of this host knows to be committed."""
+        return self.peer.parts.context.ledger
+
+    def move(self, member: Member) -> None:
+        self.member, self._fleet.network.addresses[self.id] = member, member.address
+
+    @property
     def is_responsive(self) -> bool:
         return self.is_running and not self.loop.is_paused
 
@@ -68,7 +86,8 @@ class Host:
 
     def start(self) -> None:
         """Restore power if it was lost, and start a process with a new clock."""
-        if self.is_running:
+        genesis = self.genesis
+        if self.is_running or self.is_retired or genesis is None:
             return
         fleet = self._fleet
         if self._power_cut_id is not None:
@@ -81,7 +100,7 @@ class Host:
         self.peer = self.loop.call_now(
             lambda: Peer(
                 self.id,
-                fleet.genesis,
+                genesis,
                 lambda: fleet.initial_model,
                 self._interface,
                 self.disk,
@@ -112,7 +131,7 @@ class Host:
             self._interface.lose_power()
         self.disk.files.lose_power(self._rng)
         self._power_cut_id = self._fleet.network.partition(
-            range(len(self._fleet.hosts)), [self.id], is_one_way=True
+            range(len(self._fleet.all_hosts)), [self.id], is_one_way=True
         )
         self._fleet.record_fault(self.name, "loses power")
 

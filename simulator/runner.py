@@ -8,11 +8,14 @@ from dataclasses import dataclass
 from typing import TextIO
 
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
-from simulator.config import generate_config
+from simulator.config import add_spares, generate_config
+from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
-from simulator.faults.injector import FaultInjector
+from simulator.faults.injector import FaultInjector, get_change_weights
 from simulator.simulation import Simulation
 from simulator.violation import Violation
+
+CHANGE_PROBABILITY = 0.5
 
 
 @dataclass(frozen=True)
@@ -24,6 +27,8 @@ class SeedResult:
     included_update_count: int
     """Of the acknowledged updates."""
     faults: tuple[str, ...]
+    change_count: int
+    """Of the roster and the settings, committed."""
     longest_commit_gap: float
     virtual_seconds: float
     cpu_seconds: float
@@ -37,16 +42,24 @@ def run_seed(
     peer_range: tuple[int, int] = (5, 50),
     timeline: TextIO | None = None,
     has_peer_logs: bool = False,
+    change_probability: float = CHANGE_PROBABILITY,
 ) -> SeedResult:
+    """change_probability is the share of seeds in which an operator also changes the roster."""
     start_time = time.process_time()
     config = generate_config(random.Random(f"{seed}/config"), *peer_range)
+    if (change_rng := random.Random(f"{seed}/spares")).random() < change_probability:
+        config = add_spares(config, change_rng)
     violation: Exception | None = None
     with Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
         context = FaultContext(simulation)
-        injector = FaultInjector(context)
+        injectors = [FaultInjector(context)]
+        if config.spare_site_indexes:
+            change_context = FaultContext(simulation, "changes")
+            weights = get_change_weights(ChangeFaults(change_context, simulation.operator))
+            injectors.append(FaultInjector(change_context, weights))
         try:
-            _run_phases(simulation, context, injector)
+            _run_phases(simulation, context, injectors)
         except Exception as error:
             violation = error
             simulation.write_host_states()
@@ -60,7 +73,8 @@ def run_seed(
             included_update_count=len(
                 exactly_once.acknowledgements.keys() & exactly_once.included_rounds.keys()
             ),
-            faults=tuple(injector.started_faults),
+            faults=tuple(fault for injector in injectors for fault in injector.started_faults),
+            change_count=len(simulation.membership.versions) - 1,
             longest_commit_gap=simulation.monitor.progress.longest_gap,
             virtual_seconds=simulation.now,
             cpu_seconds=time.process_time() - start_time,
@@ -70,12 +84,15 @@ def run_seed(
         )
 
 
-def _run_phases(simulation: Simulation, context: FaultContext, injector: FaultInjector) -> None:
+def _run_phases(simulation: Simulation, context: FaultContext, injectors: list[FaultInjector]) -> None:
     """Inject faults; then leave the last ones in effect and require progress despite them; then heal."""
     duration = max(5 * context.round_time, context.rng.uniform(40, 100) * context.heartbeat)
-    injector.start(mean_interval=duration / context.rng.choice((4, 8, 16)))
+    injectors[0].start(mean_interval=duration / context.rng.choice((4, 8, 16)))
+    for injector in injectors[1:]:
+        injector.start_faults(mean_interval=duration / 8)
     simulation.run_for(duration)
-    injector.freeze()
+    for injector in injectors:
+        injector.freeze()
     simulation.record_event("scenario", "the current faults stay in effect")
     target_round = simulation.history.latest_round + 2
     simulation.run_until(

@@ -18,6 +18,7 @@ from simulator.fleet import Fleet
 from simulator.host import Host
 from simulator.logs import capture_logs
 from simulator.monitor import Monitor
+from simulator.operator import Operator
 from simulator.violation import Violation
 from simulator.workload import Workload
 
@@ -40,6 +41,7 @@ class Simulation(Fleet):
         super().__init__(config, seed, timeline)
         self.monitor = Monitor(self)
         self.workload = Workload(self, self.monitor.exactly_once)
+        self.operator = Operator(self)
         self._audit_rng = self.create_rng("audit")
         self._log_level = logging.DEBUG if has_peer_logs else logging.ERROR
         self._exit_stack = ExitStack()
@@ -85,7 +87,11 @@ class Simulation(Fleet):
         return self.run_until(
             lambda: (
                 self.history.latest_round >= round_number
-                and all((host.get_status().round or 0) >= round_number for host in waiting_hosts)
+                and all(
+                    (host.get_status().round or 0) >= round_number
+                    for host in waiting_hosts
+                    if host.is_enrolled
+                )
             ),
             (MAX_COMMIT_GAP_SECONDS + CATCH_UP_TIMEOUT_SECONDS)
             * max(1, round_number - self.history.latest_round),
@@ -106,6 +112,7 @@ class Simulation(Fleet):
     def finish(self) -> None:
         """Heal every fault, require progress and convergence, and audit the whole history."""
         self.record_event("scenario", "the healed phase begins")
+        self.operator.is_waiting = False
         self.heal_all()
         self.wait_for_round(self.history.latest_round + 2)
         self.workload.is_submitting = False

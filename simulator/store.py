@@ -36,6 +36,10 @@ def list_archive_paths(files: FileSystem) -> list[str]:
     return [path for path in files.get_files() if path.startswith("archive/")]
 
 
+def has_other_archive_copies(files: FileSystem, others: list[FileSystem]) -> bool:
+    return all(any(other.read_durable(path) for other in others) for path in list_archive_paths(files))
+
+
 def has_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bool:
     contents = (files.read_durable(path) for path in get_model_paths(round_number, model_hash))
     return any(data is not None and hashlib.sha256(data).hexdigest() == model_hash for data in contents)

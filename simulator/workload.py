@@ -24,8 +24,10 @@ class Workload:
         self._checker = checker
         self._rng = fleet.create_rng("workload")
         self._coordinates = itertools.cycle(range(fleet.config.coordinate_count))
-        self._training_times = [fleet.config.training_time * self._rng.uniform(0.3, 1.7) for _ in fleet.hosts]
-        self._sample_counts = [1 + int(self._rng.lognormvariate(5.0, 1.5)) for _ in fleet.hosts]
+        self._training_times = [
+            fleet.config.training_time * self._rng.uniform(0.3, 1.7) for _ in fleet.all_hosts
+        ]
+        self._sample_counts = [1 + int(self._rng.lognormvariate(5.0, 1.5)) for _ in fleet.all_hosts]
         self._unacknowledged: dict[Host, Submission] = {}
         fleet.start_callbacks.append(lambda host: host.loop.spawn_task(self._run_trainer(host), "trainer"))
 

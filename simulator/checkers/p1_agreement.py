@@ -23,10 +23,13 @@ class AgreementChecker(Checker):
     def check_round_view(self, host: Host, view: RoundView) -> None:
         self._check_model_hash(host, view.round, view.model_hash)
         views = self.history.views
-        if view.round > 0 and len(set(view.voters)) < self.fleet.quorum_size:
+        roster = self.fleet.membership.get_version(view.round)
+        if view.round > 0 and len(set(view.voters) & roster.names) < roster.quorum_size:
             self.report_violation(
                 f"{host} reports round {view.round} with voters {view.voters}, not a quorum"
             )
+        if (view.peer_count, view.max_staleness) != (len(roster.hosts), roster.settings.max_staleness):
+            self.report_violation(f"{host} reports the wrong roster for round {view.round}: {view}")
         known = views.get(view.round, view)
         if (known.record_hash, known.updates, known.rejected) != (
             view.record_hash,

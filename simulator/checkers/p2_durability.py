@@ -28,11 +28,13 @@ class DurabilityChecker(Checker):
     def check_new_round(self, round_number: int) -> None:
         self._check_copy_count(round_number, f"{self.history.reports[round_number].peer} reports it")
         paths = store.get_model_paths(round_number, self.history.reports[round_number].model_hash)
-        holders = [host for host in self.fleet.hosts if not host.synced_paths.isdisjoint(paths)]
-        if len(holders) < self.fleet.quorum_size:
-            self.report_violation(
-                f"round {round_number} is reported, but only {holders} ever stored it (rule S3)"
-            )
+        for offset, rule in enumerate(("S3", "S1")):  # The roster that decided the round, and the next one.
+            roster = self.fleet.membership.get_version(round_number + offset)
+            holders = [host for host in roster.hosts if not host.synced_paths.isdisjoint(paths)]
+            if len(holders) < roster.quorum_size:
+                self.report_violation(
+                    f"round {round_number} is reported, but only {holders} ever stored it (rule {rule})"
+                )
 
     def check_model(self, host: Host, view: RoundView, model: Buffer) -> None:
         if hashlib.sha256(model).hexdigest() != view.model_hash:
@@ -64,7 +66,7 @@ class DurabilityChecker(Checker):
 
     def _iterate_hosts(self, round_number: int) -> Iterator[Host]:
         known = self._known_holders.get(round_number, [])
-        return itertools.chain(known, (host for host in self.fleet.hosts if host not in known))
+        return itertools.chain(known, (host for host in self.fleet.all_hosts if host not in known))
 
     def _check_copy_count(self, round_number: int, event: str) -> None:
         model_hash = self.history.reports[round_number].model_hash

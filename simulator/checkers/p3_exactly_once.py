@@ -30,7 +30,11 @@ class Acknowledgement:
     missed_rounds: tuple[int, ...] = ()
 
     def list_surviving_holders(self) -> list[Host]:
-        return [host for host, count in self.damage_counts.items() if host.damage_count == count]
+        return [
+            host
+            for host, count in self.damage_counts.items()
+            if host.damage_count == count and host.is_enrolled
+        ]
 
 
 class ExactlyOnceChecker(Checker):
@@ -75,7 +79,9 @@ class ExactlyOnceChecker(Checker):
             is_justified = len(self.history.submissions[submission.peer, submission.base_round]) > 1
         else:
             is_in_future = submission.base_round > host.reported_round
-            is_justified = is_in_future or decided_round >= self._get_last_round(submission)
+            is_justified = (
+                not host.is_enrolled or is_in_future or decided_round >= self._get_last_round(submission)
+            )
         if not is_justified:
             self.report_violation(f"the valid {submission} was refused: {error!r}")
 
@@ -109,7 +115,7 @@ class ExactlyOnceChecker(Checker):
                     f"round {view.round} includes {update.update_id}, and round "
                     f"{self.included_rounds[other_id]} includes {other_id} under the same key"
                 )
-            elif not 0 <= staleness <= self.fleet.settings.max_staleness:
+            elif not update.base_round < view.round <= self._get_last_round(submission):
                 self.report_violation(f"round {view.round} includes {update} with staleness {staleness}")
             elif not math.isclose(update.weight, update.sample_count / math.sqrt(1 + staleness)):
                 self.report_violation(f"round {view.round} gives the wrong weight to {update}")
@@ -188,4 +194,4 @@ class ExactlyOnceChecker(Checker):
 
     def _get_last_round(self, submission: Submission) -> int:
         """Return the last round that can include submission."""
-        return submission.base_round + 1 + self.fleet.settings.max_staleness
+        return self.fleet.membership.get_last_round(submission.base_round)

@@ -10,9 +10,9 @@ Steps: TypeAlias = Iterator[float]
 
 
 class FaultContext:
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, purpose: str = "faults") -> None:
         self.fleet = fleet
-        self.rng = fleet.create_rng("faults")
+        self.rng = fleet.create_rng(purpose)
         self.is_active = True
         """Once False, no fault may change the fleet any more."""
         self.heartbeat = fleet.settings.heartbeat_interval

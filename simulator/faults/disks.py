@@ -10,13 +10,15 @@ from simulator.host import Host
 def can_destroy_disk(fleet: Fleet, host: Host) -> bool:
     """Return whether a quorum of intact stores, and an archive copy of each archived round, survive host.
 
-    A host that is still fenced, or that has a flipped bit on its disk, is not intact.
+    A host that is still fenced, or that has a flipped bit on its disk, is not intact. The condition must
+    also hold in each roster that a pending change would install, and in one that few peers know to be over.
     """
-    others = [other for other in fleet.hosts if other is not host and other.is_intact]
-    return len(others) >= fleet.quorum_size and all(
-        any(other.disk.files.read_durable(path) for other in others)
-        for path in store.list_archive_paths(host.disk.files)
-    )
+    membership = fleet.membership
+    for roster in (membership.get_version(fleet.history.latest_round), *membership.list_possible_versions()):
+        others = [item.disk.files for item in roster.hosts if item is not host and item.is_intact]
+        if len(others) < roster.quorum_size or not store.has_other_archive_copies(host.disk.files, others):
+            return False
+    return True
 
 
 def fill_disks(context: FaultContext) -> Steps:
@@ -59,12 +61,14 @@ def restore_old_copy(context: FaultContext) -> Steps:
 def restore_unused_bundle(context: FaultContext) -> Steps:
     """This can be told from a first start only if every quorum has a peer whose ledger lists it as started."""
     fleet, host = context.fleet, context.select_targets()[0]
-    unaware_count = 1 + sum(
-        not _has_started_record(other, host.id, fleet.history.latest_round)
-        for other in fleet.hosts
-        if other is not host
-    )
-    if unaware_count < fleet.roster.quorum_size and can_destroy_disk(fleet, host):
+    unaware = {
+        other
+        for other in fleet.all_hosts
+        if other is host or not _has_started_record(other, host.id, fleet.history.latest_round)
+    }
+    rosters = (*fleet.membership.versions, *fleet.membership.pending.values())
+    is_detectable = all(len(unaware.intersection(item.hosts)) < item.quorum_size for item in rosters)
+    if is_detectable and can_destroy_disk(fleet, host):
         host.restore_unused_bundle()
         yield from _restart_damaged_hosts(context, [host])
 

@@ -1,6 +1,7 @@
 """Starts faults at random times, and advances them."""
 
 from simulator.faults import disks, links, processes
+from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
 
 FAULT_WEIGHTS: dict[Fault, float] = {
@@ -30,19 +31,34 @@ FAULT_WEIGHTS: dict[Fault, float] = {
 }
 
 
+def get_change_weights(faults: ChangeFaults) -> dict[Fault, float]:
+    return {
+        faults.add_members: 3,
+        faults.remove_members: 3,
+        faults.replace_members: 3,
+        faults.update_members: 2,
+        faults.change_settings: 3,
+        faults.race_changes: 1,
+        faults.replay_change: 1,
+    }
+
+
 class FaultInjector:
     """Each run enables a random subset of the faults, so that rare combinations repeat within it."""
 
-    def __init__(self, context: FaultContext) -> None:
+    def __init__(self, context: FaultContext, weights: dict[Fault, float] = FAULT_WEIGHTS) -> None:
         self.started_faults: list[str] = []
         self._context = context
         share = context.rng.choice((0.15, 0.4, 1.0))
-        faults = context.rng.sample(list(FAULT_WEIGHTS), max(2, round(share * len(FAULT_WEIGHTS))))
-        self._weights = {fault: FAULT_WEIGHTS[fault] for fault in faults}
+        faults = context.rng.sample(list(weights), max(2, round(share * len(weights))))
+        self._weights = {fault: weights[fault] for fault in faults}
 
     def start(self, mean_interval: float) -> None:
         """Start the hosts in a random order, and then a fault every mean_interval seconds on average."""
         self._advance(processes.restart_hosts(self._context, self._context.fleet.hosts))
+        self.start_faults(mean_interval)
+
+    def start_faults(self, mean_interval: float) -> None:
         self._advance(self._start_faults(mean_interval))
 
     def freeze(self) -> None:

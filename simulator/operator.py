@@ -1,0 +1,129 @@
+"""The holder of the admin key: signs changes, submits them, and follows what the fleet commits."""
+
+import dataclasses
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+import msgspec
+
+from hubfleet.errors import HubfleetError
+from hubfleet.ledger.change import SignedChange, sign_change
+from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.roster import Member, Settings
+from simulator.fleet import Fleet
+from simulator.host import Host
+from simulator.keyring import sign_as_admin
+from simulator.membership import RosterVersion
+
+
+@dataclass
+class Request:
+    """One submission of a change. It has neither outcome while it is pending, or if its peer stopped."""
+
+    signed: SignedChange
+    round: int | None = None
+    error: HubfleetError | None = None
+    waiting_for: str | None = None
+
+
+class Operator:
+    def __init__(self, fleet: Fleet) -> None:
+        self.is_waiting = True
+        """Once False, no change is offered any more."""
+        self.commit_callbacks: list[Callable[[list[Host], list[Host]], None]] = []
+        """Called with the added and the removed hosts, in the instant after a change is first adopted."""
+        self.requests: list[Request] = []
+        self._fleet = fleet
+        self._rounds: dict[bytes, int] = {}
+        fleet.start_callbacks.append(self._watch_roster)
+
+    def list_spares(self) -> list[Host]:
+        """Return the hosts that were never enrolled, in the order in which they can be added."""
+        return [host for host in self._fleet.all_hosts if not host.was_enrolled]
+
+    def sign_change(
+        self,
+        via: Host,
+        *,
+        added_count: int = 0,
+        removed: Iterable[Host] = (),
+        updated: Iterable[Member] = (),
+        settings: Settings | None = None,
+    ) -> SignedChange:
+        """Sign a change of the latest roster, which via must have, and provision the added hosts."""
+        fleet, ledger = self._fleet, via.ledger
+        assert ledger.roster.version == len(fleet.membership.versions) - 1
+        added, removed = self.list_spares()[:added_count], list(removed)
+        joining = tuple(host.member for host in added)
+        signed = sign_change(
+            ledger.roster,
+            ledger.round,
+            sign_as_admin,
+            members=(*updated, *joining),
+            removed=tuple(host.id for host in removed),
+            settings=settings,
+        )
+        checkpoint = msgspec.structs.replace(ledger.to_checkpoint(), joining=joining)
+        genesis: Genesis = msgspec.structs.replace(fleet.genesis, checkpoint=checkpoint)
+        for host in added:
+            host.genesis = host.genesis or genesis
+        hosts = (*fleet.list_other_hosts(removed), *added)
+        fleet.membership.pending[signed.data] = RosterVersion(hosts, settings or fleet.settings)
+        fleet.record_event("operator", f"signs: add {added}, remove {removed}, {signed.decode().settings}")
+        return signed
+
+    def submit(self, via: Host, signed: SignedChange, skips_hand_over: bool = False) -> Request:
+        request = Request(signed)
+        self.requests.append(request)
+        via.loop.spawn_task(self._wait_for_outcome(via, request, skips_hand_over), "operator")
+        return request
+
+    async def _wait_for_outcome(self, via: Host, request: Request, skips_hand_over: bool) -> None:
+        fleet = self._fleet
+        try:
+            while request.round is None and self.is_waiting:
+                view = await via.peer.changes.submit(request.signed, 1.0, skips_hand_over)
+                request.round, request.waiting_for = view.round, view.waiting_for
+        except HubfleetError as error:
+            request.error = error
+        fleet.record_event("operator", f"hears from {via}: {request.error or request.round}")
+        self._check_outcome(request)
+
+    def _check_outcome(self, request: Request) -> None:
+        """A change that was reported as refused is never committed, unless it was submitted again."""
+        round_number = self._rounds.get(request.signed.data)
+        is_only_request = sum(other.signed.data == request.signed.data for other in self.requests) == 1
+        if (request.round is not None and request.round != round_number) or (
+            request.error and round_number is not None and is_only_request
+        ):
+            self._fleet.scheduler.report_violation(
+                "S1", f"a change of round {round_number} was reported as {request.error or request.round}"
+            )
+
+    def _watch_roster(self, host: Host) -> None:
+        host.peer.parts.context.roster_changed.subscribe(lambda: self._on_roster_changed(host))
+
+    def _on_roster_changed(self, host: Host) -> None:
+        fleet, membership = self._fleet, self._fleet.membership
+        for index, entry in enumerate(host.ledger.changes):
+            data = entry.signed.data
+            if index + 1 == len(membership.versions) and data in membership.pending:
+                self._rounds[data] = entry.round
+                self._install(dataclasses.replace(membership.pending[data], first_round=entry.round + 1))
+                for member in entry.signed.decode().members:
+                    fleet.all_hosts[member.id].move(member)
+                for request in self.requests:
+                    self._check_outcome(request)
+            elif self._rounds.get(data) != entry.round:
+                fleet.scheduler.report_violation(
+                    "S1", f"{host} has a change in round {entry.round} that was not signed for that version"
+                )
+        fleet.connectivity.update()
+
+    def _install(self, version: RosterVersion) -> None:
+        fleet = self._fleet
+        added = [host for host in version.hosts if not host.was_enrolled]
+        removed = fleet.list_other_hosts(version.hosts)
+        fleet.install_roster(version)
+        for callback in self.commit_callbacks:
+            fleet.scheduler.call_later(0.0, callback, added, removed)
