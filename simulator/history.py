@@ -26,6 +26,8 @@ class Submission:
     submit_time: float
     update_id: str | None = None
     """Set by the first acknowledgement."""
+    is_absurd: bool = False
+    """It must be rejected as an outlier."""
 
 
 @dataclass

@@ -52,6 +52,8 @@ def run_seed(
     violation: Exception | None = None
     with Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
+        if (rng := simulation.create_rng("faulty host")).random() < 0.3:
+            simulation.workload.faulty_host = rng.choice(simulation.hosts)
         context = FaultContext(simulation)
         injectors = [FaultInjector(context)]
         if config.spare_site_indexes:

@@ -20,6 +20,10 @@ class Workload:
     def __init__(self, fleet: Fleet, checker: ExactlyOnceChecker) -> None:
         self.is_submitting = True
         """While False, every trainer skips every round."""
+        self.faulty_host: Host | None = None
+        """Its updates are by base round in turn 3e38, 1,000 times too large, and normal."""
+        self.scale = 1.0
+        """The magnitude of every host's updates."""
         self._fleet = fleet
         self._checker = checker
         self._rng = fleet.create_rng("workload")
@@ -69,10 +73,16 @@ class Workload:
             sample_count = submissions[-1].sample_count + 1
         else:
             sample_count = self._rng.randint(1, 2 * self._sample_counts[host.id])
-        value = self._rng.choice((-1, 1)) * self._rng.randint(8, 16) / 8
-        submissions.append(
-            Submission(host.name, base_round, sample_count, next(self._coordinates), value, self._fleet.now)
+        value = self._rng.choice((-1, 1)) * self._rng.randint(8, 16) / 8 * self.scale
+        submission = Submission(
+            host.name, base_round, sample_count, next(self._coordinates), value, self._fleet.now
         )
+        if host is self.faulty_host and base_round % 3 < 2:
+            # Without another peer's update in an earlier round, there is nothing to be 1,000 times larger than.
+            has_reference = any(peer != host.name for peer in self._checker.list_included_peers(base_round))
+            submission.value = 1000 * value if base_round % 3 and has_reference else 3e38
+            submission.is_absurd = True
+        submissions.append(submission)
         return submissions[-1]
 
     def _start_submit(self, host: Host, submission: Submission) -> None:

@@ -46,7 +46,8 @@ class ExactlyOnceChecker(Checker):
         self.included_rounds: dict[str, int] = {}
         """The round of each included update id."""
         self._included_ids: dict[tuple[str, int], str] = {}
-        self._rejection_reasons: dict[str, str] = {}
+        self.rejections: dict[str, tuple[int, str]] = {}
+        """The round and the reason of each update id that a record rejects."""
         self._unsettled: dict[str, Acknowledgement] = {}
         self._weights = np.zeros(fleet.config.coordinate_count)
         self._synced_hosts: dict[str, list[Host]] = {}
@@ -55,6 +56,10 @@ class ExactlyOnceChecker(Checker):
     def _note_copy(self, host: Host, path: str) -> None:
         if path.startswith(store.get_update_path("")):
             self._synced_hosts.setdefault(path, []).append(host)
+
+    def list_included_peers(self, last_round: int) -> list[str]:
+        included = self._included_ids.items()
+        return [peer for (peer, _), update_id in included if self.included_rounds[update_id] <= last_round]
 
     def check_acknowledgement(self, submission: Submission, update_id: str, decided_round: int) -> None:
         if submission.update_id not in (None, update_id):
@@ -109,6 +114,8 @@ class ExactlyOnceChecker(Checker):
             submission = self.history.find_submission(*key, update.sample_count)
             if submission is None or submission.update_id not in (None, update.update_id):
                 self.report_violation(f"round {view.round} includes {update}, which nobody submitted")
+            elif submission.is_absurd:
+                self.report_violation(f"round {view.round} includes the absurd {submission}")
             elif key in self._included_ids:
                 other_id = self._included_ids[key]
                 self.report_violation(
@@ -123,7 +130,8 @@ class ExactlyOnceChecker(Checker):
             self.included_rounds[update.update_id] = view.round
             self._unsettled.pop(update.update_id, None)
         for rejection in view.rejected:
-            self._rejection_reasons[rejection.update_id] = rejection.reason
+            self.rejections[rejection.update_id] = view.round, rejection.reason
+            self._unsettled.pop(rejection.update_id, None)
 
     def check_model(self, host: Host, view: RoundView, model: Buffer) -> None:
         """Compare the weights with an independent computation of the aggregation formula."""
@@ -157,18 +165,18 @@ class ExactlyOnceChecker(Checker):
     def check_outcomes(self) -> None:
         """Check every acknowledged update, once history.views has all rounds."""
         for update_id, acknowledgement in self.acknowledgements.items():
-            state, detail = self._get_expected_state(update_id, max(self.history.views))
+            _, detail = self._get_expected_state(update_id, max(self.history.views))
             holders = list(acknowledgement.damage_counts)
-            was_committed = self.included_rounds.get(update_id, math.inf) <= acknowledgement.decided_round
-            if len(holders) < 2 and not was_committed:
+            settled_round = (
+                self.included_rounds.get(update_id) or self.rejections.get(update_id, [math.inf])[0]
+            )
+            if len(holders) < 2 and settled_round > acknowledgement.decided_round:
                 self.report_violation(
                     f"{update_id} was acknowledged at {acknowledgement.time:.3f} s, stored only on {holders}"
                 )
-            if update_id in self._rejection_reasons and self._rejection_reasons[update_id] != detail:
-                reason = self._rejection_reasons[update_id]
-                self.report_violation(
-                    f"a record rejects {update_id} as {reason}, but it is {state} ({detail})"
-                )
+            if update_id in self.rejections and not acknowledgement.submission.is_absurd:
+                reason = self.rejections[update_id][1]
+                self.report_violation(f"a record rejects the valid {acknowledgement.submission}: {reason}")
             if detail == "expired" and len(acknowledgement.missed_rounds) > MAX_MISSED_ROUNDS:
                 self.report_violation(
                     f"{update_id} expired, although a copy on {holders} was reachable throughout "
@@ -188,6 +196,10 @@ class ExactlyOnceChecker(Checker):
         if included_id is not None and self.included_rounds[included_id] <= as_of_round:
             is_own = included_id == update_id
             return ("committed", self.included_rounds[update_id]) if is_own else ("rejected", "superseded")
+        key_prefix = update_id.rpartition("-")[0] + "-"
+        for rejected_id, (round_number, reason) in self.rejections.items():
+            if rejected_id.startswith(key_prefix) and round_number <= as_of_round:
+                return "rejected", reason if rejected_id == update_id else "superseded"
         return (
             ("rejected", "expired") if as_of_round >= self._get_last_round(submission) else ("deferred", None)
         )

@@ -1,0 +1,94 @@
+"""One faulty host. finish() audits that no absurd update is in the weights, and that no valid one is rejected."""
+
+import numpy as np
+import pytest
+
+from hubfleet.aggregation.inbox import Purpose
+from hubfleet.ledger.roster import Settings
+from simulator import Simulation, create_sites
+from simulator.traffic import record_frames
+from tests.simulation.test_data_path import create_config, list_pieces, list_site_tree, run_to_round
+
+
+def list_included_names(view):
+    return sorted(update.peer for update in view.updates if update.base_round == view.round - 1)
+
+
+def list_rejected_ids(view):
+    return [int(item.update_id.partition("-")[0]) for item in view.rejected]
+
+
+@pytest.mark.parametrize("faulty_id", [0, 5, 12, 14], ids=["large site", "large site", "pair", "alone"])
+def test_absurd_update_is_rejected_and_its_site_is_included_in_the_same_round(faulty_id):
+    with Simulation(create_config(create_sites(12, 2, 1)), faulty_id) as simulation:
+        faulty = simulation.workload.faulty_host = simulation.hosts[faulty_id]
+        frames = record_frames(simulation)
+        for round_number in range(1, 6):
+            view = run_to_round(simulation, round_number)
+            is_absurd = round_number != 3
+            assert list_rejected_ids(view) == [faulty_id] * is_absurd
+            expected = [host.name for host in simulation.hosts if not (is_absurd and host is faulty)]
+            assert list_included_names(view) == sorted(expected)
+            assert 1 <= view.metrics["loss"] <= 2
+        assert simulation.now < 5 * 90, "a round waited for the collect timeout"
+        if faulty_id != 14:
+            slices = [frame for frame in list_pieces(frames) if frame.request.purpose == Purpose.SLICE]
+            manifests = [getattr(frame.request, "manifest", None) for frame in frames]
+            absurd_ids = {item.id for item in manifests if item and item.peak_measures[0] > 100}
+            assert absurd_ids and not [frame for frame in slices if frame.request.manifest_id in absurd_ids]
+        simulation.finish()
+
+
+def test_absurd_update_is_rejected_by_the_successor_of_a_lost_coordinator():
+    with Simulation(create_config(create_sites(4, 4, 4)), 3) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1.0)
+        coordinator = simulation.find_hosts_with_role("coordinator")[0]
+        faulty = next(host for host in simulation.hosts if host.site != coordinator.site)
+        simulation.workload.faulty_host = faulty
+        simulation.run_for(45.0)
+        assert simulation.history.latest_round == 1
+        coordinator.kill()
+        simulation.wait_for_round(3)
+        simulation.finish()
+        assert list_rejected_ids(simulation.history.views[2]) == [faulty.id]
+
+
+@pytest.mark.parametrize("sites", [(6, 2, 1), (1, 1, 1)], ids=str)
+def test_fleet_wide_change_of_scale_includes_everybody_in_each_round(sites):
+    settings = Settings(round_period=100.0, collect_timeout=180.0)
+    with Simulation(create_config(create_sites(*sites), settings=settings), 0) as simulation:
+        for round_number, scale in enumerate([1, 2.0**20, 2.0**20, 2.0**-20, 1], start=1):
+            simulation.workload.scale = scale
+            view = run_to_round(simulation, round_number)
+            assert (len(list_included_names(view)), view.rejected) == (sum(sites), [])
+        simulation.finish()
+
+
+def corrupt_sums(host, monkeypatch, value):
+    sum_weighted = host.peer.layout.sum_weighted
+
+    def sum_wrongly(offset, terms):
+        result = sum_weighted(offset, terms)
+        np.frombuffer(result, np.float32)[0] = value
+        return result
+
+    monkeypatch.setattr(host.peer.layout, "sum_weighted", sum_wrongly)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 1e30])
+@pytest.mark.parametrize("role", ["relay", "hub", "coordinator"])
+def test_peer_that_computes_wrong_sums_never_reaches_the_model(role, value, monkeypatch):
+    with Simulation(create_config(create_sites(5, 5, 5)), 1) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1.0)
+        hubs = simulation.find_hosts_with_role("hub")
+        if role == "relay":
+            roots = [list_site_tree(simulation, site, base_round=1)[0] for site in simulation.roster.by_site]
+            host = next(root for root in roots if root not in hubs)
+        else:
+            coordinator = simulation.find_hosts_with_role("coordinator")[0]
+            host = next(hub for hub in hubs if (hub is coordinator) == (role == "coordinator"))
+        corrupt_sums(host, monkeypatch, value)
+        assert len(run_to_round(simulation, 2).updates) == (15 if role == "relay" else 0)
+        simulation.finish()
