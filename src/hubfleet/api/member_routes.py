@@ -1,6 +1,7 @@
 """The routes that show the roster and take changes of it. docs/operations.md describes them."""
 
 import asyncio
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -14,6 +15,8 @@ from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import MemberView, RosterView
 
 MAX_BODY_BYTES = MAX_CHANGE_BYTES + 1024
+
+BodyT = TypeVar("BodyT")
 
 
 class MemberRoutes:
@@ -57,21 +60,23 @@ class MemberRoutes:
         skips_hand_over = parse_integer(
             "skip_hand_over", query.get("skip_hand_over", "0"), 0, 1, BadRequestError
         )
-        view = await self._peer.changes.submit(await _read_change(request), timeout, bool(skips_hand_over))
+        view = await self._peer.changes.submit(
+            await read_msgpack_body(request, SignedChange), timeout, bool(skips_hand_over)
+        )
         return create_json_response(view, 200 if view.state == "committed" else 202)
 
 
-async def _read_change(request: web.Request) -> SignedChange:
+async def read_msgpack_body(request: web.Request, body_type: type[BodyT]) -> BodyT:
     size = request.content_length
     if size is None:
         raise BadRequestError("the request needs a Content-Length header")
     if size > MAX_BODY_BYTES:
-        raise BodyTooLargeError(f"a change has at most {MAX_BODY_BYTES} bytes, not {size}")
+        raise BodyTooLargeError(f"the body can have at most {MAX_BODY_BYTES} bytes, not {size}")
     try:
         async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
             body = await request.content.readexactly(size)
-        return msgspec.msgpack.decode(body, type=SignedChange)
+        return msgspec.msgpack.decode(body, type=body_type)
     except TimeoutError:
         raise RequestTimeoutError(f"the body did not arrive within {STALL_TIMEOUT_SECONDS:g} s") from None
     except (ValueError, EOFError, ConnectionError, RecursionError) as error:
-        raise BadRequestError(f"the body is not a signed change: {error}") from None
+        raise BadRequestError(f"the body is not a valid {body_type.__name__}: {error}") from None

@@ -16,7 +16,9 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, compute_weight
 from hubfleet.model.layout import Layout
 from hubfleet.peer.changes import Changes
+from hubfleet.peer.freezer import Freezer
 from hubfleet.peer.parts import Parts
+from hubfleet.peer.recovery_plan import is_recovered
 from hubfleet.peer.round_driver import RoundDriver
 from hubfleet.peer.startup import open_store
 from hubfleet.peer.updates import Updates
@@ -53,11 +55,12 @@ class Peer:
         self.layout = Layout(genesis.model_header)
         self._read_initial_model = read_initial_model
         self._network = network
-        self._genesis = genesis
+        self.genesis = genesis
         self._context = context = PeerContext(peer_id, genesis, network, disk, rng, keyring)
         self.parts = parts = Parts(context, self.layout, genesis.fleet_id)
         self.driver = RoundDriver(parts)
         self.changes = Changes(parts)
+        self.freezer = Freezer(parts)
         self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.routes, parts.history)
         self.on_acknowledged: Callable[[str, float], None] = lambda update_id, submit_time: None
         self._is_started = False
@@ -181,6 +184,13 @@ class Peer:
             counters.sent_bytes, counters.received_bytes, counters.sent_message_count, served_bytes
         )
 
+    async def wait_for_start(self) -> None:
+        """Return once the store is open, whether or not a quorum answers. Raises UnavailableError."""
+        if not await self._changed.wait_until(
+            lambda: self._is_started, self._context.settings.request_timeout
+        ):
+            raise UnavailableError(self.parts.state.storage_error or "the peer is starting")
+
     async def wait_for_round(self, round_number: int) -> int:
         """Wait until the status reports round_number or a later round, and return the reported round."""
         while (reported := self._get_reported()) is None or reported.round < round_number:
@@ -222,6 +232,7 @@ class Peer:
             roster_version=roster.get_version(body.round),
             peer_count=roster.get_electorate(body.round).bit_count(),
             max_staleness=roster.get_epoch(body.round).max_staleness,
+            is_recovered=is_recovered(commit, self._context.ledger),
         )
 
     async def get_model(self, round_number: int) -> Buffer:
@@ -266,7 +277,7 @@ class Peer:
 
     async def get_genesis(self) -> Genesis:
         """Return the fleet's genesis, with the current ledger as its checkpoint. Raises UnavailableError."""
-        return msgspec.structs.replace(self._genesis, checkpoint=(await self.get_ledger()).to_checkpoint())
+        return msgspec.structs.replace(self.genesis, checkpoint=(await self.get_ledger()).to_checkpoint())
 
     async def get_update(self, update_id: str) -> UpdateView:
         """Raises NotFoundError or UnavailableError."""

@@ -74,6 +74,8 @@ class RoundView(msgspec.Struct, frozen=True):
     """This and the next two fields describe the roster that decided the round."""
     peer_count: int | None = None
     max_staleness: int | None = None
+    is_recovered: bool = False
+    """`hubfleet recover` adopted the round, so it has no voters."""
 
 
 class UpdateView(msgspec.Struct, frozen=True, omit_defaults=True):
