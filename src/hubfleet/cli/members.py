@@ -1,0 +1,309 @@
+"""The members commands: show the roster, and change it with the admin key."""
+
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Any, TypeAlias
+
+import msgspec
+import typer
+
+from hubfleet.api.admin_client import AdminClient, ChangeRefusedError, InvalidSignatureError
+from hubfleet.cli.changes import DEFAULT_TIMEOUT_SECONDS, AdminDirectoryOption, TimeoutOption, commit_change
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
+from hubfleet.cli.init import iterate_warnings
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.enrolment import Enrolment
+from hubfleet.provisioning.inventory import read_inventory
+from hubfleet.provisioning.roster_edit import RosterEdit
+from hubfleet.provisioning.validation import InventoryRow
+
+NameArgument: TypeAlias = Annotated[str | None, typer.Argument(metavar="[NAME]", show_default=False)]
+InventoryOption: TypeAlias = Annotated[
+    Path | None, typer.Option(metavar="CSV", help="Many peers at once, in the format of `init`.")
+]
+SiteOption: TypeAlias = Annotated[str | None, typer.Option(metavar="NAME")]
+AddressOption: TypeAlias = Annotated[str | None, typer.Option(metavar="HOST:PORT")]
+RateOption: TypeAlias = Annotated[float | None, typer.Option(metavar="MBIT", help="Of the whole site.")]
+BitsOption: TypeAlias = Annotated[int | None, typer.Option(metavar="8|32", help="Of the whole site.")]
+SecondsOption: TypeAlias = Annotated[float | None, typer.Option(metavar="SECONDS")]
+OutputOption: TypeAlias = Annotated[
+    Path | None,
+    typer.Option(
+        metavar="DIR", help="Where to write NAME/.", show_default="peers/ beside the admin directory"
+    ),
+]
+SkipOption: TypeAlias = Annotated[
+    bool,
+    typer.Option(
+        "--skip-hand-over", help="Do not wait for leaving peers to copy saved rounds that few others hold."
+    ),
+]
+
+
+def create_group() -> typer.Typer:
+    group = typer.Typer(help="Show or change the roster and the round settings.", rich_markup_mode=None)
+    group.callback(invoke_without_command=True)(_list_by_default)
+    group.command("list")(list_members)
+    group.command("add")(add_members)
+    group.command("remove")(remove_members)
+    group.command("update")(update_members)
+    group.command("replace")(replace_member)
+    return group
+
+
+def _list_by_default(
+    context: typer.Context,
+    peer_directory: Annotated[
+        Path | None, typer.Option(envvar="HUBFLEET_PEER_DIRECTORY", metavar="DIR", help="As for `list`.")
+    ] = None,
+    is_json: JsonOption = False,
+) -> None:
+    if context.invoked_subcommand is None:
+        if peer_directory is None:
+            context.fail("Missing option '--peer-directory'.")
+        list_members(peer_directory, None, is_json)
+
+
+def list_members(
+    peer_directory: PeerDirectoryOption, site: SiteOption = None, is_json: JsonOption = False
+) -> None:
+    """List the members, and whether each answered the latest round's roll call."""
+    view = AdminClient.from_peer_directory(peer_directory).get_members()
+    members = [member for member in view.members if site in (None, member.site)]
+    if not members:
+        raise ConfigurationError(f"no site is named {site!r}")
+    if is_json:
+        for member in members:
+            print_json(member)
+        return
+    header = "NAME", "SITE", "ADDRESS", "UP_MBIT", "DOWN_MBIT", "PRESENT"
+    rows = [
+        (item.name, item.site, item.address, item.uplink_mbit, item.downlink_mbit, "yes" if item.is_present else "no")
+        for item in members
+    ]  # fmt: skip
+    print_table([header, *rows])
+    print(
+        f"Roster version {view.roster_version} at round {view.round}: {len(view.members)} members, "
+        f"{sum(member.is_present for member in view.members)} present, quorum {view.quorum_size}."
+    )
+    settings = msgspec.structs.asdict(view.settings).items()
+    print(
+        "Settings:", ", ".join(f"{name} {'default' if value is None else value}" for name, value in settings)
+    )
+
+
+def add_members(
+    peer_directory: PeerDirectoryOption,
+    admin_directory: AdminDirectoryOption,
+    name: NameArgument = None,
+    site: SiteOption = None,
+    address: AddressOption = None,
+    api_address: AddressOption = None,
+    listen_address: AddressOption = None,
+    uplink_mbit: RateOption = None,
+    downlink_mbit: RateOption = None,
+    batch_bits: BitsOption = None,
+    inventory: InventoryOption = None,
+    output_directory: OutputOption = None,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Enrol NAME, or every new row of an inventory, and write a directory to copy to each box."""
+    cells: list[Any] = [
+        name,
+        site,
+        address,
+        api_address,
+        uplink_mbit,
+        downlink_mbit,
+        listen_address,
+        batch_bits,
+    ]
+    if inventory and all(cell is None for cell in cells):
+        rows = read_inventory(inventory, is_partial=True)
+    elif name and site and address and not inventory:
+        rows = [InventoryRow(*cells)]
+    else:
+        raise ConfigurationError("give either NAME with --site and --address, or only --inventory")
+    operation = _Operation.start(peer_directory, admin_directory, timeout, is_json)
+    for row in rows:
+        operation.edit.add_member(row)
+    operation.commit(output_directory)
+
+
+def remove_members(
+    peer_directory: PeerDirectoryOption,
+    admin_directory: AdminDirectoryOption,
+    names: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", show_default=False)] = None,
+    site: Annotated[list[str] | None, typer.Option(metavar="NAME", help="Every peer of this site.")] = None,
+    inventory: InventoryOption = None,
+    skips_hand_over: SkipOption = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Remove peers, and lock them out."""
+    if not (names or site or inventory):
+        raise ConfigurationError("give a NAME, --site or --inventory")
+    listed = [row.name for row in read_inventory(inventory, is_partial=True)] if inventory else []
+    operation = _Operation.start(peer_directory, admin_directory, timeout, is_json)
+    listed += [name for site_name in site or () for name in operation.edit.list_site_names(site_name)]
+    for name in (*(names or ()), *listed):
+        operation.edit.remove_member(name)
+    operation.commit(skips_hand_over=skips_hand_over)
+
+
+def update_members(
+    peer_directory: PeerDirectoryOption,
+    admin_directory: AdminDirectoryOption,
+    name: NameArgument = None,
+    site: Annotated[
+        str | None, typer.Option(metavar="NAME", help="The new site of NAME, or else the site to update.")
+    ] = None,
+    address: AddressOption = None,
+    uplink_mbit: RateOption = None,
+    downlink_mbit: RateOption = None,
+    batch_bits: BitsOption = None,
+    inventory: InventoryOption = None,
+    round_period: SecondsOption = None,
+    collect_timeout: SecondsOption = None,
+    hub_count: Annotated[int | None, typer.Option(help="0 restores the default.")] = None,
+    max_staleness: Annotated[int | None, typer.Option(metavar="ROUNDS")] = None,
+    heartbeat_interval: SecondsOption = None,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Change a peer's site or address, a site's link, or the round settings."""
+    link: dict[str, Any] = {
+        "uplink_mbit": uplink_mbit,
+        "downlink_mbit": downlink_mbit,
+        "batch_bits": batch_bits,
+    }
+    settings = {
+        "round_period": round_period,
+        "collect_timeout": collect_timeout,
+        "hub_count": hub_count,
+        "max_staleness": max_staleness,
+        "heartbeat_interval": heartbeat_interval,
+    }
+    has_link = any(value is not None for value in link.values())
+    if (address is not None and name is None) or (has_link and name is None and site is None):
+        raise ConfigurationError("--address needs NAME, and a link option needs NAME or --site")
+    has_peer_value = name is not None and (site, address) != (None, None)
+    if not (has_link or has_peer_value or inventory or any(value is not None for value in settings.values())):
+        raise ConfigurationError("give a value to change; see `hubfleet members update --help`")
+    rows = read_inventory(inventory, is_partial=True) if inventory else []
+    operation = _Operation.start(peer_directory, admin_directory, timeout, is_json)
+    edit = operation.edit
+    if name is not None or site is not None:
+        member = edit.get_member(edit.list_site_names(site or "")[0] if name is None else name)
+        new_address = member.address if address is None else address
+        rows.append(InventoryRow(member.name, member.site if site is None else site, new_address, **link))
+    for row in rows:
+        edit.update_member(row)
+    edit.update_settings(**settings)
+    operation.commit()
+
+
+def replace_member(
+    peer_directory: PeerDirectoryOption,
+    admin_directory: AdminDirectoryOption,
+    name: Annotated[str, typer.Argument(metavar="NAME")],
+    address: AddressOption = None,
+    api_address: AddressOption = None,
+    listen_address: AddressOption = None,
+    output_directory: OutputOption = None,
+    skips_hand_over: SkipOption = False,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Lock out the box NAME, and write a directory with new credentials for the box that takes its place."""
+    operation = _Operation.start(peer_directory, admin_directory, timeout, is_json)
+    member = operation.edit.get_member(name)
+    operation.edit.remove_member(name)
+    operation.edit.add_member(
+        InventoryRow(name, member.site, address or member.address, api_address, listen_address=listen_address)
+    )
+    operation.commit(output_directory, skips_hand_over)
+
+
+@dataclass(frozen=True)
+class _Operation:
+    client: AdminClient
+    admin: AdminDirectory
+    ledger: Ledger
+    edit: RosterEdit
+    timeout: float
+    is_json: bool
+
+    @classmethod
+    def start(
+        cls, peer_directory: Path, admin_directory: Path, timeout: float, is_json: bool
+    ) -> "_Operation":
+        client, admin = AdminClient.from_peer_directory(peer_directory), AdminDirectory(admin_directory)
+        genesis = client.get_genesis()
+        if admin.authority and admin.read_genesis().fleet_id != genesis.fleet_id:
+            raise ConfigurationError(f"{admin_directory} belongs to another fleet than {peer_directory}")
+        ledger = Ledger.from_genesis(genesis)
+        return cls(client, admin, ledger, RosterEdit(ledger.roster), timeout, is_json)
+
+    def commit(self, output_directory: Path | None = None, skips_hand_over: bool = False) -> None:
+        edit = self.edit
+        members, settings = edit.build_members(), edit.get_changed_settings()
+        if not (members or settings or edit.removed):
+            self._print_result(None, [], [])
+            return
+        fields: dict[str, Any] = {"members": members, "removed": tuple(edit.removed), "settings": settings}
+        enrolment = None
+        if edit.added:
+            output_directory = output_directory or self.admin.path.resolve().parent / "peers"
+            enrolment = Enrolment(self.admin, self.ledger, edit.added, output_directory)
+            enrolment.write_directories([member for member in members if member.id in edit.added])
+            fields["key_generations"] = dict.fromkeys(edit.added, enrolment.key_generation)
+        try:
+            round_number = commit_change(
+                self.client,
+                self.admin,
+                self.ledger,
+                timeout=self.timeout,
+                skips_hand_over=skips_hand_over,
+                **fields,
+            )
+        except BaseException as error:
+            if enrolment and isinstance(
+                error, ChangeRefusedError | InvalidSignatureError | ConfigurationError
+            ):
+                enrolment.discard_directories()
+            elif enrolment:
+                message = f"If the change commits, the new directories are in {enrolment.pending_directory}."
+                print(message, file=sys.stderr)
+            raise
+        updated = [member.name for member in members if member.id not in edit.added]
+        self._print_result(round_number, updated, enrolment.publish_directories() if enrolment else [])
+
+    def _print_result(self, round_number: int | None, updated: list[str], directories: list[Path]) -> None:
+        edit, roster = self.edit, self.ledger.roster
+        version = roster.version + (round_number is not None)
+        names = {
+            "added": [row.name for row in edit.added.values()],
+            "removed": [roster.get_name(peer_id) for peer_id in edit.removed],
+            "updated": updated,
+        }
+        model_size = self.ledger.record.body.model.size
+        known_warnings = set(iterate_warnings(roster, model_size))
+        for warning in iterate_warnings(edit.build_roster(), model_size):
+            if warning not in known_warnings:
+                print(f"Warning: {warning}.", file=sys.stderr)
+        if self.is_json:
+            paths = list(map(str, directories))
+            print_json({"round": round_number, "roster_version": version, **names, "directories": paths})
+        elif round_number is None:
+            print(f"Roster version {version} already has these values. Nothing changed.")
+        else:
+            effects = [f"{len(value)} {key}" for key, value in names.items() if value]
+            effects += ["new settings"] * bool(edit.get_changed_settings())
+            print(f"Round {round_number} committed roster version {version}: {', '.join(effects)}.")
+            for path in directories:
+                print(f"Copy {path} to its box and start it with `hubfleet run`.")
