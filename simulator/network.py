@@ -51,8 +51,10 @@ class VirtualNetwork:
         self.trace_hash = 0
         self.taps: list[Tap] = []
         self.interfaces: dict[int, NetworkInterface] = {}
-        self.blocked = [0] * config.peer_count
+        self.blocked = [0] * len(config.site_indexes)
         """For each source id, the bitmap of the destinations that its packets do not reach."""
+        self.addresses: dict[int, str] = {}
+        """The peers that have moved, and can be dialled only at this address."""
         self.on_change: Callable[[], None] = lambda: None
         self.peer_ports = [self._create_port(config.lan_mbit, config.lan_mbit) for _ in self.blocked]
         self.site_ports = [self._create_port(site.uplink_mbit, site.downlink_mbit) for site in config.sites]
@@ -179,7 +181,7 @@ class _DiscardingHandler:
 
 
 class NetworkInterface:
-    """Implements hubfleet.transport.network.Network for one process. Peers are found by id, not address."""
+    """Implements hubfleet.transport.network.Network for one process. Peers are found by id."""
 
     def __init__(self, network: VirtualNetwork, peer_id: int, loop: VirtualLoop) -> None:
         self.network = network
@@ -207,7 +209,7 @@ class NetworkInterface:
         else:
             raise TimeoutError(f"connect to {address} timed out")
         target = network.interfaces.get(peer_id)
-        if target is None:
+        if target is None or (address and network.addresses.get(peer_id, address) != address):
             raise ConnectionRefusedError(f"nothing listens on {address}")
         connection = VirtualConnection(self, peer_id)
         connection.remote = VirtualConnection(target, self.peer_id)
