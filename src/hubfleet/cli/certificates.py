@@ -1,0 +1,91 @@
+"""The certificates commands: give running members new keys, and revoke the old ones."""
+
+import math
+import sys
+import time
+from collections.abc import Sequence
+from typing import Annotated
+
+import typer
+
+from hubfleet.api.admin_client import AdminClient
+from hubfleet.api.certificate_routes import CertificateClient
+from hubfleet.cli.changes import DEFAULT_TIMEOUT_SECONDS, AdminDirectoryOption, TimeoutOption, commit_change
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
+from hubfleet.errors import ConfigurationError, UnavailableError
+from hubfleet.ledger.roster import Member, Roster
+from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.renewal import SECONDS_PER_DAY, Outcome, RenewCertificate, renew_members
+
+
+def renew_certificates(
+    peer_directory: PeerDirectoryOption,
+    admin_directory: AdminDirectoryOption,
+    names: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", show_default=False)] = None,
+    older_than: Annotated[
+        float,
+        typer.Option(metavar="DAYS", help="Without NAME, skip members renewed or added since. 0 skips none."),
+    ] = 30.0,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Give members new keys while they train, and revoke the old ones. Run it again for those that were off."""
+    admin, client = AdminDirectory(admin_directory), AdminClient.from_peer_directory(peer_directory)
+    authority = admin.authority
+    if admin.read_genesis().fleet_id != client.get_genesis().fleet_id:
+        raise ConfigurationError(f"{admin_directory} and {peer_directory} belong to different fleets")
+    roster = client.get_ledger().roster
+    members = _select_members(roster, names or [], older_than)
+    relay_client, installed_count = CertificateClient.from_peer_directory(peer_directory), 0
+
+    def send_requests(requests: Sequence[RenewCertificate]) -> list[Outcome]:
+        nonlocal installed_count
+        if requests[0].certificate:
+            installed_count += len(requests)
+            print(
+                f"Installing certificates: {installed_count} of {len(members)}", file=sys.stderr, flush=True
+            )
+        return relay_client.send_renewal_requests(requests)
+
+    accepted_generations = {member.id: roster.get_key_generation(member.id) for member in members}
+    result = renew_members(authority, accepted_generations, send_requests)
+    ledger = client.get_ledger()  # The roster may have changed meanwhile.
+    key_generations = {
+        peer_id: generation
+        for peer_id, generation in result.key_generations.items()
+        if peer_id in ledger.roster.by_id and generation > ledger.roster.get_key_generation(peer_id)
+    }
+    round_number = None
+    if key_generations:
+        round_number = commit_change(client, admin, ledger, timeout=timeout, key_generations=key_generations)
+
+    failures = {roster.get_name(peer_id): reason for peer_id, reason in sorted(result.failures.items())}
+    if is_json:
+        renewed = list(map(roster.get_name, result.key_generations))
+        print_json({"round": round_number, "renewed": renewed, "failed": failures})
+    else:
+        if failures:
+            print_table([("NOT RENEWED", "REASON"), *failures.items()])
+        revocation = f" Round {round_number} revoked their old ones." if round_number else ""
+        print(f"Renewed {len(result.key_generations)} of {len(members)} selected certificates.{revocation}")
+    if failures:
+        raise UnavailableError(
+            f"{len(failures)} of {len(members)} certificates were not renewed and remain valid; "
+            "run the command again when those members are reachable"
+        )
+
+
+def _select_members(roster: Roster, names: Sequence[str], older_than_days: float) -> list[Member]:
+    if not (math.isfinite(older_than_days) and older_than_days >= 0):
+        raise ConfigurationError(f"--older-than must be finite and at least 0, not {older_than_days:g}")
+    for name in names:
+        if name not in roster.by_name:
+            raise ConfigurationError(f"no member is named {name!r}")
+    if names:
+        return [roster.by_name[name] for name in dict.fromkeys(names)]
+    cutoff_generation = 1000 * (time.time() - older_than_days * SECONDS_PER_DAY)
+    return [
+        member
+        for member in roster.members
+        if not older_than_days or roster.get_key_generation(member.id) <= max(0, cutoff_generation)
+    ]
