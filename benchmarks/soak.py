@@ -52,7 +52,12 @@ UNCHECKED_MEASURES = (
     "startup_seconds",
 )
 DEFAULT_GROWTH_LIMIT = 0.1
-GROWTH_LIMITS = {"private_bytes": 0.03, "startup_cpu_seconds": 0.25, "round_cpu_seconds": 0.25}
+GROWTH_LIMITS = {
+    "private_bytes": 0.03,
+    "python_blocks": 0.01,
+    "startup_cpu_seconds": 0.25,
+    "round_cpu_seconds": 0.25,
+}
 TRANSIENT_ENTRIES = ("data/rounds", "data/scratch", "data/updates")
 """Their size depends on the phase of the round, so they may differ by one model file per peer."""
 
@@ -91,6 +96,7 @@ class SamplingRecorder(EventRecorder):
             self._write_sample(
                 round_number,
                 private_bytes=process.memory_full_info().uss,
+                python_blocks=sys.getallocatedblocks(),
                 descriptors=process.num_fds(),
                 threads=process.num_threads(),
                 tasks=len(asyncio.all_tasks()),
