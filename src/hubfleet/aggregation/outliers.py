@@ -7,6 +7,7 @@ once in that set, so one peer cannot move the median out of the others' range, a
 new scale establish it. A value of 0 says nothing about scale and is left out. See journal/faulty-updates.md.
 """
 
+import heapq
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -24,6 +25,9 @@ MAX_PERCENTILE_RATIO = 20.0
 """An update within this multiple of the 90th percentile of the smaller ones is never an outlier."""
 MAX_STEP_RATIO = 4.0
 """Nor is one within this multiple of the next smaller one: the norms of a converged fleet have a long tail."""
+SPREAD_MARGIN = 10.0
+"""The allowed ratio to the median is at least this multiple of one that two peers have recently reached."""
+SPREAD_DECAY = 0.999  # Per round.
 MAX_UNREFERENCED_RMS = 1e4
 """The limit for the root mean square of a delta when no other peer has ever sent a non-zero one."""
 MAX_UNREFERENCED_INTEGER_NORM = 2.0**53
@@ -51,8 +55,16 @@ def judge_updates(ledger: Ledger, updates: Sequence[tuple[Update, Measures]], va
         samples = [
             Sample(item.peer, item.base_round, values[index]) for item, values in updates if values[index]
         ]
-        limits, medians = _compute_limits(samples, scale, MAX_MEDIAN_RATIOS[index], fallback_limits[index])
-        scales.append(Scale(_select_samples(samples, scale), _merge_medians(scale, medians, ledger)))
+        limits, medians = _compute_limits(
+            samples, scale, _get_max_ratio(index, scale), fallback_limits[index]
+        )
+        scales.append(
+            Scale(
+                _select_samples(samples, scale),
+                _merge_medians(scale, medians, ledger),
+                _select_spreads(samples, scale, limits, medians),
+            )
+        )
         for update, values in updates:
             value, limit = values[index], limits.get(update.base_round, math.inf)
             if value <= limit:
@@ -74,13 +86,18 @@ def select_ordinary(ledger: Ledger, manifests: Sequence[Manifest]) -> list[Manif
         smallest = min(item.peak_measures[index] for item in manifests)
         recent = _find_median(sorted(sample.value for sample in scale.samples)) if scale.samples else 0.0
         reference = max(smallest, recent, scale.get_peak_median(manifests[0].base_round))
-        limits.append(reference * MAX_MEDIAN_RATIOS[index] / SEPARATION_MARGIN)
+        limits.append(reference * _get_max_ratio(index, scale) / SEPARATION_MARGIN)
     ordinary = [
         item
         for item in manifests
         if all(value <= limit for value, limit in zip(item.peak_measures, limits, strict=True))
     ]
     return ordinary or [min(manifests, key=lambda item: item.peak_measures)]
+
+
+def _get_max_ratio(index: int, scale: Scale) -> float:
+    spread = scale.spreads[1].value if len(scale.spreads) > 1 else 0.0
+    return max(MAX_MEDIAN_RATIOS[index], SPREAD_MARGIN * spread)
 
 
 def _outlasts_round(ledger: Ledger, base_round: int) -> bool:
@@ -152,6 +169,19 @@ def _select_samples(samples: Sequence[Sample], scale: Scale) -> tuple[Sample, ..
         ]
     candidates += scale.samples
     return tuple(_take_distinct_peers(sorted(candidates, key=lambda sample: -sample.base_round)))
+
+
+def _select_spreads(
+    samples: Sequence[Sample], scale: Scale, limits: dict[int, float], medians: dict[int, float]
+) -> tuple[Sample, ...]:
+    """As a fleet converges, most updates shrink, while a peer that meets a rare sample still sends a large one."""
+    spreads = [Sample(item.peer, item.base_round, SPREAD_DECAY * item.value) for item in scale.spreads]
+    for base_round, group in _group_by_base_round(samples).items():
+        if len(group) >= REFERENCE_SIZE:
+            included = (item for item in group if item.value <= limits[base_round])
+            for item in heapq.nlargest(2, included, key=lambda item: item.value):
+                spreads.append(Sample(item.peer, base_round, item.value / medians[base_round]))
+    return tuple(_take_distinct_peers(sorted(spreads, key=lambda item: -item.value))[:2])
 
 
 def _merge_medians(scale: Scale, medians: dict[int, float], ledger: Ledger) -> tuple[tuple[int, float], ...]:

@@ -18,6 +18,8 @@ class Scale(msgspec.Struct, frozen=True, array_like=True):
     """Recent positive values of distinct peers, newest first: the reference in a round with few updates."""
     medians: tuple[tuple[int, float], ...] = ()
     """Pairs of a base round and a median, in decreasing order of the median: the reference for stale updates."""
+    spreads: tuple[Sample, ...] = ()
+    """The largest recent ratios of an included value to its median, of two peers, in decreasing order."""
 
     def get_peak_median(self, base_round: int) -> float:
         """Return the largest median among the updates of base_round and later base rounds, or 0."""

@@ -86,11 +86,21 @@ def test_large_heterogeneous_fleet_loses_nothing_but_the_absurd_update():
             for peer in range(1, 4000)
         ]
         assert rounds.commit(rounds.create_manifest(0, 1000), *honest).keys() == {0}
-    assert len(msgspec.msgpack.encode(rounds.ledger.record.body.scales)) < 200
+    assert len(msgspec.msgpack.encode(rounds.ledger.record.body.scales)) < 300
 
 
 def test_long_tail_of_a_converged_fleet_is_included():
     assert Rounds(100).commit_norms(*[0.001] * 94, 0.05, 0.15, 0.4, 0.9, 1.2, 50).keys() == {99}
+
+
+def test_limit_follows_a_spread_that_two_peers_reach():
+    rounds = Rounds()
+    for _ in range(3):
+        assert rounds.commit_norms(150, 1, 1, 1, 1) == {}
+        assert rounds.commit_norms(1000, 1, 1, 1, 1).keys() == {0}
+    assert rounds.commit_norms(1, 150, 1, 1, 1) == {}
+    assert rounds.commit_norms(1, 1, 1000, 1, 1) == {}
+    assert rounds.commit_norms(1, 1, 1, 1e4, 1).keys() == {3}
 
 
 def test_tiny_update_does_not_displace_the_only_other_one():
