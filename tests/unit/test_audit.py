@@ -2,6 +2,7 @@
 
 import hashlib
 from http import HTTPStatus
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -42,6 +43,10 @@ def create_rounds() -> list[RoundView]:
         ({"parent_hash": "other"}, ["chain"]),
         ({"updates": []}, ["empty_round"]),
         ({"voters": ["a", "b", "c"]}, ["quorum"]),
+        ({"voters": ["a", "b", "c"], "peer_count": 5}, []),
+        ({"peer_count": 8}, ["quorum"]),
+        ({"voters": [], "updates": [], "is_recovered": True}, []),
+        ({"updates": [IncludedUpdate("b1", "b", 1, 10, 5.0)], "max_staleness": 2}, ["staleness"]),
         ({"voters": ["a", "b", "c", "c"]}, ["quorum"]),
         ({"voters": ["a", "b", "c", "stranger"]}, ["quorum"]),
         ({"updates": [IncludedUpdate("b1", "b", 1, 10, 10.0)]}, ["weight"]),
@@ -67,11 +72,13 @@ class FakeClient(Client):
         self.models: list[bytes | HubfleetError] = [bytes([view.round]) for view in self.rounds]
         self.holders = MEMBERS[:3]
         self.is_reachable = True
+        self.oldest_round = 0
 
-    def get_status(self) -> RoundView:
+    def get_status(self) -> SimpleNamespace:
         if not self.is_reachable:
             raise UnavailableError("connection refused")
-        return self.rounds[-1]  # It has the two fields that an audit reads.
+        view = self.rounds[-1]
+        return SimpleNamespace(round=view.round, model_hash=view.model_hash, oldest_round=self.oldest_round)
 
     def get_round(self, round_number: int) -> RoundView:
         return self.rounds[round_number]
@@ -123,6 +130,15 @@ def test_pruned_model_passes() -> None:
     client.models[2].http_status = HTTPStatus.GONE
 
     assert list_failed_checks(client) == set()
+
+
+def test_pruned_rounds_are_not_requested() -> None:
+    client = FakeClient()
+    client.models[2], client.oldest_round = b"damaged", 3
+
+    report = run_audit({"a": client}, MEMBERS, MAX_STALENESS)
+
+    assert (report.first_round, report.record_count, report.violations) == (3, 3, [])
 
 
 def test_two_holders_fail() -> None:

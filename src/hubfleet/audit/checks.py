@@ -51,7 +51,10 @@ def check_agreement(claims: Iterable[RoundClaim]) -> Iterator[Violation]:
 
 
 def check_chain(rounds: Iterable[RoundView]) -> Iterator[Violation]:
-    """Each record names its parent, and a round without updates keeps the parent's model."""
+    """Each record names its parent, and a round without updates keeps the parent's model.
+
+    A recovery goes back to an older model if no survivor holds the parent's.
+    """
     by_number = {view.round: view for view in rounds}
     for view in by_number.values():
         parent = by_number.get(view.round - 1)
@@ -60,21 +63,28 @@ def check_chain(rounds: Iterable[RoundView]) -> Iterator[Violation]:
         if view.parent_hash != parent.record_hash:
             message = f"round {view.round} has parent_hash {view.parent_hash}, expected {parent.record_hash}"
             yield Violation("P1", "chain", message)
-        if not view.updates and view.model_hash != parent.model_hash:
+        if not view.updates and not view.is_recovered and view.model_hash != parent.model_hash:
             yield Violation("P3", "empty_round", f"round {view.round} has no update but changes the model")
 
 
 def check_voters(view: RoundView, members: Collection[str]) -> Iterator[Violation]:
-    """A quorum of distinct, enrolled peers voted. Round 0 is provisioned and has no voters."""
+    """A quorum of distinct, enrolled peers voted. Round 0 is provisioned, and a recovery takes no votes.
+
+    members has the names of present and former members.
+    """
     voter_count = len(set(view.voters).intersection(members))
-    quorum_size = compute_quorum_size(len(members))
-    if view.round > 0 and voter_count < quorum_size:
+    quorum_size = compute_quorum_size(view.peer_count or len(members))
+    if view.round > 0 and not view.is_recovered and voter_count < quorum_size:
         message = f"round {view.round} has {voter_count} enrolled voters, expected at least {quorum_size}"
         yield Violation("P1", "quorum", message)
 
 
 def check_listed_weights(view: RoundView, max_staleness: int) -> Iterator[Violation]:
-    """Each included update is inside the staleness window, and has the weight of the published formula."""
+    """Each included update is inside the staleness window, and has the weight of the published formula.
+
+    max_staleness applies unless view states its own.
+    """
+    max_staleness = max_staleness if view.max_staleness is None else view.max_staleness
     for update in view.updates:
         subject = f"update {update.update_id} in round {view.round}"
         staleness = view.round - 1 - update.base_round

@@ -91,7 +91,7 @@ def run_audit(
     record_count: int | None = None,
     model_count: int | None = None,
 ) -> AuditReport:
-    """Check the newest record_count records and model_count models (None: all), and compare the peers.
+    """Check the newest record_count records and model_count models (None: all unpruned), and compare the peers.
 
     Raises UnavailableError if no peer reports a round.
     """
@@ -101,7 +101,9 @@ def run_audit(
         raise UnavailableError(f"no peer reports a round; {name}: {reason}")
     source = max(claims, key=lambda claim: claim.round)
     client = clients[source.peer]
-    first_round = 0 if record_count is None else max(0, source.round + 1 - record_count)
+    first_round = client.get_status().oldest_round
+    if record_count is not None:
+        first_round = max(first_round, source.round + 1 - record_count)
     # A peer that is behind the window is still compared, at its own round.
     round_numbers = {claim.round for claim in claims}.union(range(first_round, source.round + 1))
     rounds, violations = fetch_rounds(client, sorted(round_numbers))

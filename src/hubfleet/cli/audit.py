@@ -1,14 +1,17 @@
 """The audit command: check the promises of a live fleet without changing it."""
 
+from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
-from hubfleet.api.client import Client
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.audit.live import AuditReport, run_audit
-from hubfleet.errors import ConfigurationError
+from hubfleet.errors import ConfigurationError, UnavailableError
+from hubfleet.ledger.roster import Roster
 from hubfleet.provisioning.peer_directory import PeerDirectory
 
 _MAX_LISTED_PEERS = 10
@@ -31,11 +34,11 @@ def audit_fleet(
 ) -> None:
     """Check the hash chain, models, quorums, updates and holders. Exits with 1 on a violation."""
     directories = _list_peer_directories(peer_directory or [], fleet_directory)
-    roster = directories[0].read_genesis().roster
-    clients = {d.config.name: Client.from_peer_directory(d.path, timeout) for d in directories}
+    clients = {d.config.name: AdminClient.from_peer_directory(d.path, timeout) for d in directories}
+    roster = _fetch_roster(clients, directories[0])
     report = run_audit(
         clients,
-        {member.name for member in roster.members},
+        {member.name for member in roster.all_by_id.values()},
         roster.settings.max_staleness,
         None if check_all else record_count,
         None if check_all else model_count,
@@ -43,6 +46,19 @@ def audit_fleet(
     typer.echo(msgspec.json.encode(report).decode() if as_json else _format_report(report))
     if report.violations:
         raise typer.Exit(1)
+
+
+def _fetch_roster(clients: Mapping[str, AdminClient], directory: PeerDirectory) -> Roster:
+    """Return the roster of the first active peer, or else the newest one that any peer or directory has."""
+    rosters = [directory.read_genesis().roster]
+    for client in clients.values():
+        with suppress(UnavailableError):
+            status = client.get_status()
+            if status.roster_version > rosters[-1].version:
+                rosters.append(client.get_ledger().roster)
+            if status.state == "active":
+                break
+    return rosters[-1]
 
 
 def _list_peer_directories(paths: list[Path], fleet_directory: Path | None) -> list[PeerDirectory]:

@@ -53,7 +53,8 @@ class StoreReport(msgspec.Struct, frozen=True):
 
 class RecoveryPlan(msgspec.Struct, frozen=True):
     survivors: list[PeerId]
-    intact_count: int
+    intact: list[PeerId]
+    """The survivors that are neither fenced nor frozen."""
     quorum_size: int
     unfrozen: list[PeerId]
     """Survivors that have not obeyed the freeze order, or all of them if there was none."""
@@ -100,7 +101,7 @@ def create_plan(reports: Sequence[StoreReport], roster: Roster, lineage_id: byte
     retained_rounds = range(roster.pruned_round_count, committed_round + 1)
     return RecoveryPlan(
         survivors=sorted(report.peer_id for report in reports),
-        intact_count=sum(report.is_intact for report in reports),
+        intact=[report.peer_id for report in reports if report.is_intact],
         quorum_size=roster.quorum_size,
         unfrozen=[
             report.peer_id

@@ -1,0 +1,42 @@
+"""The routes behind `hubfleet recover`. Their bodies are MessagePack."""
+
+import msgspec
+from aiohttp import web
+
+from hubfleet.api.member_routes import read_msgpack_body
+from hubfleet.ledger.errors import InvalidSignatureError
+from hubfleet.peer.peer import Peer
+from hubfleet.peer.recovery_plan import FreezeOrder
+from hubfleet.peer.survey import Installation, install_recovery, survey_fleet
+
+
+class RecoveryRoutes:
+    def __init__(self, peer: Peer) -> None:
+        self._peer = peer
+
+    def list_definitions(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/recovery/survey", self.get_survey, allow_head=False),
+            web.post("/v1/recovery/freeze", self.freeze_survivors),
+            web.post("/v1/recovery/install", self.install_recovery),
+        ]
+
+    async def get_survey(self, request: web.Request) -> web.Response:
+        await self._peer.wait_for_start()
+        return _create_response(await survey_fleet(self._peer.parts, self._peer.genesis, None))
+
+    async def freeze_survivors(self, request: web.Request) -> web.Response:
+        order = await read_msgpack_body(request, FreezeOrder)
+        if not order.is_signed(self._peer.parts.context.keyring):
+            raise InvalidSignatureError("the freeze order is not signed with this fleet's admin key")
+        await self._peer.wait_for_start()
+        return _create_response(await survey_fleet(self._peer.parts, self._peer.genesis, order))
+
+    async def install_recovery(self, request: web.Request) -> web.Response:
+        installation = await read_msgpack_body(request, Installation)
+        await self._peer.wait_for_start()
+        return _create_response(await install_recovery(self._peer.parts, installation))
+
+
+def _create_response(body: object) -> web.Response:
+    return web.Response(body=msgspec.msgpack.encode(body), content_type="application/msgpack")

@@ -1,0 +1,142 @@
+"""The recover command: continue the history with the survivors of a majority that is lost for good."""
+
+import itertools
+import sys
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hubfleet.api.recovery_client import RecoveryClient
+from hubfleet.cli.changes import AdminDirectoryOption
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json
+from hubfleet.cli.members import OutputOption
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.roster import compute_quorum_size
+from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.enrolment import Enrolment
+from hubfleet.provisioning.inventory import read_inventory
+from hubfleet.provisioning.recovery import RecoveryDraft
+from hubfleet.provisioning.validation import InventoryRow
+
+REQUEST_TIMEOUT_SECONDS = 900.0
+"""A survey waits for the timeout of every lost member, 256 at a time."""
+MAX_LISTED_COUNT = 20
+
+
+def recover_fleet(
+    peer_directory: PeerDirectoryOption,
+    admin_directory: AdminDirectoryOption,
+    inventory: Annotated[
+        Path | None, typer.Option(metavar="CSV", help="New peers to enrol, if fewer than 3 survive.")
+    ] = None,
+    output_directory: OutputOption = None,
+    is_confirmed: Annotated[
+        bool, typer.Option("--yes", help="Recover. Without it, the command only says what it would do.")
+    ] = False,
+    is_json: JsonOption = False,
+) -> None:
+    """Continue with the running peers after a majority is lost for good, and lock out all others."""
+    rows = read_inventory(inventory, is_partial=True) if inventory else []
+    admin = AdminDirectory(admin_directory)
+    client = RecoveryClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
+    fleet_id = admin.read_genesis().fleet_id
+    survey = client.get_survey()
+    if survey.genesis.fleet_id != fleet_id:
+        raise ConfigurationError(f"{admin_directory} belongs to another fleet than {peer_directory}")
+    draft = RecoveryDraft(survey, rows)
+    directories: list[Path] = []
+    if is_confirmed:
+        output_directory = output_directory or admin.path.resolve().parent / "peers"
+        draft, directories = _run_recovery(client, admin, draft, rows, output_directory)
+    if is_json:
+        print_json(_build_report(draft, is_confirmed, directories))
+    else:
+        print("\n".join(map(escape_text, _describe_recovery(draft, is_confirmed, directories))))
+
+
+def _run_recovery(
+    client: RecoveryClient,
+    admin: AdminDirectory,
+    preview: RecoveryDraft,
+    rows: Sequence[InventoryRow],
+    output_directory: Path,
+) -> tuple[RecoveryDraft, list[Path]]:
+    Enrolment(admin, preview.parent, preview.edit.added, output_directory)  # Fails before anything is frozen.
+    order, enrolment = preview.create_freeze_order(admin.sign), None
+    try:
+        draft = RecoveryDraft(client.freeze_survivors(order), rows, preview.survey)
+        key_generations = {}
+        if added := draft.edit.added:
+            enrolment = Enrolment(admin, draft.parent, added, output_directory)
+            enrolment.write_directories([member for member in draft.members if member.id in added])
+            key_generations = dict.fromkeys(added, enrolment.key_generation)
+        client.install_recovery(draft.create_installation(order, admin.sign, key_generations))
+    except BaseException:
+        print(
+            "The recovery is unfinished, and survivors may be frozen. Run the command again.", file=sys.stderr
+        )
+        if enrolment:
+            print(
+                f"If it took effect, the new directories are in {enrolment.pending_directory}.",
+                file=sys.stderr,
+            )
+        raise
+    return draft, enrolment.publish_directories() if enrolment else []
+
+
+def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequence[Path]) -> dict[str, object]:
+    plan, roster = draft.survey.plan, draft.parent.roster
+    return {
+        "is_recovered": is_recovered,
+        "round": draft.parent.round + 1,
+        "committed_round": plan.committed_round,
+        "model_round": plan.model_round,
+        "is_history_complete": draft.is_history_complete,
+        "missing_rounds": plan.missing_rounds,
+        "survivors": [roster.get_name(peer_id) for peer_id in plan.survivors if peer_id in roster.by_id],
+        "removed": list(map(roster.get_name, draft.edit.removed)),
+        "added": [row.name for row in draft.edit.added.values()],
+        "directories": list(map(str, directories)),
+    }
+
+
+def _describe_recovery(
+    draft: RecoveryDraft, is_recovered: bool, directories: Sequence[Path]
+) -> Iterator[str]:
+    plan, parent, edit = draft.survey.plan, draft.parent, draft.edit
+    yield (
+        f"Survivors: {draft.survivor_count} of {len(parent.roster.members)} members. "
+        f"The latest round that they know to be committed is {plan.committed_round}."
+    )
+    if plan.voted_record_hash:
+        yield f"Round {parent.round} is kept too: a survivor voted for it, so it may have been committed."
+    if not draft.is_history_complete:
+        yield f"Any round after {parent.round} that only the lost peers know of is abandoned."
+    if plan.model_round != parent.round:
+        yield (
+            f"No survivor holds the model of round {parent.round}. Training continues from that of round "
+            f"{plan.model_round}, without the updates of the rounds after it."
+        )
+    if plan.missing_rounds:
+        yield f"No survivor holds {len(plan.missing_rounds)} saved rounds: {_format_list(plan.missing_rounds)}."
+    if edit.removed:
+        names = [parent.roster.get_name(peer_id) for peer_id in edit.removed]
+        yield f"Lost, and locked out for good: {_format_list(names)}."
+    quorum_size = compute_quorum_size(draft.member_count)
+    roster = f"{draft.member_count} members ({len(edit.added)} new) and a quorum of {quorum_size}"
+    if not is_recovered:
+        yield f"The fleet would continue at round {parent.round + 1} with {roster}."
+        yield "Nothing has changed. If the lost peers are gone for good, and not only cut off, add --yes."
+        return
+    yield f"Recovered: the fleet continues at round {parent.round + 1} with {roster}."
+    for path in directories:
+        yield f"Copy {path} to its box and start it with `hubfleet run`."
+    if quorum_size > draft.survivor_count:
+        yield f"Rounds commit once {quorum_size - draft.survivor_count} of the new peers run."
+
+
+def _format_list(items: Sequence[object]) -> str:
+    more = f" and {len(items) - MAX_LISTED_COUNT} more" if len(items) > MAX_LISTED_COUNT else ""
+    return ", ".join(map(str, itertools.islice(items, MAX_LISTED_COUNT))) + more

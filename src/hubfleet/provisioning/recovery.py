@@ -1,0 +1,90 @@
+"""The admin's part in a recovery: what it signs, and when it refuses. No I/O."""
+
+import secrets
+from collections.abc import Callable, Mapping, Sequence
+from typing import TypeAlias
+
+import msgspec
+
+from hubfleet.errors import ConfigurationError, ConflictError
+from hubfleet.ledger.change import sign_change
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Lineage
+from hubfleet.peer.freezer import InstallRecovery
+from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, LINEAGE_ID_BYTES, FreezeOrder
+from hubfleet.peer.survey import Installation, Survey
+from hubfleet.provisioning.roster_edit import RosterEdit
+from hubfleet.provisioning.validation import InventoryRow
+
+Signer: TypeAlias = Callable[[str, bytes], bytes]
+
+
+class RecoveryDraft:
+    """The roster after a recovery from survey: its survivors, and rows as new members.
+
+    preview is the survey from before the freeze, which fences every survivor. Raises ConflictError if a
+    quorum is intact, and ConfigurationError if the roster is invalid.
+    """
+
+    def __init__(self, survey: Survey, rows: Sequence[InventoryRow], preview: Survey | None = None) -> None:
+        if len(survey.plan.intact) >= survey.plan.quorum_size:
+            raise ConflictError(
+                f"{len(survey.plan.intact)} intact peers answer, and a quorum is {survey.plan.quorum_size}, so "
+                "the fleet needs no recovery; remove lost peers with `hubfleet members remove`"
+            )
+        self.survey = survey
+        self.parent = parent = Ledger.from_genesis(survey.genesis)
+        self.edit = edit = RosterEdit(parent.roster)
+        survivors = set(survey.plan.survivors)
+        self._intact_count = len(survivors.intersection((preview or survey).plan.intact))
+        for member in parent.roster.members:
+            if member.id not in survivors:
+                edit.remove_member(member.name)
+        for row in rows:
+            edit.add_member(row)
+        self.survivor_count = len(parent.roster.members) - len(edit.removed)
+        self.member_count = self.survivor_count + len(edit.added)
+        if self.member_count < MIN_QUORUM_SIZE:
+            raise ConfigurationError(
+                f"{self.survivor_count} of {len(parent.roster.members)} members answer, and a fleet needs "
+                f"{MIN_QUORUM_SIZE}: start more survivors, or name {MIN_QUORUM_SIZE - self.member_count} more "
+                "new peers in --inventory"
+            )
+        if (edit.settings.hub_count or 0) > self.member_count:
+            edit.update_settings(hub_count=0)
+        self.members = edit.build_members()
+
+    @property
+    def is_history_complete(self) -> bool:
+        """Whether each quorum has an intact survivor, so that no committed round can be unknown."""
+        roster = self.parent.roster
+        return len(roster.members) - self._intact_count < roster.quorum_size
+
+    def create_freeze_order(self, sign: Signer) -> FreezeOrder:
+        order = FreezeOrder(secrets.token_bytes(LINEAGE_ID_BYTES), self.survey.plan.committed_round)
+        return msgspec.structs.replace(order, signature=sign(FREEZE_PURPOSE, order.encode_signed_fields()))
+
+    def create_installation(
+        self, order: FreezeOrder, sign: Signer, key_generations: Mapping[int, int]
+    ) -> Installation:
+        """The draft must be that of the survey which answered order."""
+        parent, plan = self.parent, self.survey.plan
+        if plan.unfrozen:
+            raise ConflictError(
+                f"peer {parent.roster.get_name(plan.unfrozen[0])} has seen a round after {order.last_round}, "
+                "so the majority may be back"
+            )
+        change = sign_change(
+            parent.roster,
+            parent.round,
+            sign,
+            members=self.members,
+            removed=tuple(self.edit.removed),
+            settings=self.edit.get_changed_settings(),
+            key_generations=dict(key_generations),
+            lineage=Lineage(order.lineage_id, parent.round + 1),
+        )
+        request = InstallRecovery(
+            change, parent.record.hash, self.survey.model, tuple(plan.unarchived_rounds)
+        )
+        return Installation(plan.source, request)
