@@ -13,7 +13,6 @@ import uvloop
 
 from hubfleet.api.certificate_routes import CertificateRoutes
 from hubfleet.api.member_routes import MemberRoutes
-from hubfleet.api.metrics import PeerMetrics
 from hubfleet.api.routes import Routes
 from hubfleet.api.server import serve_api
 from hubfleet.errors import ConfigurationError
@@ -22,9 +21,9 @@ from hubfleet.provisioning.key_store import open_keyring
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.certificates import CertificateService
-from hubfleet.service.latency import LatencyTracker, TimedPeer
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit, tune_allocator
 from hubfleet.service.logs import configure_logging
+from hubfleet.service.monitoring import PeerMonitoring
 from hubfleet.service.signals import run_until_signal
 from hubfleet.storage.local_disk import LocalDisk
 from hubfleet.training.loader import validate_trainer_spec
@@ -84,7 +83,7 @@ async def _serve_peer(
             config.listen_address, directory.ca_path, directory.certificate_path, directory.key_path
         )
         resources.callback(network.close)
-        peer = TimedPeer(
+        peer = Peer(
             config.peer_id,
             directory.read_genesis(),
             directory.read_initial_model,
@@ -106,19 +105,19 @@ async def _serve_peer(
         def get_trainer_error() -> str | None:
             return runner.error if runner else None
 
-        metrics = PeerMetrics(peer, get_trainer_error)
-        peer.latency_tracker = LatencyTracker(peer, metrics)
-        routes = Routes(peer, disk, get_trainer_error, metrics.registry).list_definitions()
+        monitoring = PeerMonitoring(peer, get_trainer_error)
+        routes = Routes(peer, disk, get_trainer_error, monitoring.registry).list_definitions()
+        routes += monitoring.routes
         routes += CertificateRoutes(context).list_definitions()
         routes += MemberRoutes(peer).list_definitions()
-        metrics.registry.register(certificates)
+        monitoring.registry.register(certificates)
         token = directory.read_token()
         with _explain_bind_error("api_address", config.api_address):
             await resources.enter_async_context(serve_api(routes, token, *parse_address(config.api_address)))
         logger.info(
             "started", extra={"listen_address": config.listen_address, "api_address": config.api_address}
         )
-        coroutines = [peer.run(), peer.latency_tracker.run(), certificates.run()]
+        coroutines = [peer.run(), monitoring.run(), certificates.run()]
         if runner:
             coroutines.append(runner.run())
         if observer:

@@ -30,10 +30,11 @@ _NEXT_ADDRESS_TIMEOUT_SECONDS = 2.0
 _ACCEPT_RETRY_SECONDS = 1.0
 _WARNING_INTERVAL_SECONDS = 10.0
 _LISTEN_BACKLOG = 1024
+_TCP_NOTSENT_LOWAT = 25  # From linux/tcp.h. A Python built against old headers lacks the constant.
 _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
     # Bounds the unsent bytes in the kernel, so that drain() follows the link's rate.
-    (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 128 * 2**10),
+    (socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 128 * 2**10),
     # Releases the connections of a box that lost power, after two minutes.
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60),
