@@ -19,6 +19,7 @@ from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Message
 
 ECHO_DELAY = 0.01
+NONCE_BYTES = 8
 MAX_KNOWN_POLL_COUNT = 1024
 
 
@@ -26,8 +27,8 @@ class PollResult(Message, frozen=True):
     committed_round: RoundNumber
     highest_round: RoundNumber
     """H: the highest round that any answering peer had voted in or seen committed."""
-    nonces: frozenset[int]
-    """The waiting peers that asked before this generation began."""
+    nonces: bytes
+    """The waiting peers that asked before this generation began. Packed, since every link carries them all."""
     started: bytes
     """Bitmap of the peers that any answering peer knows to have promised or voted."""
     roster_version: RoundNumber
@@ -55,6 +56,11 @@ class PollEcho(Message, frozen=True):
     started: bytes = b""
     fenced: tuple[PeerId, ...] = ()
     """Peers that give no answer. They are listed only to explain a stall."""
+
+
+def _has_nonce(result: PollResult, nonce: int) -> bool:
+    """A match that spans two nonces is as unlikely as two equal nonces."""
+    return nonce.to_bytes(NONCE_BYTES) in result.nonces
 
 
 def merge_echoes(first: PollEcho, second: PollEcho) -> PollEcho:
@@ -171,7 +177,7 @@ class Poller:
                     result = PollResult(
                         generation.committed_round,
                         generation.highest_round,
-                        generation.nonces,
+                        b"".join(nonce.to_bytes(NONCE_BYTES) for nonce in generation.nonces),
                         encode_bitmap(generation.started),
                         context.roster.version,
                     )
@@ -207,7 +213,7 @@ class Poller:
         self._accept(channel, poll)
 
     def _take_result(self, poll: Poll) -> None:
-        if poll.result and self.result is None and self._nonce in poll.result.nonces:
+        if poll.result and self.result is None and _has_nonce(poll.result, self._nonce):
             self.result = poll.result
             self.changed.notify()
 
