@@ -13,6 +13,7 @@ import uvloop
 
 from hubfleet.api.certificate_routes import CertificateRoutes
 from hubfleet.api.member_routes import MemberRoutes
+from hubfleet.api.recovery_routes import RecoveryRoutes
 from hubfleet.api.routes import Routes
 from hubfleet.api.server import serve_api
 from hubfleet.errors import ConfigurationError
@@ -110,6 +111,7 @@ async def _serve_peer(
         routes += monitoring.routes
         routes += CertificateRoutes(context).list_definitions()
         routes += MemberRoutes(peer).list_definitions()
+        routes += RecoveryRoutes(peer).list_definitions()
         monitoring.registry.register(certificates)
         token = directory.read_token()
         with _explain_bind_error("api_address", config.api_address):
