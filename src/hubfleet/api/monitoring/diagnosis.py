@@ -1,5 +1,6 @@
 """Explains in one line what the open round is waiting for, and what is wrong. No I/O."""
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -23,7 +24,7 @@ CONDITION_LABELS = {
     Condition.LOW_DISK: "low disk space",
     Condition.TRAINER_ERROR: "trainer error",
 }
-_STALLED_PHASES = ("locked_out", "joining", "no_quorum", "too_few_voters", "no_coordinator")
+_STALLED_PHASES = ("locked_out", "joining", "no_quorum", "too_few_voters")
 
 
 def format_names(names: Sequence[str]) -> str:
@@ -37,7 +38,7 @@ def format_count(count: int, noun: str) -> str:
 
 
 def format_duration(seconds: float) -> str:
-    minutes, remainder = divmod(max(0, round(seconds)), 60)
+    minutes, remainder = divmod(max(0, math.ceil(seconds)), 60)
     if minutes >= 60:
         return f"{minutes // 60} h {minutes % 60} min"
     return f"{minutes} min {remainder} s" if minutes else f"{remainder} s"
@@ -106,8 +107,10 @@ def diagnose_fleet(observation: Observation) -> Health:
     is_overdue = observation.idle_seconds > max_gap
     if is_overdue:
         problems.append(f"no commit for {format_duration(observation.idle_seconds)}")
-    level: Level = "degraded" if problems else "healthy"
-    if is_overdue or phase in _STALLED_PHASES:
+    # A lost coordinator is replaced within seconds, so its silence is a stall only once no quorum is heard.
+    is_leaderless = phase == "no_coordinator"
+    level: Level = "degraded" if problems or is_leaderless else "healthy"
+    if is_overdue or phase in _STALLED_PHASES or (is_leaderless and status.state != "active"):
         level = "stalled"
     clauses = [counts] if phase == "no_quorum" else [progress, counts]
     return Health(

@@ -86,7 +86,7 @@ def _describe_deferrals(observation: Observation, keys: Iterable[UpdateKey]) -> 
         elif peer_id not in observation.heard:
             reason = "its peer is unreachable, and this peer holds a copy"
         elif peer_id in contributors:
-            reason = f"missed round {base_round + 1:,}; its peer has now reached the hubs"
+            reason = f"missed round {base_round + 1:,}; its peer has since delivered an update to the hubs"
         else:
             reason = f"missed round {base_round + 1:,}, and has not reached the hubs"
         reason += f"; expires after round {ledger.roster.get_last_round(base_round):,}"
