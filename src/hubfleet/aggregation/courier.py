@@ -3,6 +3,9 @@
 import asyncio
 import logging
 
+import msgspec
+
+from hubfleet.aggregation.authorship import sign_update
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_tree import FAN_IN
@@ -63,6 +66,8 @@ class Courier:
 
     async def _keep_copy(self, entry: Entry) -> None:
         context = self._context
+        signature = sign_update(context.keyring, entry.manifest.updates[0])
+        entry.manifest = msgspec.structs.replace(entry.manifest, signatures=(signature,))
         if len(context.site_peer_ids) == 1:
             # The copy leaves the site, and a hub can take it without a further hop.
             await self._board.changed.wait_until(lambda: self._board.plan, context.heartbeat_interval)

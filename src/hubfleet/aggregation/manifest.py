@@ -14,6 +14,7 @@ import msgspec
 from hubfleet.ledger.record import Batch, Update, UpdateKey
 from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import compute_digest
+from hubfleet.transport.keyring import Signature
 
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
@@ -33,6 +34,8 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """For each metric, its mean and the number of samples behind it."""
     norms: tuple[Norms, ...] = ()
     """One for each of updates. Empty for an original that release 0.1.0 stored, until a relay measures it."""
+    signatures: tuple[Signature, ...] = ()
+    """One for each of updates, by its owner. Empty in a slice, and until the owner first offers an original."""
 
     def __post_init__(self) -> None:
         if len({update.base_round for update in self.updates}) != 1 or len(self.keys) != len(self.updates):
@@ -51,7 +54,8 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
         updates = tuple(item.updates[0] for item in manifests if len(item.updates) == 1)
         batches = tuple(item.batch for item in manifests if len(item.updates) > 1)
         norms = tuple(norms for item in manifests for norms in item.norms)
-        return cls(Batch(updates, batches), merge_metrics(manifests), norms)
+        signatures = tuple(signature for item in manifests for signature in item.signatures)
+        return cls(Batch(updates, batches), merge_metrics(manifests), norms, signatures)
 
     @cached_property
     def id(self) -> bytes:

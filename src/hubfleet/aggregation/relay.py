@@ -122,7 +122,10 @@ class Relay:
         for entry in self._inbox.list_complete(Purpose.ORIGINAL, Purpose.BATCH):
             manifest = entry.manifest
             is_own = entry.purpose == Purpose.ORIGINAL and manifest.updates[0].peer == self._context.peer_id
-            if not is_own and self._admitted.keys().isdisjoint(manifest.keys) and self._is_valid(entry):
+            # A copy that release 0.1.0 stored has no signature, and waits for its owner's offer.
+            if is_own or not manifest.signatures:
+                continue
+            if self._admitted.keys().isdisjoint(manifest.keys) and self._is_valid(entry):
                 self._admitted.update({update.key: entry for update in manifest.updates})
 
     def _get_group(self, entry: Entry) -> Group:

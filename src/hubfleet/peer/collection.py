@@ -5,6 +5,7 @@ import logging
 import math
 from dataclasses import dataclass
 
+from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.collector import Collector, Submit
 from hubfleet.aggregation.manifest import Manifest, is_plausible_norm, merge_metrics
 from hubfleet.consensus.messages import Report
@@ -70,6 +71,7 @@ class Collection:
         manifest, collector = request.manifest, self._collector
         if not manifest.norms:
             raise RefusedError("the batch has no norms")
+        verify_signatures(self._context.keyring, manifest.updates, manifest.signatures)
         self._changed.notify()
         if not request.is_announcement:
             return collector.add(manifest)
