@@ -2,6 +2,9 @@
 
 from collections.abc import Callable
 
+import msgspec
+
+from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.context import PeerContext
@@ -72,7 +75,10 @@ class Transfers:
         may_detour = purpose == Purpose.SLICE  # Any other vector can go to another peer instead.
         is_own_batch = purpose != Purpose.ORIGINAL and context.is_in_site(entry.manifest.updates[0].peer)
         is_quantized = context.member.batch_bits == 8 and is_own_batch and not is_in_site
-        offer = Offer(entry.manifest, purpose, blocks.start, blocks.stop)
+        manifest = entry.manifest
+        if purpose == Purpose.SLICE:  # The coordinator verifies the signatures.
+            manifest = msgspec.structs.replace(manifest, signatures=())
+        offer = Offer(manifest, purpose, blocks.start, blocks.stop)
         reply, _ = await messenger.call(target, offer, OfferReply, may_detour=may_detour)
         if reply.is_complete or reply.conflicts:
             return list(reply.conflicts)
@@ -132,7 +138,14 @@ class Transfers:
             return OfferReply(False, conflicts=tuple(conflicts)), b""
         if not self._inbox.is_open(offer.manifest):
             raise RefusedError("an update of this batch is already settled")
-        entry = self._inbox.open_entry(offer.manifest, offer.purpose, blocks)
+        manifest = offer.manifest
+        known = self._inbox.entries.get((manifest.id, offer.purpose, blocks))
+        if not is_slice and not (known and known.manifest.signatures):
+            verify_signatures(self._context.keyring, manifest.updates, manifest.signatures)
+            if known:  # Release 0.1.0 stored it.
+                known.manifest = msgspec.structs.replace(known.manifest, signatures=manifest.signatures)
+                self._inbox.changed.notify()
+        entry = self._inbox.open_entry(manifest, offer.purpose, blocks)
         if await self._inbox.is_stored(entry):
             return OfferReply(True), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""

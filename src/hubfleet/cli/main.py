@@ -26,7 +26,18 @@ def main() -> None:
 def create_application() -> "typer.Typer":
     import typer
 
-    from hubfleet.cli import audit, cluster, history, init, peer, status
+    from hubfleet.cli import (
+        audit,
+        certificates,
+        cluster,
+        history,
+        init,
+        members,
+        peer,
+        prune,
+        recover,
+        status,
+    )
 
     def create_group(description: str) -> typer.Typer:
         return typer.Typer(
@@ -43,6 +54,12 @@ def create_application() -> "typer.Typer":
 
     application = create_group("Peer-to-peer federated training through rotating hubs.")
     application.add_typer(cluster_group, name="cluster")
+    certificate_group = create_group("Manage the members' keys.")
+    certificate_group.command("renew")(certificates.renew_certificates)
+    application.add_typer(certificate_group, name="certificates")
+    application.add_typer(members.create_group(), name="members")
+    application.command("prune")(prune.prune_rounds)
+    application.command("recover")(recover.recover_fleet)
     application.command("init")(init.init_fleet)
     application.command("run")(peer.run_in_foreground)
     application.command("status")(status.show_status)

@@ -86,7 +86,7 @@ class Admission:
 
     def check_channel(self, channel: Channel) -> bool:
         """Return whether the other end is a member. Otherwise the channel closes, at once if it is DENIED."""
-        key_generation = getattr(channel.connection, "key_generation", 0)
+        key_generation = channel.connection.key_generation
         access = self.get_access(channel.peer_id, key_generation)
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open

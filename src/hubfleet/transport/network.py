@@ -16,6 +16,10 @@ class Connection(Protocol):
     def peer_id(self) -> int:
         """The id in the certificate of the other end."""
 
+    @property
+    def key_generation(self) -> int:
+        """The generation in the certificate of the other end."""
+
     def send(self, header: bytes, payload: Buffer = b"") -> None:
         """Queue one frame. Never raises: a closed or overflowing connection reports on_close.
 

@@ -45,10 +45,6 @@ _SOCKET_OPTIONS = (
 _logger = logging.getLogger(__name__)
 
 
-class _PeerConnection(TlsConnection):
-    key_generation: int
-
-
 class TlsNetwork:
     """Implements network.Network."""
 
@@ -268,13 +264,12 @@ class TlsNetwork:
 
     def _add_connection(
         self, tls_socket: ssl.SSLSocket, identity: Identity, connections: set[TlsConnection]
-    ) -> _PeerConnection:
+    ) -> TlsConnection:
         if self._is_closed:
             raise ConnectionAbortedError("the network is closed")
-        connection = _PeerConnection(
-            tls_socket, identity.peer_id, self._handler, self._receive_buffer, connections.discard
+        connection = TlsConnection(
+            tls_socket, identity, self._handler, self._receive_buffer, connections.discard
         )
-        connection.key_generation = identity.key_generation
         connections.add(connection)
         connection.start()
         return connection

@@ -12,6 +12,7 @@ from collections.abc import Callable
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.framing import FrameDecoder, FramingError, encode_preamble, encode_prefix
+from hubfleet.transport.keyring import Identity
 from hubfleet.transport.network import FrameHandler
 
 TLS_RECORD_BYTES = 16 * 2**10
@@ -28,12 +29,12 @@ class TlsConnection:
     def __init__(
         self,
         tls_socket: ssl.SSLSocket,
-        peer_id: int,
+        identity: Identity,
         handler: FrameHandler,
         receive_buffer: memoryview,
         on_release: Callable[["TlsConnection"], None],
     ) -> None:
-        self.peer_id = peer_id
+        self.peer_id, self.key_generation = identity
         self._socket = tls_socket
         self._descriptor = tls_socket.fileno()
         self._handler = handler
