@@ -1,41 +1,41 @@
-"""The status command."""
+"""The status and dashboard commands."""
 
 from pathlib import Path
 
 from hubfleet.api.client import Client
-from hubfleet.api.schema import Status
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
+from hubfleet.api.monitoring.access import build_dashboard_url
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json, print_table
+from hubfleet.provisioning.peer_directory import PeerDirectory
 
 
 def show_status(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOption = False) -> None:
-    """Show the state of a running peer."""
-    status = Client.from_peer_directory(peer_directory).get_status()
+    """Show the state of a running peer, and what its fleet is waiting for."""
+    health = Client.from_peer_directory(peer_directory).get_health()
     if as_json:
-        print_json(status)
+        print_json(health)
         return
-    errors = [
-        ("fenced", status.fence_reason),
-        ("storage error", status.storage_error),
-        ("trainer error", status.trainer_error),
-    ]
+    print(escape_text(health.summary), end="\n\n")
     print_table(
         [
-            ("peer", f"{status.peer} in site {status.site}"),
-            ("state", _describe_state(status)),
-            ("voter", "yes" if status.is_voter else "no"),
-            ("round", status.round),
-            ("model hash", status.model_hash),
-            ("coordinator", status.coordinator),
-            ("hubs", " ".join(status.hubs) or None),
-            ("roles", " ".join(status.roles) or None),
-            ("held updates", status.held_update_count),
-            *((label, error) for label, error in errors if error),
+            ("peer", f"{health.peer} in site {health.site}"),
+            ("state", health.state),
+            ("voter", "yes" if health.is_voter else "no"),
+            ("round", health.round),
+            ("model hash", health.model_hash),
+            ("coordinator", health.coordinator),
+            ("hubs", " ".join(health.hubs) or None),
+            ("roles", " ".join(health.roles) or None),
+            ("held updates", health.held_update_count),
+            ("roster version", health.roster_version),
         ]
     )
 
 
-def _describe_state(status: Status) -> str:
-    return (
-        f"{status.state}: hears {status.heard_peer_count:,} of {status.peer_count:,} peers, "
-        f"needs {status.quorum_size:,}"
-    )
+def print_dashboard_link(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOption = False) -> None:
+    """Print the link to a peer's dashboard. Its token can read the dashboard and nothing else."""
+    directory = PeerDirectory(peer_directory)
+    url = build_dashboard_url(directory.config.api_address, directory.read_token())
+    if as_json:
+        print_json({"url": url})
+    else:
+        print(url)
