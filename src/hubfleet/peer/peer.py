@@ -261,14 +261,26 @@ class Peer:
         Raises InvalidUpdateError, ConflictError or UnavailableError.
         """
         submit_time = get_time()
-        if self._context.is_removed:
-            raise InvalidUpdateError("this peer was removed from the roster")
+        self._check_ownership(base_round)
         await self._wait_for_ledger()
+        self._check_ownership(base_round)
         if base_round > self._context.ledger.round and not self._hears_quorum():
             raise UnavailableError(f"the peer hears no quorum, and does not know round {base_round}")
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
         self.on_acknowledged(update_id, submit_time)
         return update_id
+
+    def _check_ownership(self, base_round: int) -> None:
+        """A replacement has a new id but the same name, and a name has one update for each base round."""
+        context = self._context
+        if context.is_removed:
+            raise InvalidUpdateError("this peer was removed from the roster")
+        for former in context.roster.former_members:
+            if base_round < former.last_round and former.member.name == context.member.name:
+                raise InvalidUpdateError(
+                    f"base_round {base_round} belongs to the box that was removed from the roster under "
+                    f"this name in round {former.last_round}"
+                )
 
     async def get_ledger(self) -> Ledger:
         """Return the ledger once it is current, or no quorum has answered. Raises UnavailableError."""

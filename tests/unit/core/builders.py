@@ -28,7 +28,7 @@ def build_next_record(ledger, *manifests, **fields):
 
 def commit_round(ledger, *manifests):
     record = build_next_record(ledger, *manifests)
-    return Ledger(Commit(record, ledger.roster.bitmap), ledger.validate(record), ledger.roster)
+    return ledger.advance(Commit(record, ledger.roster.bitmap))
 
 
 def create_update(peer_id, base_round=0, variant=0):
