@@ -43,7 +43,7 @@ class Entry:
     digests: dict[int, bytes] = field(default_factory=dict)
     """The digest of each block that is in the file."""
     is_complete: bool = False
-    """All blocks can be read. This peer's own original is also durable by then, and a copy soon after."""
+    """All blocks can be read. An original may still be being synced."""
     is_durable: bool = False
     is_created: bool = False
     used_time: float = field(default_factory=get_time)
@@ -145,25 +145,28 @@ class Inbox:
         return entry
 
     async def write(
-        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None = None
+        self,
+        entry: Entry,
+        blocks: range,
+        data: Buffer,
+        digests: Sequence[bytes] | None = None,
+        *,
+        syncs_first: bool = False,
     ) -> None:
-        """Add blocks to entry. The last blocks of an original return once it is durable.
+        """Add blocks to entry. Raises OSError. A cancelled caller does not interrupt the write.
 
-        Raises OSError. A cancelled caller does not interrupt the write.
+        The last blocks of an original return once it is durable. It can be summed and sent on meanwhile,
+        unless syncs_first is set.
         """
-        if error := await asyncio.shield(
-            self._context.tasks.spawn(self._write(entry, blocks, data, digests))
-        ):
+        task = self._context.tasks.spawn(self._write(entry, blocks, data, digests, syncs_first))
+        if error := await asyncio.shield(task):
             raise error
 
     async def _write(
-        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None
+        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None, syncs_first: bool
     ) -> OSError | None:
         disk, geometry = self._context.disk, self.geometry
         is_original = entry.purpose == Purpose.ORIGINAL
-        # An update leaves its owner only once it is durable there. Otherwise the owner could forget it, and
-        # have other content for the same base round acknowledged and then superseded.
-        is_own = is_original and entry.manifest.updates[0].peer == self._context.peer_id
 
         def sync_original() -> None:
             disk.sync_file(entry.path)
@@ -184,7 +187,7 @@ class Inbox:
                 disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
                 disk.rename(entry.path, path := _name_original(entry.manifest))
                 entry.path = path
-                if is_own:
+                if syncs_first:
                     sync_original()
 
         async with entry.lock:
@@ -198,8 +201,8 @@ class Inbox:
                 if len(entry.digests) == len(entry.blocks):
                     entry.is_complete = True
                     self.changed.notify()
-                    if is_original and not is_own:
-                        await disk.run(sync_original)  # The relay sums the copy meanwhile.
+                    if is_original and not entry.is_durable:
+                        await disk.run(sync_original)
             except OSError as error:
                 if not isinstance(error, CorruptionError):
                     self._report_error(error)

@@ -254,9 +254,18 @@ class Peer:
             raise UnavailableError(self.parts.state.storage_error or "the peer is recovering")
 
     async def submit_update(
-        self, base_round: int, sample_count: int, vector: Buffer, metrics: Mapping[str, float] | None = None
+        self,
+        base_round: int,
+        sample_count: int,
+        vector: Buffer,
+        metrics: Mapping[str, float] | None = None,
+        *,
+        syncs_first: bool = True,
     ) -> str:
         """Return the update id once the update is acknowledged. vector is a delta in the layout's encoding.
+
+        Without syncs_first, the update travels while it is being synced here. After a power loss in that
+        moment, it can supersede a second update for base_round, so a caller that keeps ids must not choose that.
 
         Raises InvalidUpdateError, ConflictError or UnavailableError.
         """
@@ -266,7 +275,7 @@ class Peer:
         self._check_ownership(base_round)
         if base_round > self._context.ledger.round and not self._hears_quorum():
             raise UnavailableError(f"the peer hears no quorum, and does not know round {base_round}")
-        update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
+        update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {}, syncs_first)
         self.on_acknowledged(update_id, submit_time)
         return update_id
 

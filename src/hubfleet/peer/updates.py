@@ -60,7 +60,12 @@ class Updates:
                 )
 
     async def submit(
-        self, base_round: int, sample_count: int, vector: Buffer, metrics: Mapping[str, float]
+        self,
+        base_round: int,
+        sample_count: int,
+        vector: Buffer,
+        metrics: Mapping[str, float],
+        syncs_first: bool,
     ) -> str:
         context, geometry = self._context, self._inbox.geometry
         _check_numbers(base_round, sample_count, metrics)
@@ -79,7 +84,7 @@ class Updates:
                 Manifest.from_update(update, metrics, norms), Purpose.ORIGINAL, geometry.blocks
             )
             try:
-                await self._inbox.write(entry, entry.blocks, vector, digests)
+                await self._inbox.write(entry, entry.blocks, vector, digests, syncs_first=syncs_first)
             except OSError as error:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
