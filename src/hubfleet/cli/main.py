@@ -63,6 +63,7 @@ def create_application() -> "typer.Typer":
     application.command("init")(init.init_fleet)
     application.command("run")(peer.run_in_foreground)
     application.command("status")(status.show_status)
+    application.command("dashboard")(status.print_dashboard_link)
     application.command("rounds")(history.list_rounds)
     application.command("updates")(history.list_updates)
     application.command("export")(history.export_model)
