@@ -9,7 +9,7 @@ from hubfleet.aggregation.site_wait import IsContributing
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Settings
-from simulator import Simulation, Site, create_sites, store
+from simulator import FleetConfig, Simulation, Site, create_sites, store
 from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS
 from simulator.traffic import record_frames
 from tests.simulation.test_data_path import (
@@ -225,3 +225,16 @@ def test_relay_detours_although_its_route_to_a_hub_ends_in_a_cut_link(seed):
                 )
         assert_round_includes_every_peer(simulation, 2)
         simulation.finish()
+
+
+def test_one_late_update_does_not_make_the_following_ones_late():
+    settings = Settings(round_period=10.0, collect_timeout=8.0)
+    config = FleetConfig(create_sites(4, 3, 2), settings, irregular_update_probability=0.0)
+    with Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(2, simulation.hosts)
+        cut_id = simulation.partition(simulation.hosts[:7], simulation.hosts[7:])
+        simulation.wait_for_round(6)
+        simulation.heal_partition(cut_id)
+        simulation.wait_for_round(14, simulation.hosts)
+        assert [update.base_round for update in simulation.history.views[13].updates] == [12] * 9

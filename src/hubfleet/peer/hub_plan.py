@@ -80,7 +80,8 @@ class HubPlan:
         kept = [hub for hub in self.hubs if has_bit(healthy, hub)]
         if len(kept) < len(self.hubs) and self.is_roll_call_over():
             replacements = self._add_hubs(kept, candidates)[len(kept) :]
-            logger.info("replacing hubs %s by %s", sorted(set(self.hubs) - set(kept)), replacements)
+            get_name, lost = self._context.roster.get_name, sorted(set(self.hubs) - set(kept))
+            logger.info("replacing hubs %s by %s", [*map(get_name, lost)], [*map(get_name, replacements)])
             self.hubs = [
                 hub if hub in kept else replacements.pop() for hub in self.hubs if hub in kept or replacements
             ]

@@ -308,7 +308,9 @@ class Peer:
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on: above after_round, once no own update is unsettled."""
         while True:
-            base_round = await self.wait_for_round(after_round + 1)
+            # An update is settled before that round's model is on disk. Training on the model held until then
+            # would make the next update late too, and every one after it.
+            base_round = await self.wait_for_round(max(after_round + 1, self._context.ledger.round))
             if not self.parts.courier.list_own() and self._context.ledger.settled.is_open(
                 (self._context.peer_id, base_round)
             ):
