@@ -1,0 +1,327 @@
+"""Scripted roster changes. The checkers follow the roster, and finish() audits the whole history."""
+
+import contextlib
+import itertools
+from functools import partial
+
+import msgspec
+import pytest
+
+from hubfleet.distribution import ledger_transfer
+from hubfleet.ledger.change import Change, SignedChange
+from hubfleet.ledger.record import Commit
+from hubfleet.ledger.roster import Settings
+from hubfleet.peer.staging import ProposeChange, Staging
+from hubfleet.transport.channel import RefusedError
+from simulator import FleetConfig, Simulation, Violation, create_sites, store
+
+SETTINGS = Settings(round_period=0.0, collect_timeout=15.0)
+PERIODIC = Settings(round_period=60.0, collect_timeout=15.0)
+
+
+@contextlib.contextmanager
+def run_fleet(*site_sizes, spares=(), settings=SETTINGS, is_audited=True, **options):
+    """Yield a fleet at round 2, and require afterwards that it heals and passes the audit."""
+    config = FleetConfig(
+        create_sites(*site_sizes),
+        settings,
+        irregular_update_probability=0.0,
+        spare_site_indexes=spares,
+        **options,
+    )
+    with Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(2, simulation.hosts)
+        yield simulation
+        if is_audited:
+            simulation.finish()
+
+
+def submit_change(simulation, via, skips_hand_over=False, **fields):
+    return simulation.operator.submit(via, simulation.operator.sign_change(via, **fields), skips_hand_over)
+
+
+def commit_change(simulation, via, **fields):
+    """Return the round of the change. The added hosts start at the commit."""
+    request = submit_change(simulation, via, **fields)
+    simulation.run_until(lambda: request.round or request.error, 120, "the outcome of the change")
+    assert request.error is None
+    for host in simulation.hosts:
+        if not hasattr(host, "peer"):
+            host.start()
+    return request.round
+
+
+def run_rounds(simulation, round_count):
+    hosts = [host for host in simulation.hosts if host.is_responsive]
+    simulation.wait_for_round(simulation.history.latest_round + round_count, hosts)
+
+
+def retire_hosts(hosts):
+    for host in hosts:
+        host.lose_power()
+        host.is_retired = True
+
+
+def test_changes_do_not_wait_for_the_round_period_and_do_not_shift_it():
+    with run_fleet(3, 3, 0, spares=(2, 2), settings=PERIODIC) as simulation:
+        via, start_time = simulation.hosts[0], simulation.now
+        commit_change(simulation, via, added_count=2)
+        simulation.wait_for_round(3, simulation.hosts)
+        commit_change(simulation, via, removed=simulation.hosts[1:3])
+        last_round = commit_change(simulation, via, settings=msgspec.structs.replace(PERIODIC, hub_count=3))
+        assert last_round == 5 and simulation.now - start_time < 20
+        run_rounds(simulation, 1)
+        assert simulation.history.reports[6].time - simulation.history.reports[2].time == pytest.approx(
+            60, abs=5
+        )
+        assert {update.peer for update in simulation.history.views[6].updates} == {
+            host.name for host in simulation.hosts
+        }
+
+
+@pytest.mark.parametrize("role", ["coordinator", "hub"])
+def test_removed_peer_is_locked_out_and_its_acknowledged_update_is_included(role):
+    with run_fleet(4, 3, training_time=8.0) as simulation:
+        target = simulation.find_hosts_with_role(role)[-1]
+        via = simulation.list_other_hosts([target])[0]
+        round_number = commit_change(simulation, via, removed=[target])
+        run_rounds(simulation, 1)
+        receivers = []
+        simulation.network.taps.append(
+            lambda source, destination, header, payload: receivers.append((destination, b"Denied" in header))
+        )
+        target.kill()
+        target.start()
+        run_rounds(simulation, 2)
+        assert all(is_denial for destination, is_denial in receivers if destination == target.id)
+        assert (target.get_status().round or 0) <= round_number
+    checker = simulation.monitor.exactly_once
+    assert checker.acknowledgements.keys() <= checker.included_rounds.keys()
+
+
+def test_update_of_a_dead_peer_is_included_after_its_removal():
+    with run_fleet(4, 3, training_time=8.0) as simulation:
+        checker = simulation.monitor.exactly_once
+        known_ids = set(checker.acknowledgements)
+        simulation.run_until(lambda: checker.acknowledgements.keys() - known_ids, 60, "an acknowledgement")
+        update_id = min(checker.acknowledgements.keys() - known_ids)
+        holders = checker.acknowledgements[update_id].list_surviving_holders()
+        owner = simulation.hosts_by_name[checker.acknowledgements[update_id].submission.peer]
+        for host in holders:
+            host.kill()
+        via = simulation.list_other_hosts(holders)[0]
+        round_number = commit_change(simulation, via, removed=[owner])
+        retire_hosts([owner])
+    assert checker.included_rounds[update_id] > round_number
+
+
+def test_whole_roster_turns_over_while_a_peer_is_off_and_a_bundle_is_unused(monkeypatch):
+    """Neither knows a live member when it starts. The log reaches them in several pages."""
+    monkeypatch.setattr(ledger_transfer, "MAX_PAGE_BYTES", 200)
+    with run_fleet(3, 3, spares=(0, 1, 0, 1, 0, 1)) as simulation:
+        sleeper, *founders = simulation.hosts
+        sleeper.lose_power()
+        request = submit_change(simulation, founders[0], added_count=1)
+        simulation.run_until(lambda: request.round, 60, "the enrolment")
+        late = simulation.hosts[-1]
+        for founder in founders:
+            via = next(host for host in reversed(simulation.hosts) if host.is_running and host is not founder)
+            simulation.wait_for_round(simulation.history.latest_round, [via])
+            request = submit_change(simulation, via, added_count=1, removed=[founder])
+            simulation.run_until(lambda: request.round, 120, "the replacement")  # noqa: B023
+            simulation.hosts[-1].start()
+            run_rounds(simulation, 2)
+            retire_hosts([founder])
+        for host in (sleeper, late):
+            host.start()
+            assert simulation.wait_for_round(simulation.history.latest_round, [host]) < 60
+            assert (host.get_status().roster_version, host.get_status().fence_reason) == (6, None)
+
+
+def test_peer_with_a_new_address_keeps_contributing():
+    with run_fleet(3, 2) as simulation:
+        via, target = simulation.hosts[0], simulation.hosts[3]
+        commit_change(
+            simulation, via, updated=[msgspec.structs.replace(target.member, address="moved.invalid:1")]
+        )
+        for host in simulation.hosts:
+            host.kill()
+            host.start()
+        run_rounds(simulation, 3)
+        assert simulation.call_peer(via, lambda peer: peer.parts.context.messenger.open_channel(target.id))
+        view = simulation.history.views[simulation.history.latest_round]
+        assert target.name in {update.peer for update in view.updates}
+
+
+@pytest.mark.parametrize(("first", "second", "expected_state"), [(1, 20, "committed"), (20, 1, "rejected")])
+def test_change_of_max_staleness_keeps_the_state_of_an_update_right(first, second, expected_state):
+    """Both copies of the update are off for 5 rounds, and the setting returns to its first value at the end."""
+    with run_fleet(
+        4, 3, settings=msgspec.structs.replace(SETTINGS, max_staleness=first), training_time=8.0
+    ) as simulation:
+        checker = simulation.monitor.exactly_once
+        known_ids = set(checker.acknowledgements)
+        simulation.run_until(lambda: checker.acknowledgements.keys() - known_ids, 60, "an acknowledgement")
+        update_id = min(checker.acknowledgements.keys() - known_ids)
+        holders = checker.acknowledgements[update_id].list_surviving_holders()
+        via = simulation.list_other_hosts(holders)[0]
+        for host in holders:
+            host.kill()
+        commit_change(simulation, via, settings=msgspec.structs.replace(SETTINGS, max_staleness=second))
+        run_rounds(simulation, 4)
+        simulation.heal_all()
+        run_rounds(simulation, 3)
+        commit_change(simulation, via, settings=msgspec.structs.replace(SETTINGS, max_staleness=first))
+        run_rounds(simulation, 1)
+        assert simulation.call_peer(via, lambda peer: peer.get_update(update_id)).state == expected_state
+
+
+def test_new_heartbeat_interval_reaches_every_timeout():
+    with run_fleet(3, 3) as simulation:
+        commit_change(
+            simulation,
+            simulation.hosts[0],
+            settings=msgspec.structs.replace(SETTINGS, heartbeat_interval=0.5),
+        )
+        run_rounds(simulation, 2)
+        assert {host.peer.parts.context.messenger.request_timeout for host in simulation.hosts} == {1.25}
+        (lost,) = simulation.find_hosts_with_role("coordinator")
+        lost.lose_power()
+        assert (
+            simulation.run_until(lambda: simulation.find_hosts_with_role("coordinator"), 60, "a successor")
+            < 3
+        )
+
+
+@pytest.mark.parametrize("skips_hand_over", [False, True])
+def test_removing_all_holders_of_a_round_loses_it_only_without_the_hand_over(skips_hand_over):
+    with run_fleet(*[1] * 11, is_audited=not skips_hand_over) as simulation:
+        run_rounds(simulation, 5)
+        holders = simulation.list_round_holders(1)
+        assert len(holders) == 5
+        via = simulation.list_other_hosts(holders)[0]
+        commit_change(simulation, via, removed=holders, skips_hand_over=skips_hand_over)
+        assert (len(simulation.list_round_holders(1)) >= 3) != skips_hand_over
+        run_rounds(simulation, 1)
+        retire_hosts(holders)
+
+
+@pytest.mark.parametrize("is_staged", [True, False])
+def test_old_majority_waits_until_the_new_roster_has_the_model(monkeypatch, is_staged):
+    """The five peers that leave are a quorum by themselves, and the four that stay have slow disks."""
+    if not is_staged:
+        monkeypatch.setattr(Staging, "is_staged", lambda self, now: True)
+    outcome = contextlib.nullcontext() if is_staged else pytest.raises(Violation, match="rule S1")
+    with outcome, run_fleet(5, 4, settings=PERIODIC) as simulation:
+        leaving = simulation.find_hosts_with_role("hub")
+        leaving += simulation.list_other_hosts(leaving)[: 5 - len(leaving)]
+        staying = simulation.list_other_hosts(leaving)
+        simulation.run_for(10.0)
+        request = submit_change(simulation, staying[0], removed=leaving, skips_hand_over=True)
+        simulation.run_for(1.5)
+        for host in staying:
+            host.set_extra_disk_latency(1.0)
+        simulation.run_until(lambda: request.round, 120, "the commit")
+
+
+def test_round_commits_without_the_change_if_the_new_roster_loses_its_majority():
+    with run_fleet(4, 3, settings=PERIODIC) as simulation:
+        hubs = simulation.find_hosts_with_role("hub")
+        via, *others = [*hubs, *simulation.list_other_hosts(hubs)]
+        simulation.run_for(10.0)
+        request = submit_change(simulation, via, removed=others[1:3], skips_hand_over=True)
+        simulation.run_for(1.0)
+        for host in others[3:]:
+            host.lose_power()
+        simulation.run_until(lambda: request.error, 60, "the refusal")
+        assert "no live majority" in str(request.error)
+        assert (simulation.history.latest_round, via.get_status().roster_version) == (3, 0)
+
+
+def fetch_ledger(channel, peer):
+    return peer.parts.records._transfer.fetch_ledger(channel)
+
+
+def test_member_cannot_change_the_roster_without_the_admin_key():
+    """It tries the coordinator, a proposal of its own, and a commit that it only claims."""
+    with run_fleet(3, 2, settings=PERIODIC) as simulation:
+        simulation.run_for(10.0)
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        forger, victim, *_ = simulation.list_other_hosts([coordinator])
+        context, ledger = forger.peer.parts.context, forger.ledger
+        data = msgspec.msgpack.encode(Change(0, ledger.roster.digest, 99, removed=(victim.id,)))
+        forged = SignedChange(data, context.keyring.sign("roster-change", data).value)
+        request = ProposeChange(ledger.round + 1, forged)
+        with pytest.raises(RefusedError, match="not signed"):
+            simulation.call_peer(forger, lambda _: context.messenger.call(coordinator.id, request, int))
+        record = ledger.build_record(ledger.record.body.model, change=forged)
+        with pytest.raises(ValueError, match="not signed"):
+            victim.loop.call_now(lambda: victim.peer.parts.records.add_candidate(record))
+
+        for round_count in (1, 4):  # Neighbours are sent the next commit, and then a snapshot.
+            forged_ledger = ledger.advance(Commit(record, ledger.roster.bitmap))
+            while forged_ledger.round < ledger.round + round_count:
+                next_record = forged_ledger.build_record(ledger.record.body.model)
+                forged_ledger = forged_ledger.advance(Commit(next_record, ledger.roster.bitmap))
+            context.ledger = forged_ledger
+            forger.peer.parts.store.remember_commit(forged_ledger.commit)
+            channel = simulation.call_peer(
+                coordinator, lambda peer: peer.parts.context.messenger.open_channel(forger.id)
+            )
+            with pytest.raises(ValueError, match="not signed"):
+                simulation.call_peer(coordinator, partial(fetch_ledger, channel))
+            context.ledger = ledger
+        forger.kill()
+    assert {host.get_status().roster_version for host in simulation.hosts} == {0}
+
+
+def test_wiped_peer_polls_again_when_it_learns_of_a_newer_roster():
+    """A quorum of the first roster never adopts the change, and tells the wiped peer an H that is far too low."""
+    with run_fleet(9, settings=PERIODIC) as simulation:
+        simulation.run_for(10.0)
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        wiped, *others = simulation.list_other_hosts([coordinator])
+        staying, leaving = [coordinator, *others[:2]], others[2:]
+        for host in leaving:
+            host.peer.parts.context.may_adopt = lambda ledger: ledger.roster.version == 0
+        round_number = commit_change(simulation, coordinator, removed=leaving, settings=SETTINGS)
+        run_rounds(simulation, 4)
+        cut_id = simulation.partition([wiped, *leaving], staying)
+        wiped.wipe_disk()
+        wiped.start()
+        state = wiped.peer.parts.state
+        simulation.run_until(
+            lambda: state.fence and state.fence.highest_round, 60, "a poll of the first roster"
+        )
+        assert state.fence.highest_round == round_number
+        simulation.heal_partition(cut_id)
+        simulation.run_until(lambda: wiped.get_status().roster_version, 60, "the newer roster")
+        simulation.run_until(lambda: state.fence is None or state.fence.roster_version, 60, "a second poll")
+        assert state.fence and state.fence.highest_round >= wiped.erased_round
+        retire_hosts(leaving)
+
+
+def test_damaged_log_of_changes_fences_the_peer():
+    with run_fleet(3, 3) as simulation:
+        via, target, *others = simulation.hosts
+        commit_change(simulation, via, removed=others[:1])
+        run_rounds(simulation, 1)
+        target.flip_bit("changes")
+        target.kill()
+        target.start()
+        simulation.run_until(lambda: target.get_status().fence_reason, 10, "the fence")
+
+
+def test_roster_is_neither_saved_nor_sent_with_each_round():
+    with run_fleet(8, 8, spares=(0,)) as simulation:
+        via, paths, headers = simulation.hosts[0], [], []
+        simulation.durable_callbacks.append(lambda host, path: paths.append(path) if host is via else None)
+        simulation.network.taps.append(lambda source, destination, header, payload: headers.append(header))
+        commit_change(simulation, via, added_count=1)
+        run_rounds(simulation, 4)
+        assert paths.count("changes") == 1 and paths.count(store.STATE_PATH) > 8
+        address = via.member.address.encode()
+        assert not any(
+            address in data for data in itertools.chain(headers, via.disk.files.copy_files().values())
+        )
