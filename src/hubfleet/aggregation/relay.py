@@ -143,6 +143,8 @@ class Relay:
             return key in self._admitted or key in self._taken
 
         is_root = self._is_root(group)
+        if is_root:
+            self._context.tasks.spawn(self._uploader.connect_to_hubs())
         if group[1]:
             await self._site_wait.wait_for_senders(group[0], is_root, has_arrived, self._admitted_changed)
         # One batch of a group travels at a time, so that late updates share the next one.

@@ -46,6 +46,12 @@ class Uploader:
             settings.collect_timeout / 4, settings.failure_timeout
         )
 
+    async def connect_to_hubs(self) -> None:
+        """Dial the hubs while the site's updates are still arriving."""
+        await self._board.changed.wait_until(lambda: self._board.plan, self._context.heartbeat_interval)
+        if plan := self._board.plan:
+            self._context.messenger.prepare_calls(plan.hubs)
+
     async def send_to_peer(
         self, entry: Entry, target: int, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:

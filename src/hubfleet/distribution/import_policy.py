@@ -6,20 +6,53 @@ its rank imports too, and one that gets nothing at all uses any neighbour. So no
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ranking import shuffle_peers
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Member, Roster
 
+IMPORT_FAN_OUT = 3
 CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may come up last.
 
 
+def _rank_site(peer_ids: Iterable[int], round_number: int, present: int) -> list[int]:
+    """Return the importer of round_number first. Peers that missed the roll call rank last."""
+    return sorted(shuffle_peers(peer_ids, round_number), key=lambda peer_id: not has_bit(present, peer_id))
+
+
 def get_site_rank(roster: Roster, member: Member, round_number: int, present: int) -> int:
-    """Return 0 for the importer of round_number. Peers that missed the roll call rank last."""
-    order = shuffle_peers({member.id, *roster.by_site.get(member.site, ())}, round_number)
-    return sorted(order, key=lambda peer_id: not has_bit(present, peer_id)).index(member.id)
+    return _rank_site({member.id, *roster.by_site.get(member.site, ())}, round_number, present).index(
+        member.id
+    )
+
+
+def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int | None:
+    """Return the peer that member, the importer of record, should have a link to.
+
+    Random links sometimes leave the coordinator's site without a neighbour that imports, and the whole fleet
+    then waits for the second rank. So the importers form a tree below the first hub, slow sites last.
+    """
+    origin = roster.by_id.get(record.body.hubs[0]) if record.body.hubs else None
+    if origin is None or origin.site == member.site:
+        return None
+    sites = {
+        peer_ids[0]: peer_ids
+        for site, peer_ids in roster.by_site.items()
+        if site != origin.site and any(has_bit(record.present, peer_id) for peer_id in peer_ids)
+    }
+
+    def is_slow(peer_id: int) -> bool:
+        return roster.by_id[peer_id].uplink_bytes_per_second < roster.min_source_bytes_per_second
+
+    order = sorted(shuffle_peers(sites, record.round), key=is_slow)
+    index = next((index for index, item in enumerate(order) if member.id in sites[item]), None)
+    if index is None:
+        return None
+    if index < IMPORT_FAN_OUT:
+        return origin.id
+    return _rank_site(sites[order[index // IMPORT_FAN_OUT - 1]], record.round, record.present)[0]
 
 
 class ImportPolicy:
@@ -27,6 +60,7 @@ class ImportPolicy:
         self._roster = roster
         self._site_peers = frozenset(roster.by_site.get(member.site, ()))
         rank = get_site_rank(roster, member, record.round, record.present)
+        self.is_importer = rank == 0
         heartbeat_interval = roster.settings.heartbeat_interval
         self._step_seconds = (
             heartbeat_interval + 4 * record.body.model.chunk_size / member.downlink_bytes_per_second

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.download import Download
+from hubfleet.distribution.import_policy import find_upstream
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
@@ -162,6 +163,10 @@ class ModelSpread:
         model = await self.read_model(self.held_round, manifest) if self._has_local_copy(record) else None
         is_catch_up = self.held_round < record.round - 1 and record.round <= self._context.ledger.round
         download = Download(self._context, record, ModelBuffer(manifest, model), is_catch_up, self._changed)
+        if model is None and download.policy.is_importer and not is_catch_up:
+            upstream = find_upstream(self._context.roster, self._context.member, record)
+            if upstream is not None:
+                self._links.add_link(upstream)
         download.on_progress = lambda: self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
         return download
 

@@ -55,6 +55,12 @@ class Links:
             if channel is not skipped and (not is_in_site_only or self._context.is_in_site(channel.peer_id)):
                 channel.send_frame(header)
 
+    def add_link(self, peer_id: int) -> None:
+        """Dial peer_id unless it is a neighbour. As in a redraw, the oldest dialled link is then retired."""
+        if peer_id not in self._dialling and peer_id not in self.get_peer_ids():
+            self._dialling[peer_id] = True
+            self._context.tasks.spawn(self._dial(peer_id))
+
     async def run(self) -> None:
         context = self._context
         redraw_time = search_time = get_time()
@@ -152,9 +158,7 @@ class Links:
             and context.is_in_site(peer_id) == is_in_site
         ]
         if candidates:
-            peer_id = context.rng.choice(candidates)
-            self._dialling[peer_id] = True
-            context.tasks.spawn(self._dial(peer_id))
+            self.add_link(context.rng.choice(candidates))
         return bool(candidates)
 
     async def _dial(self, peer_id: int) -> None:

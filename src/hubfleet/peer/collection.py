@@ -72,6 +72,7 @@ class Collection:
         if not manifest.norms:
             raise RefusedError("the batch has no norms")
         verify_signatures(self._context.keyring, manifest.updates, manifest.signatures)
+        self._context.messenger.prepare_calls(self._hub_plan.hubs)
         self._changed.notify()
         if not request.is_announcement:
             return collector.add(manifest)

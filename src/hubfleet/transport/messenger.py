@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypeVar
 
@@ -218,6 +218,12 @@ class Messenger:
         if not self.admission.check_channel(channel):
             raise ConnectionError(f"the roster does not accept the certificate of peer {peer_id}")
         return channel
+
+    def prepare_calls(self, peer_ids: Iterable[int]) -> None:
+        """Start the handshakes that calls to peer_ids would otherwise wait for."""
+        for peer_id in peer_ids:
+            if peer_id != self._peer_id and not self._find_pooled(peer_id):
+                self._start_dial(peer_id)
 
     async def call(
         self,
