@@ -1,0 +1,137 @@
+# Prometheus alert rules for hubfleet. Give each fleet its own job, with a name that starts with "hubfleet".
+# docs/monitoring.md says what to do about each alert. The times assume rounds of at most 10 minutes.
+groups:
+  - name: hubfleet-promises
+    rules:
+      # count_values copies each peer's round into a label, by which the fingerprints are then grouped.
+      - record: instance_round:hubfleet_model_fingerprint
+        expr: hubfleet_model_fingerprint * ignoring (round) group_right count_values without () ("round", hubfleet_round)
+      - record: job:hubfleet_round:max
+        expr: max by (job) (hubfleet_round)
+
+      - alert: HubfleetModelsDiffer
+        expr: >
+          max by (job, round) (instance_round:hubfleet_model_fingerprint)
+          != min by (job, round) (instance_round:hubfleet_model_fingerprint)
+        labels: {severity: critical, promise: P1}
+        annotations:
+          summary: Two peers report different models for round {{ $labels.round }}.
+
+      - alert: HubfleetLatestRoundMissing
+        expr: job:hubfleet_round:max < max_over_time(job:hubfleet_round:max[1h])
+        for: 5m
+        labels: {severity: critical, promise: P2}
+        annotations:
+          summary: No scraped peer holds the latest round that was reported as saved.
+      - alert: HubfleetRoundsUnarchived
+        expr: >
+          max by (job) (hubfleet_unarchived_rounds and on (job, instance)
+            (hubfleet_round >= on (job) group_left job:hubfleet_round:max)) > 0
+        for: 5m
+        labels: {severity: critical, promise: P2}
+        annotations:
+          summary: Old rounds lack their archive copies.
+
+      - alert: HubfleetUpdateExpired
+        expr: sum by (job) (increase(hubfleet_rejected_updates_total{reason="expired"}[1h])) > 0
+        labels: {severity: critical, promise: P3}
+        annotations:
+          summary: An acknowledged update expired before any round included it.
+      - alert: HubfleetUpdateAging
+        expr: hubfleet_held_update_staleness_rounds > hubfleet_max_staleness_rounds / 2
+        for: 5m
+        labels: {severity: warning, promise: P3}
+        annotations:
+          summary: An update on {{ $labels.instance }} has used over half of the staleness window.
+
+      - alert: HubfleetRoundDecreased
+        expr: hubfleet_round < max_over_time(hubfleet_round[1h])
+        labels: {severity: critical, promise: P4}
+        annotations:
+          summary: The peer at {{ $labels.instance }} reports a lower round than before.
+      - alert: HubfleetPeerBehind
+        expr: >
+          hubfleet_round < on (job) group_left job:hubfleet_round:max offset 2m
+          and on (job, instance) hubfleet_heard_peers >= hubfleet_quorum_peers
+        for: 1m
+        labels: {severity: warning, promise: P4}
+        annotations:
+          summary: The peer at {{ $labels.instance }} is connected, and does not catch up.
+      - alert: HubfleetPeerRecovering
+        expr: hubfleet_state{state="recovering"} == 1
+        for: 5m
+        labels: {severity: warning, promise: P4}
+        annotations:
+          summary: The peer at {{ $labels.instance }} has been recovering for 5 minutes.
+
+      - alert: HubfleetNoCommit
+        expr: job:hubfleet_round:max <= job:hubfleet_round:max offset 10m
+        labels: {severity: critical, promise: P5}
+        annotations:
+          summary: No round has committed for 10 minutes.
+      - alert: HubfleetEmptyRounds
+        expr: >
+          max by (job) (hubfleet_round_updates and on (job, instance)
+            (hubfleet_round >= on (job) group_left job:hubfleet_round:max)) == 0
+        for: 10m
+        labels: {severity: critical, promise: P5}
+        annotations:
+          summary: No round has included an update for 10 minutes.
+      - alert: HubfleetNoQuorum
+        expr: max by (job) (hubfleet_heard_peers - hubfleet_quorum_peers) < 0
+        for: 1m
+        labels: {severity: critical, promise: P5}
+        annotations:
+          summary: No scraped peer hears a quorum.
+
+  - name: hubfleet-peers
+    rules:
+      - alert: HubfleetPeerDown
+        expr: up{job=~"hubfleet.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The peer at {{ $labels.instance }} cannot be scraped.
+      - alert: HubfleetSitesAbsent
+        expr: >
+          max by (job) (hubfleet_absent_sites and on (job, instance)
+            (hubfleet_round >= on (job) group_left job:hubfleet_round:max)) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Whole sites have missed the roll call for 15 minutes.
+      - alert: HubfleetPeerFenced
+        expr: hubfleet_fenced == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The peer at {{ $labels.instance }} is still fenced, and cannot vote.
+      - alert: HubfleetPeerLockedOut
+        expr: hubfleet_locked_out == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The peer at {{ $labels.instance }} was removed, or has superseded credentials.
+      - alert: HubfleetStorageFailing
+        expr: hubfleet_storage_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The peer at {{ $labels.instance }} cannot use its data directory.
+      - alert: HubfleetDiskLow
+        expr: hubfleet_disk_low == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The peer at {{ $labels.instance }} is low on disk space.
+      - alert: HubfleetTrainerFailing
+        expr: hubfleet_trainer_failing == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The trainer at {{ $labels.instance }} keeps failing.
+      - alert: HubfleetCertificateRenewalDue
+        expr: hubfleet_certificate_renewal_due_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of the peer at {{ $labels.instance }} is due for renewal.

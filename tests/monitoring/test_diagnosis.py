@@ -1,0 +1,217 @@
+"""The diagnosis of each cause of a stall, on simulated fleets with real faults."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from hubfleet.api.monitoring.census import CensusExchange
+from hubfleet.api.monitoring.monitor import FleetMonitor
+from hubfleet.ledger.roster import Settings
+from simulator import FleetConfig, Simulation, create_sites
+
+SETTLE_SECONDS = 30.0
+
+
+class MonitoredFleet:
+    def __init__(self, simulation):
+        self.simulation = simulation
+        self.hosts = simulation.hosts
+        self.monitors = {}
+        self.trainer_errors = {}
+        simulation.start_callbacks.append(self._attach_monitor)
+
+    def _attach_monitor(self, host):
+        self.monitors[host] = host.loop.call_now(
+            lambda: FleetMonitor(host.peer, lambda: self.trainer_errors.get(host))
+        )
+
+    def fetch_health(self, host):
+        return self.simulation.call_peer(host, lambda _: self.monitors[host].fetch_health())
+
+    def fetch_overview(self, host):
+        return self.simulation.call_peer(host, lambda _: self.monitors[host].fetch_overview())
+
+    def list_site_hosts(self, *sites):
+        return [host for host in self.hosts if host.site in sites]
+
+    def sample_summaries(self, hosts):
+        """Return the distinct summaries of hosts over a minute, in which coordinators come and go."""
+        summaries = set()
+        for index in range(45):
+            summaries.add(self.fetch_health(hosts[index % len(hosts)]).summary)
+            self.simulation.run_for(1.3)
+        return summaries
+
+
+@contextmanager
+def run_fleet(*site_sizes, seed=0, training_time=3.0, **settings):
+    config = FleetConfig(
+        create_sites(*site_sizes),
+        Settings(**{"round_period": 10.0, "collect_timeout": 8.0} | settings),
+        training_time=training_time,
+        irregular_update_probability=0.0,
+    )
+    with Simulation(config, seed) as simulation:
+        fleet = MonitoredFleet(simulation)
+        simulation.start_all()
+        simulation.wait_for_round(2, simulation.hosts)
+        yield fleet
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_side_of_a_partition_names_the_other(seed):
+    with run_fleet(6, 5, 4, 3, 2, seed=seed) as fleet:
+        majority, minority = fleet.list_site_hosts("s0", "s1"), fleet.list_site_hosts("s2", "s3", "s4")
+        cut_id = fleet.simulation.partition(majority, minority)
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        assert fleet.sample_summaries(minority) == {
+            "stalled: hears 9 of 20 peers, needs 11; unreachable sites: s0, s1"
+        }
+        assert {host.get_status().heard_peer_count for host in minority} == {9}
+        for summary in fleet.sample_summaries(majority):
+            assert summary.startswith("degraded: round ")
+            assert summary.endswith("; hears 11 of 20 peers, needs 11; unreachable sites: s2, s3, s4")
+
+        fleet.simulation.heal_partition(cut_id)
+        fleet.simulation.run_for(2 * SETTLE_SECONDS)
+        assert {fleet.fetch_health(host).level for host in fleet.hosts} == {"healthy"}
+
+
+def test_no_side_has_a_quorum():
+    with run_fleet(5, 4, 2, 1) as fleet:
+        sides = [fleet.list_site_hosts(f"s{index}") for index in range(4)]
+        fleet.simulation.partition(*sides)
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        for index, side in enumerate(sides):
+            others = ", ".join(f"s{other}" for other in range(4) if other != index)
+            assert fleet.sample_summaries(side) == {
+                f"stalled: hears {len(side)} of 12 peers, needs 7; unreachable sites: {others}"
+            }
+
+
+def test_minority_that_boots_alone_counts_the_answers_to_its_poll():
+    with run_fleet(16, 15, 14) as fleet:
+        for host in fleet.hosts:
+            host.kill()
+        booted = fleet.list_site_hosts("s1")
+        for host in booted:
+            host.start()
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        assert fleet.sample_summaries(booted) == {
+            "stalled: hears 15 of 45 peers, needs 23; unreachable sites: s0, s2"
+        }
+        assert {host.get_status().heard_peer_count for host in booted} == {15}
+
+
+@pytest.mark.parametrize("is_everyone_restarted", [False, True])
+def test_fenced_majority_is_named(is_everyone_restarted):
+    with run_fleet(4, 3) as fleet:
+        for host in fleet.hosts if is_everyone_restarted else ():
+            host.kill()
+        for host in fleet.list_site_hosts("s0"):
+            host.wipe_disk()
+        fleet.simulation.start_all()
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        prefix, suffix = (
+            "stalled: only 3 peers can vote; hears 7 of 7 peers, needs 4",
+            "fenced: p0, p1, p2, p3",
+        )
+        assert fleet.sample_summaries(fleet.list_site_hosts("s1")) == {f"{prefix}; {suffix}"}
+        own_problem = "this peer is fenced: the store is missing"
+        assert fleet.fetch_health(fleet.hosts[0]).summary == f"{prefix}; {own_problem}; {suffix}"
+
+
+def test_disk_and_trainer_errors_are_seen_from_every_peer_until_they_end():
+    with run_fleet(3, 2, 2) as fleet:
+        observer, full_host, failing_host = fleet.hosts[0], fleet.hosts[3], fleet.hosts[5]
+        full_host.set_disk_full(True)
+        fleet.trainer_errors[failing_host] = "camera offline"
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        health = fleet.fetch_health(observer)
+        assert health.level == "degraded"
+        assert {"disk error: p3", "trainer error: p5"} <= set(health.problems)
+        assert "this peer's trainer fails: camera offline" in fleet.fetch_health(failing_host).problems
+        assert "this peer's disk fails: " in fleet.fetch_health(full_host).summary
+        assert [site.state for site in fleet.fetch_overview(observer).sites][1:] == ["degraded"] * 2
+
+        full_host.set_disk_full(False)
+        fleet.trainer_errors.clear()
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        assert fleet.fetch_health(observer).problems == []
+
+
+def test_waiting_for_the_period_gives_the_time_left():
+    with run_fleet(3, 2, round_period=300.0, collect_timeout=180.0) as fleet:
+        fleet.simulation.run_for(100.0)
+        health = fleet.fetch_health(fleet.hosts[0])
+        assert (health.level, health.phase) == ("healthy", "waiting_for_period")
+        assert health.progress.startswith("round 3 opens in 3 min ")
+        assert health.progress.endswith(", and has updates from 5 peers")
+
+
+def test_waiting_for_updates_names_the_peers():
+    with run_fleet(3, 2, round_period=0.0, collect_timeout=500.0, training_time=100.0) as fleet:
+        fleet.simulation.run_for(5.0)
+        health = fleet.fetch_health(fleet.hosts[0])
+        assert (health.level, health.phase) == ("healthy", "waiting_for_updates")
+        assert health.progress.startswith("round 3 waits at most 8 min ")
+        assert health.progress.endswith(" more for updates from 5 peers (p0, p1, p2, p3, p4)")
+
+
+def test_overview_shows_lag_and_deferred_updates_on_both_sides_and_their_late_inclusion():
+    with run_fleet(4, 3, 2) as fleet:
+        simulation, cut_off = fleet.simulation, fleet.list_site_hosts("s2")
+        cut_id = simulation.partition(cut_off, simulation.list_other_hosts(cut_off))
+        simulation.wait_for_round(8, fleet.hosts[:1])
+        sites = fleet.fetch_overview(fleet.hosts[0]).sites
+        assert [(site.state, site.heard_peer_count, site.lag) for site in sites] == [
+            ("healthy", 4, 0),
+            ("healthy", 3, 0),
+            ("unreachable", 0, 6),
+        ]
+        issues = fleet.fetch_overview(cut_off[0]).update_issues
+        assert ("deferred", "p7", 2, "no quorum can commit it; expires after round 291") in [
+            (issue.state, issue.peer, issue.base_round, issue.reason) for issue in issues
+        ]
+
+        simulation.heal_partition(cut_id)
+        simulation.wait_for_round(14, fleet.hosts)
+        overview = fleet.fetch_overview(fleet.hosts[0])
+        assert [(site.state, site.lag) for site in overview.sites] == [("healthy", 0)] * 3
+        assert overview.update_issues == []
+        assert sum(summary.late_update_count for summary in overview.rounds) >= 2
+
+
+def test_restarted_peer_fetches_the_earlier_rounds_once_somebody_watches():
+    with run_fleet(4, 3, 3) as fleet:
+        host = fleet.hosts[0]
+        fleet.simulation.wait_for_round(8, fleet.hosts)
+        host.wipe_disk()
+        host.start()
+        fleet.simulation.wait_for_round(11, fleet.hosts)
+        fleet.fetch_overview(host)
+        fleet.simulation.run_for(5.0)
+        rounds = fleet.fetch_overview(host).rounds
+        assert [summary.round for summary in rounds[:11]] == list(range(1, 12))
+        assert [summary.update_count for summary in rounds[:8]] == [
+            len(fleet.simulation.history.views[number].updates) for number in range(1, 9)
+        ]
+        assert rounds[0].interval_seconds is None and rounds[10].interval_seconds == pytest.approx(10, abs=4)
+
+
+def test_all_peers_asking_at_once_cost_one_request_each_at_most(monkeypatch):
+    senders = []
+    serve_census = CensusExchange._serve_census
+
+    async def record_request(self, sender, request, payload):
+        senders.append(sender)
+        return await serve_census(self, sender, request, payload)
+
+    monkeypatch.setattr(CensusExchange, "_serve_census", record_request)
+    with run_fleet(*[5] * 8, round_period=60.0) as fleet:
+        fleet.simulation.run_for(20.0)
+        assert senders == []
+        tasks = [host.loop.create_task(fleet.monitors[host].fetch_health()) for host in fleet.hosts]
+        fleet.simulation.run_until(lambda: all(task.done() for task in tasks), 10.0, "the diagnoses")
+        assert {task.result().heard_peer_count for task in tasks} == {40}
+        assert len(senders) == len(set(senders)) == 39
