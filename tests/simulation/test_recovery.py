@@ -1,0 +1,245 @@
+"""`hubfleet recover` in virtual time, with the majority lost at chosen and at random instants.
+
+A recovery may abandon rounds, which the checkers of P1 to P5 forbid, so these tests state their own rules.
+"""
+
+import hashlib
+import os
+import random
+from collections import Counter
+from contextlib import contextmanager
+
+import msgspec
+import pytest
+
+from hubfleet.errors import ConflictError
+from hubfleet.peer.survey import install_recovery, survey_fleet
+from hubfleet.provisioning.recovery import RecoveryDraft
+from simulator import Host, Simulation, store
+from simulator.keyring import sign_as_admin
+from simulator.membership import RosterVersion
+from tests.simulation.test_scenarios import create_config, start_fleet
+
+SEED_COUNT = int(os.environ.get("HUBFLEET_RECOVERY_SEED_COUNT", 8))
+
+
+@contextmanager
+def open_simulation(*site_sizes, seed=0):
+    with Simulation(create_config(*site_sizes), seed) as simulation:
+        start_fleet(simulation, 3)
+        simulation.monitor.checkers.clear()
+        yield simulation
+
+
+def run_survey(simulation, via, order=None):
+    async def request_survey(peer):
+        await peer.wait_for_start()
+        return await survey_fleet(peer.parts, peer.genesis, order)
+
+    return simulation.call_peer(via, request_survey)
+
+
+def freeze_survivors(simulation, via):
+    preview = RecoveryDraft(run_survey(simulation, via), [])
+    order = preview.create_freeze_order(sign_as_admin)
+    return RecoveryDraft(run_survey(simulation, via, order), [], preview.survey), order
+
+
+def install_draft(simulation, via, draft, order):
+    installation = draft.create_installation(order, sign_as_admin, {})
+    hosts = tuple(simulation.all_hosts[peer_id] for peer_id in draft.survey.plan.survivors)
+    simulation.membership.pending[installation.request.change.data] = RosterVersion(
+        hosts, simulation.settings
+    )
+    return simulation.call_peer(via, lambda peer: install_recovery(peer.parts, installation))
+
+
+def recover_fleet(simulation, via):
+    draft, order = freeze_survivors(simulation, via)
+    assert install_draft(simulation, via, draft, order) == draft.parent.round + 1
+    return draft
+
+
+def get_vote(host):
+    return host.peer.parts.state.acceptor.vote
+
+
+def wait_for_rounds(simulation, hosts, round_number):
+    simulation.run_until(
+        lambda: all((host.get_status().round or 0) >= round_number for host in hosts),
+        600,
+        "the survivors' rounds",
+    )
+
+
+def verify_history(simulation, survivors, draft):
+    """Return the rounds that survive, after checking that all survivors serve one chain with no repeated update."""
+    last_round = draft.parent.round + 5
+    wait_for_rounds(simulation, survivors, last_round)
+    views = {}
+    for number in set(range(last_round + 1)).difference(draft.survey.plan.missing_rounds):
+        for host in survivors:
+            view = simulation.call_peer(host, lambda peer, number=number: peer.get_round(number))
+            assert views.setdefault(number, view).record_hash == view.record_hash
+        model = simulation.call_peer(survivors[-1], lambda peer, number=number: peer.get_model(number))
+        assert hashlib.sha256(model).hexdigest() == views[number].model_hash
+    assert all(views[n].parent_hash == views[n - 1].record_hash for n in views if n - 1 in views)
+    keys = Counter((update.peer, update.base_round) for view in views.values() for update in view.updates)
+    assert max(keys.values()) == 1
+    return views
+
+
+def lose_majority_after_votes(simulation):
+    """Cut the first 3 of 7 hosts off once they have voted, and before they learn of the commit."""
+    survivors, lost = simulation.hosts[:3], simulation.hosts[3:]
+    round_number = simulation.history.latest_round + 1
+    for host in survivors:
+        context = host.peer.parts.context
+        context.may_adopt = lambda ledger: ledger.round < round_number
+    simulation.wait_for_round(round_number, lost)
+    simulation.run_until(lambda: any(map(get_vote, survivors)), 5, "a survivor's vote")
+    for host in simulation.hosts:
+        host.lose_power()
+    for host in survivors:
+        host.start()
+    simulation.run_for(5.0)
+    assert {host.ledger.round for host in survivors} == {round_number - 1}
+    return survivors, round_number
+
+
+def test_round_that_only_the_lost_peers_saw_committed_is_kept_through_a_vote():
+    with open_simulation(3, 2, 2) as simulation:
+        survivors, round_number = lose_majority_after_votes(simulation)
+        announced = simulation.history.views[round_number]
+
+        draft = recover_fleet(simulation, survivors[0])
+
+        views = verify_history(simulation, survivors, draft)
+        assert announced.updates and views[round_number].record_hash == announced.record_hash
+        assert [number for number, view in views.items() if view.is_recovered] == [
+            round_number,
+            round_number + 1,
+        ]
+        state = simulation.call_peer(
+            survivors[2], lambda peer: peer.get_update(announced.updates[0].update_id)
+        )
+        assert (state.state, state.round) == ("committed", round_number)
+
+
+def test_training_continues_from_an_older_model_if_the_latest_is_damaged_everywhere():
+    with open_simulation(*[1] * 7) as simulation:
+        survivors, round_number = simulation.hosts[:3], simulation.history.latest_round
+        for host in simulation.hosts:
+            host.kill()
+        for host in survivors:
+            for path in store.get_model_paths(
+                round_number, simulation.history.reports[round_number].model_hash
+            ):
+                if host.disk.files.find_inode(path):
+                    host.flip_bit(path)
+            host.start()
+        simulation.run_for(20.0)
+
+        draft = recover_fleet(simulation, survivors[0])
+
+        plan = draft.survey.plan
+        assert (plan.model_round, plan.missing_rounds, plan.intact) == (round_number - 1, [round_number], [])
+        views = verify_history(simulation, survivors, draft)
+        assert views[round_number + 1].model_hash == views[round_number - 1].model_hash
+
+
+def test_frozen_survivor_ignores_a_returning_majority_across_a_restart():
+    with open_simulation(*[1] * 9) as simulation:
+        survivors, lost = simulation.hosts[:4], simulation.hosts[4:]
+        for host in lost:
+            host.kill()
+        simulation.run_for(20.0)
+        draft, order = freeze_survivors(simulation, survivors[0])
+        straggler = next(host for host in survivors[1:] if host.id != draft.survey.plan.source)
+        others = [host for host in survivors if host is not straggler]
+        straggler.lose_power()
+        simulation.partition(others, [straggler, *lost])
+        frozen_round = straggler.ledger.round
+
+        for host in (straggler, *lost):
+            host.start()
+        wait_for_rounds(simulation, lost, frozen_round + 12)
+        install_draft(simulation, survivors[0], draft, order)
+
+        assert (straggler.ledger.round, straggler.get_status().is_voter) == (frozen_round, False)
+        simulation.heal_all()
+        views = verify_history(simulation, survivors, draft)
+        simulation.run_until(lambda: straggler.get_status().is_voter, 60, "the straggler to vote")
+        simulation.run_until(lambda: all(host.get_status().fence_reason for host in lost), 120, "the halt")
+        assert views[draft.parent.round + 1].is_recovered
+
+
+def test_freeze_order_is_refused_unsigned_and_ignored_when_replayed():
+    with open_simulation(*[1] * 7) as simulation:
+        survivors = simulation.hosts[:3]
+        with pytest.raises(ConflictError, match="needs no recovery"):
+            freeze_survivors(simulation, survivors[0])
+        for host in simulation.hosts[3:]:
+            host.kill()
+        simulation.run_for(20.0)
+        order = RecoveryDraft(run_survey(simulation, survivors[0]), []).create_freeze_order(sign_as_admin)
+        with pytest.raises(ConflictError):
+            run_survey(simulation, survivors[0], msgspec.structs.replace(order, last_round=2**40))
+        assert not any(host.get_status().fence_reason for host in survivors)
+        draft = recover_fleet(simulation, survivors[0])
+        verify_history(simulation, survivors, draft)
+
+        assert len(run_survey(simulation, survivors[1], order).plan.unfrozen) == 3
+
+        assert not any(host.get_status().fence_reason for host in survivors)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_recovery_at_a_random_instant_with_crashing_survivors(seed):
+    rng = random.Random(seed)
+    with open_simulation(*rng.choice([(3, 2, 2), [1] * 9, (6, 4, 1)]), seed=seed) as simulation:
+        survivors = rng.sample(simulation.hosts, simulation.quorum_size - 1)
+        lost = simulation.list_other_hosts(survivors)
+        simulation.run_for(rng.uniform(0, 10))
+        if rng.random() < 0.7:  # Votes are in flight for a small part of a round.
+            simulation.run_until(lambda: any(map(get_vote, simulation.hosts)), 600, "a vote")
+        for host in lost:
+            host.lose_power()
+        if rng.random() < 0.5:
+            survivors[-1].wipe_disk()
+            survivors[-1].start()
+        simulation.run_for(20.0)
+        reported = dict(simulation.history.views)
+        votes = {get_vote(host).record_hash.hex() for host in survivors if get_vote(host)}
+        kept_round = max(host.ledger.round for host in survivors)
+        acknowledged = {
+            path.rpartition("/")[2] for host in survivors for path in host.disk.files.get_files()
+            if path.startswith(store.get_update_path(""))
+        }.intersection(simulation.monitor.exactly_once.acknowledgements)  # fmt: skip
+
+        if rng.random() < 0.5:  # The operator is interrupted after the freeze.
+            freeze_survivors(simulation, rng.choice(survivors))
+            rng.choice((Host.kill, Host.lose_power))(victim := rng.choice(survivors))
+            victim.start()
+            simulation.run_for(1.0)
+        draft = recover_fleet(simulation, rng.choice(survivors))
+        simulation.run_for(rng.uniform(0, 0.3))
+        for host in rng.sample(survivors, 2):
+            host.lose_power()
+            host.start()
+        returning = lost if rng.random() < 0.5 else []
+        for host in returning:
+            host.start()
+
+        views = verify_history(simulation, survivors, draft)
+        for number, view in reported.items():
+            if number in views and (number <= kept_round or view.record_hash in votes):
+                assert views[number].record_hash == view.record_hash
+        for update_id in acknowledged:
+            assert (
+                simulation.call_peer(survivors[0], lambda peer, item=update_id: peer.get_update(item)).state
+                == "committed"
+            )
+        simulation.run_until(
+            lambda: all(host.get_status().fence_reason for host in returning), 120, "the halt"
+        )
