@@ -20,7 +20,7 @@ from testbed.machines.record import COLLECTION_FILE_NAME, Acknowledged, Collecti
 from testbed.scenario import Scenario
 
 RETRY_SECONDS = 0.5
-READER_COUNT = 4
+READER_COUNT = 16
 
 
 class Collector:
