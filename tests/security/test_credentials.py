@@ -28,6 +28,7 @@ from hubfleet.provisioning.renewal import (
     renew_members,
 )
 from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.service.certificates import log_renewal_reminder
 from hubfleet.transport.credentials import CertificateKeyring, generate_key
 from hubfleet.transport.keyring import Signature
 
@@ -127,6 +128,16 @@ def test_interrupted_replacement_leaves_a_matching_key_and_certificate(peers, tm
     assert outcomes == [False] + [True] * 5
     assert {path.name for path in peers[0].path.iterdir()} == {path.name for path in peers[1].path.iterdir()}
     assert stat.S_IMODE(peers[0].key_path.stat().st_mode) == 0o600
+
+
+@pytest.mark.parametrize(
+    ("key_generation", "unix_day", "is_due"),
+    [(10**12, 11_574 + 334, False), (10**12, 11_574 + 336, True), (10**12, 0, False), (0, 20_000, True)],
+    ids=["31 days before", "29 days before", "clock at 1970", "no date"],
+)
+def test_reminder_begins_30_days_before_the_due_date(caplog, key_generation, unix_day, is_due):
+    log_renewal_reminder(key_generation, unix_day * 86_400.0)
+    assert ("hubfleet certificates renew" in caplog.text) == is_due
 
 
 def answer_request(keyring, request):

@@ -118,7 +118,7 @@ def test_invalid_input_is_refused_before_writing(tmp_path):
     [
         *[("round_period", value) for value in (-1, math.nan, math.inf)],
         *[("collect_timeout", value) for value in (0, math.nan, math.inf)],
-        *[("heartbeat_interval", value) for value in (0, math.nan, 20)],
+        *[("heartbeat_interval", value) for value in (0, 0.001, math.nan, 20)],
         *[("hub_count", value) for value in (0, 4)],
         *[("max_staleness", value) for value in (-1, 2**64)],
     ],
@@ -217,6 +217,7 @@ def test_init_command_applies_options_and_reports_slow_sites(tmp_path, monkeypat
     assert "Link bound: 160.01 s per round" in result.output
     assert "site slow is too slow for the round" in result.output
     assert "site slow is too slow to catch up" in result.output
+    assert "--collect-timeout 30 exceeds --round-period 0.5" in result.output
     assert "site fast" not in result.output
     assert PeerDirectory(tmp_path / "fleet/peers/c").read_genesis().roster.settings == Settings(
         0.5, 30, 1, 5, 0.2

@@ -13,6 +13,7 @@ from hubfleet.api.certificate_routes import CertificateClient
 from hubfleet.cli.changes import DEFAULT_TIMEOUT_SECONDS, AdminDirectoryOption, TimeoutOption, commit_change
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
 from hubfleet.errors import ConfigurationError, UnavailableError
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member, Roster
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.renewal import SECONDS_PER_DAY, Outcome, RenewCertificate, renew_members
@@ -31,10 +32,10 @@ def renew_certificates(
 ) -> None:
     """Give members new keys while they train, and revoke the old ones. Run it again for those that were off."""
     admin, client = AdminDirectory(admin_directory), AdminClient.from_peer_directory(peer_directory)
-    authority = admin.authority
-    if admin.read_genesis().fleet_id != client.get_genesis().fleet_id:
+    authority, genesis = admin.authority, client.get_genesis()
+    if admin.read_genesis().fleet_id != genesis.fleet_id:
         raise ConfigurationError(f"{admin_directory} and {peer_directory} belong to different fleets")
-    roster = client.get_ledger().roster
+    roster = Ledger.from_genesis(genesis).roster
     members = _select_members(roster, names or [], older_than)
     relay_client, installed_count = CertificateClient.from_peer_directory(peer_directory), 0
 

@@ -76,6 +76,11 @@ def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
         )
     if 0 < settings.round_period < compute_link_bound(roster, model_size):
         yield f"the link bound exceeds --round-period {settings.round_period:g}"
+    if 0 < settings.round_period < settings.collect_timeout:
+        yield (
+            f"--collect-timeout {settings.collect_timeout:g} exceeds --round-period "
+            f"{settings.round_period:g}, so one late peer makes a round longer than the period"
+        )
     if max(settings.round_period, settings.collect_timeout) >= COMMIT_INTERVAL_SECONDS:
         yield (
             f"with --round-period {settings.round_period:g} and --collect-timeout "

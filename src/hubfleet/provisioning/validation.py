@@ -15,6 +15,7 @@ CATCH_UP_SECONDS = 60.0
 """Promise P4."""
 COMMIT_INTERVAL_SECONDS = 600.0
 """Promise P5."""
+MIN_HEARTBEAT_SECONDS = 0.01
 MAX_NAME_LENGTH = 63
 MAX_STALENESS = 2**20
 RATE_COLUMNS = ("uplink_mbit", "downlink_mbit")
@@ -153,6 +154,11 @@ def validate_settings(settings: Settings, peer_count: int) -> None:
     ):
         if not (math.isfinite(seconds) and seconds > 0):
             raise ConfigurationError(f"{option} must be finite and greater than 0, not {seconds:g}")
+    if settings.heartbeat_interval < MIN_HEARTBEAT_SECONDS:
+        raise ConfigurationError(
+            f"--heartbeat-interval must be at least {MIN_HEARTBEAT_SECONDS:g}, not "
+            f"{settings.heartbeat_interval:g}: a request would time out before its TLS handshake ends"
+        )
     if settings.failure_timeout >= CATCH_UP_SECONDS:
         raise ConfigurationError(
             f"--heartbeat-interval {settings.heartbeat_interval:g} makes failure detection take "

@@ -34,6 +34,11 @@ logger = logging.getLogger(__name__)
 _FIRST_REMINDER_SECONDS = 60.0
 
 
+def log_renewal_reminder(key_generation: int, unix_time: float) -> None:
+    if compute_due_time(key_generation) - unix_time < WARNING_DAYS * SECONDS_PER_DAY:
+        logger.warning("the certificate remains valid, but is due for `hubfleet certificates renew`")
+
+
 class CertificateService(Collector):
     def __init__(
         self, context: PeerContext, directory: PeerDirectory, keyring: CertificateKeyring, network: TlsNetwork
@@ -52,12 +57,8 @@ class CertificateService(Collector):
     async def run(self) -> None:
         await asyncio.sleep(_FIRST_REMINDER_SECONDS)
         while True:
-            self.log_reminder(time.time())
+            log_renewal_reminder(self._admission.key_generation, time.time())
             await asyncio.sleep(SECONDS_PER_DAY)
-
-    def log_reminder(self, unix_time: float) -> None:
-        if compute_due_time(self._admission.key_generation) - unix_time < WARNING_DAYS * SECONDS_PER_DAY:
-            logger.warning("the certificate is due for `hubfleet certificates renew`; it works until then")
 
     def collect(self) -> Iterator[Metric]:
         yield GaugeMetricFamily(

@@ -1,0 +1,64 @@
+"""A member that sends an update under another's name, in the simulator."""
+
+import pytest
+
+from hubfleet.aggregation.authorship import sign_update
+from hubfleet.aggregation.collector import Submit
+from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.transfer import Offer, OfferReply
+from hubfleet.ledger.record import Batch, Update
+from hubfleet.ledger.roster import Settings
+from hubfleet.transport.channel import RefusedError
+from simulator import FleetConfig, Simulation, create_sites
+from simulator.keyring import SimulatedKeyring
+
+CONFIG = FleetConfig(
+    create_sites(3, 2, 2),
+    settings=Settings(round_period=0.0, collect_timeout=180.0),
+    training_time=30.0,
+    irregular_update_probability=0.0,
+)
+
+
+@pytest.mark.parametrize("signer", ["nobody", "forger", "victim, for another delta"])
+def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(signer):
+    with Simulation(CONFIG, 0) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        simulation.run_for(3.0)  # The plan of round 2 is out, and no peer has finished training.
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        forger, victim, relay = [host for host in simulation.hosts if host is not coordinator][:3]
+        own, forged = Update(forger.id, 1, 10, bytes(16)), Update(victim.id, 1, 10, bytes(16))
+        keyring = SimulatedKeyring(forger.id)
+        signatures = {
+            "nobody": (),
+            "forger": (sign_update(keyring, forged),),
+            "victim, for another delta": (
+                sign_update(SimulatedKeyring(victim.id), Update(victim.id, 1, 10, b"1" * 16)),
+            ),
+        }[signer]
+        single = Manifest(Batch((forged,)), {}, ((1.0, 0.0),), signatures)
+        nested = Manifest(
+            Batch((own,), (single.batch,)), {}, ((1.0, 0.0),) * 2, (sign_update(keyring, own), *signatures)
+        )
+        parts = forger.peer.parts
+        block_count, plan_id, reasons = len(parts.inbox.geometry.blocks), parts.board.plan.id, []
+
+        async def send_forgeries():
+            for target, request, response_type in (
+                (relay, Offer(single, Purpose.ORIGINAL, 0, block_count), OfferReply),
+                (relay, Offer(nested, Purpose.BATCH, 0, block_count), OfferReply),
+                (coordinator, Submit(plan_id, single), list),
+                (coordinator, Submit(plan_id, nested, is_announcement=True), list),
+            ):
+                with pytest.raises(RefusedError, match=r"is not signed by peer|has [01] signatures") as error:
+                    await parts.context.messenger.call(target.id, request, response_type)
+                reasons.append(error.value)
+
+        forger.loop.spawn_task(send_forgeries(), "forged requests")
+        simulation.run_until(lambda: len(reasons) == 4, 2, "four refusals")
+        simulation.run_until(lambda: 2 in simulation.history.views, 200, "round 2")
+        updates = simulation.history.views[2].updates
+        assert len(updates) == len(simulation.hosts) and forged.id not in {item.update_id for item in updates}
+        simulation.finish()
