@@ -152,7 +152,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         An update expires in the first round whose max_staleness excludes it, and a later increase does
         not revive it.
         """
-        epochs = self.list_epochs()
+        epochs = self.list_epochs()[self.get_version(base_round + 1) :]
         for epoch, following in zip(epochs, (*epochs[1:], None), strict=True):
             expiry_round = max(epoch.first_round, base_round + 2 + epoch.max_staleness)
             if following is None or expiry_round < following.first_round:

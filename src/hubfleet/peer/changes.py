@@ -8,6 +8,7 @@ import math
 from dataclasses import dataclass
 
 from hubfleet.consensus.messages import Pulse
+from hubfleet.consensus.paxos import Ballot
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
@@ -28,6 +29,7 @@ class _Attempt:
     waiting_for: str = "the coordinator"
     offered_round: int = -1
     """The latest round whose coordinator may have accepted the change."""
+    accepted_ballot: Ballot | None = None
     hand_over_time: float = -math.inf
     expiry_time: float = -math.inf
     is_running: bool = False
@@ -157,6 +159,8 @@ class Changes:
     ) -> bool:
         """Return whether the coordinator takes the change. Raises ChangeRefusedError without a live majority."""
         context, earlier_round = self._context, attempt.offered_round
+        if attempt.accepted_ballot == pulse.ballot:
+            return True
         if not is_probe:
             attempt.offered_round = pulse.round
         request = ProposeChange(pulse.round, attempt.signed, is_probe)
@@ -168,6 +172,7 @@ class Changes:
                 attempt.offered_round = earlier_round
             return False
         if live_count >= roster.quorum_size:
+            attempt.accepted_ballot = attempt.accepted_ballot if is_probe else pulse.ballot
             return True
         attempt.offered_round = earlier_round
         if earlier_round >= pulse.round:

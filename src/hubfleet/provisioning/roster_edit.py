@@ -89,9 +89,12 @@ class RosterEdit:
             dataclasses.replace(row, **self._site_values.get(row.site, {})) for row in self._rows.values()
         ]
         validate_rows(rows, [repr(row.name) for row in rows])
+        settings = self.settings
+        if settings.hub_count == self.roster.settings.hub_count:
+            settings = msgspec.structs.replace(settings, hub_count=None)  # A removal may leave fewer members.
         members = [
             msgspec.structs.replace(member, id=peer_id)
-            for peer_id, member in zip(self._rows, build_roster(rows, self.settings).members, strict=True)
+            for peer_id, member in zip(self._rows, build_roster(rows, settings).members, strict=True)
         ]
         self._check_addresses(members)
         return Roster(tuple(members), self.settings)
