@@ -1,6 +1,5 @@
 """Accepts this peer's updates, and derives the state of any update from the records."""
 
-import logging
 import math
 from collections.abc import Mapping
 
@@ -18,8 +17,6 @@ from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
-
-logger = logging.getLogger(__name__)
 
 MAX_PENDING_COUNT = 8
 MAX_METRIC_NAME_LENGTH = 64
@@ -50,14 +47,6 @@ class Updates:
         self._routes = routes
         self._history = history
         context.messenger.serve(FindCopies, self._serve_copies)
-        context.ledger_changed.subscribe(self._log_rejections)
-
-    def _log_rejections(self) -> None:
-        for rejection in self._context.ledger.record.body.rejections:
-            if rejection.update.peer == self._context.peer_id:
-                logger.warning(
-                    "this peer's update %s was rejected: %s", rejection.update.id, rejection.reason
-                )
 
     async def submit(
         self,

@@ -1,0 +1,49 @@
+# Faulty updates
+
+## Problem
+Release 0.1.0 refused NaN and infinity, and averaged in everything else: one box that sent 3e38 saturated the model. The
+obvious fix, a robust mean at the hubs, does not fit. A site's updates are summed before they leave it, so no hub ever
+sees a single one, and P3 forbids rejecting a valid update.
+
+## Options
+| option | why not |
+| --- | --- |
+| Clip each delta to a norm | Changes the documented formula silently, and reports no reason. |
+| A fixed limit, or one relative to the model's norm | Nothing fits both a zero-initialized model and a change of learning rate. Kept only for a fleet without any reference. |
+| The owner or the relay rejects, by the last round's median | Round 1 has no median, and a fleet-wide change of scale locks everybody out. |
+| The coordinator refuses the site's batch, and the relay sums again | A 10 Mbit/s site uploads 80 MB twice, 64 s each, in every round for as long as the box is faulty. |
+| Send all norms first, and wait for a verdict | A round trip in every round, and the first site waits for the slowest trainer. |
+
+## Choice
+The owner measures the norms in the pass that already checked for NaN, and they travel in the manifest. Only the
+coordinator rejects. A relay keeps an input out of its batch at a quarter of the coordinator's limit, and announces it
+without its data. The coordinator refuses the announcement while it is an outlier, and asks for the data if later updates
+exonerate it. A normal round has no announcement.
+
+Integer tensors have a norm of their own: a BatchNorm counter that advances by 500 would hide weights that move by 1,000
+times 0.001. The record keeps three samples of distinct peers for rounds with few updates, and the decreasing sequence
+of medians for stale ones. Both are under 300 bytes at 4,000 peers. The samples include outliers. Otherwise a change of
+scale whose updates arrive one per round would never be accepted.
+
+## Wrong guesses
+- **"200 times the median is a wide margin."** It is at round 300, where the largest of 200 honest norms was 30 times the
+  median. But a converged fleet's median keeps falling, while a box that meets a hard sample still takes a large step. In
+  one process, with the synthetic task and the real judge:
+
+  | fleet | fixed multiple | multiple follows the spread of two peers |
+  | --- | --- | --- |
+  | 5 peers, 20,000 parameters | 3 honest updates rejected in 3,000 rounds | 0 in 10,000 rounds; largest ratio 1,031 |
+  | 5 peers, 50,000 parameters | 23 in 5,000 rounds | 0 in 10,000 rounds |
+  | 20 peers, 20,000 parameters | 1 in 3,000 rounds | 0 in 4,250 rounds; largest ratio 412 |
+
+  Remembering the largest recent *norm* would also have worked here. It was not built, because a fleet whose norms halve
+  each round would then accept 1,000 times the others' norm after ten rounds. A remembered *ratio* has no scale. The price
+  is that a fleet whose honest updates reach 100 times the median accepts 1,000 times the median.
+- **"Fill a small comparison from the other updates of the round."** Five stale updates from before a change of scale then
+  outvoted one fresh update. The comparison now prefers the same and later base rounds, the record's samples included.
+
+## Wrong sums
+A mean cannot have a larger norm than its largest term. A relay checks its own sum, and the coordinator checks the final
+delta, at about 0.1 ms per million floats each. A relay that fails the check sends its inputs on one by one. The
+coordinator bisects the batches with the ordinary reduce request, and commits the intact ones. One case remains: if a
+relay's sum is wrong every time and its own check passes every time, that site's updates of that base round expire.
