@@ -1,6 +1,6 @@
 """The dashboard in headless Chromium, and the commands and routes around it."""
 
-from urllib.parse import urldefrag
+from urllib.parse import urldefrag, urlsplit
 
 import pytest
 from selenium.common import JavascriptException
@@ -9,10 +9,12 @@ from selenium.webdriver.support.select import Select
 
 from benchmarks.browser import open_browser
 from benchmarks.dashboard import serve_generated_dashboard
+from hubfleet import Client
+from hubfleet.api.monitoring.views import Overview
 from hubfleet.cluster.local_fleet import compute_site_sizes
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from tests.api.support import send_request
-from tests.launcher.support import parse_json_lines, run_command, run_fleet, wait_until
+from tests.launcher.support import parse_json_lines, run_command, run_fleet, start_command, wait_until
 from tests.monitoring.programs import find_program
 
 MARKUP = '<img src=x onerror="window.injected=1">&amp;'
@@ -110,6 +112,17 @@ def test_link_opens_only_the_dashboard(browser):
         browser.get(f"{page_url}#{fragment}")
         wait_for_text(browser, "#viewpoint", "peer0")
         assert list_texts(browser, "#curve") == ["No update has reported a metric yet."]
+
+
+def test_cluster_up_prints_a_working_link():
+    with start_command("cluster", "up", "--peers", 3, "--parameters", 2000, "--round-period", 1) as launcher:
+        lines = iter(launcher.stdout.readline, "")
+        link = urlsplit(next(line for line in lines if line.startswith("Dashboard: ")).split()[1])
+        next(line for line in lines if line.startswith("round 1 "))
+        client = Client(link.netloc, link.fragment.removeprefix("token="))
+        assert client._get_json("/v1/overview", Overview).rounds[0].round == 1
+        launcher.terminate()
+        launcher.communicate()
 
 
 def test_4000_peers_with_markup_in_every_name(browser):

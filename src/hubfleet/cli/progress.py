@@ -9,9 +9,11 @@ from collections import deque
 from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 
+from hubfleet.api.monitoring.access import build_dashboard_url
 from hubfleet.cli.common import escape_text, format_metrics, print_json, print_table
 from hubfleet.cluster.local_fleet import LocalFleet
 from hubfleet.peer.views import RoundView
+from hubfleet.provisioning.peer_directory import PeerDirectory
 
 _MAX_LISTED_HUBS = 4
 _MAX_DURATION_SAMPLES = 10_000
@@ -74,6 +76,9 @@ class TextReporter(JsonReporter):
             f"{verb} {options.peers} peers in {options.sites} sites "
             f"with the {options.trainer} trainer in {fleet.directory}"
         )
+        directory = PeerDirectory(next(iter(fleet.peer_directories.values())))
+        url = build_dashboard_url(directory.config.api_address, directory.read_token())
+        self._console.print(f"Dashboard: {url}")
 
     def start(self) -> None:
         """Start the live status. It has a thread, so the peers must be forked before this call."""

@@ -74,7 +74,7 @@ class CensusExchange:
 
     async def _serve_census(self, sender: int, request: GetCensus, payload: Buffer) -> Reply:
         # While two ballots compete, the parents can form a cycle, which only this timeout ends.
-        async with asyncio.timeout(self._context.heartbeat_interval):
+        async with asyncio.timeout(self._context.settings.request_timeout):
             return (await self._refresh_census(), get_time() - self._census_time), b""
 
     async def _refresh_census(self) -> Census:
