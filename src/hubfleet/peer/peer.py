@@ -308,9 +308,12 @@ class Peer:
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on: above after_round, once no own update is unsettled."""
         while True:
-            # An update is settled before that round's model is on disk. Training on the model held until then
-            # would make the next update late too, and every one after it.
-            base_round = await self.wait_for_round(max(after_round + 1, self._context.ledger.round))
+            await self._changed.wait_until(lambda: not self.parts.courier.list_own())
+            # The ledger settles an update before that round is held. After an update that was one round late,
+            # training on the held round would make every later update late too. A site that is later still
+            # is limited by its uplink, which should not idle during the download.
+            is_one_round_late = self._context.ledger.round == after_round + 2
+            base_round = await self.wait_for_round(after_round + (2 if is_one_round_late else 1))
             if not self.parts.courier.list_own() and self._context.ledger.settled.is_open(
                 (self._context.peer_id, base_round)
             ):
