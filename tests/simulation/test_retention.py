@@ -68,3 +68,22 @@ def test_low_disks_give_their_copies_to_others_and_five_remain(low_count):
         )
         assert min(copy_counts) >= 5
         simulation.finish()
+
+
+@pytest.mark.parametrize("is_confirmed_meanwhile", [False, True])
+def test_copy_that_was_confirmed_during_its_release_is_not_deleted(is_confirmed_meanwhile):
+    with Simulation(create_config(*[1] * 9)) as simulation:
+        start_fleet(simulation, 6)
+        host, other = simulation.list_round_holders(1)[:2]
+        copies = host.peer.parts.archive._copies
+
+        async def collect_confirmations():
+            if is_confirmed_meanwhile:
+                assert await copies.keep_round(1, other.id, must_verify=True)
+            return [1]
+
+        async def release_round(peer):
+            await copies.release_rounds([1], collect_confirmations)
+            return peer.parts.store.is_archived(1)
+
+        assert simulation.call_peer(host, release_round) == is_confirmed_meanwhile

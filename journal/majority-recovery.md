@@ -1,0 +1,51 @@
+# Recovery from a lost majority
+
+## Problem
+
+A fence ends only with a commit, so a fleet with fewer than a quorum of intact stores stopped for good. In a fleet of 3, one wiped
+disk was enough. The only way on was `export` and a new `init`, which lost the round numbers, the update states and the pending updates.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| option | why not |
+| --- | --- |
+| A new fleet id and CA, with a genesis at round H + 1 | It isolates the old side perfectly, but every survivor needs new credentials: up to 1,999 copies to boxes, during an outage. |
+| Offline: stop each survivor, collect a report, sign one file, apply it to each | Stopping gives the freeze for free, but takes two visits to every box, and a forgotten box is silently left out. |
+| A signed smaller quorum for one round, then ordinary Paxos | Phase 1 would find the voted value by itself. But every rule that reads the roster would need a second roster, and fenced survivors still could not vote. |
+| One signed record, adopted without votes, in a single step | A survivor that misses the step is in the new roster, yet free to follow a returning majority. It then reports other hashes for the same rounds. |
+| **Online, in two steps: freeze, then one signed record** | Chosen. One command through one peer, and the ordinary catch-up spreads the result. |
+
+## Decisions inside it
+
+- **The freeze is a fence plus a lineage id**, stored in the state file. The guard is in `PeerContext.adopt`, which every path to a new
+  ledger goes through. The first idea was a counter. With it, two attempts that are interrupted and reach different survivors
+  get the same number, and a peer frozen by both would accept either. So the id is random, and a new freeze replaces the last.
+- **The voted record with the highest ballot is kept**, as phase 1 would. It may have been announced, and if it was not, committing it
+  is harmless. A test commits a round on the 4 lost peers only, and finds its hash after the recovery.
+- **Fences end with the recovery.** A forgotten vote belongs to the old lineage, in which no member will act again. A fence that arises after
+  the freeze stays, since the store may be a restored copy of the frozen one.
+- **The old side halts.** Locking it out protects the survivors, but its trainers would go on with a forked model and no error. The
+  lock-out message therefore carries the signed recovery. A majority that reaches no member cannot be stopped by any protocol.
+- **A lost latest model does not roll the ledger back.** Survivors may have reported that round, so it stays, and the recovery's record
+  names the newest surviving model.
+- **Round numbers are not skipped** to avoid reusing those of abandoned rounds: the survivors cannot know how many there are.
+- **There is no command to cancel a freeze.** It would be safe only if no unreachable peer had installed the recovery.
+
+## What went wrong
+
+- `is_history_complete` was computed from the survey after the freeze, in which every survivor is fenced, so it was always false. The
+  3-peer test found it. It now uses the survey before the freeze.
+- A frozen peer one round behind would have been offered the next commit of the old lineage, and refused it for ever. Found by reading:
+  catch-up now sends a snapshot across a recovery.
+
+## Checks
+
+`tests/simulation/test_recovery.py` loses the majority at a random instant, mostly with votes in flight. It wipes a survivor, interrupts
+the operator, cuts the power of two survivors just after the installation, and lets the old side return. 200 seeds passed
+(`HUBFLEET_RECOVERY_SEED_COUNT=200`). These runs use their own assertions, since the checkers of P1 and P2 forbid what a recovery does.
+The freeze is not in the model under `spec/`.
+
+At 1,000 simulated peers, half of them silent, both surveys took 20.8 s together, and all survivors had the recovered ledger 0.2 s later. The
+time is all timeouts: 2 surveys, of 2 groups of 256, at 5 s. By the same count, 4,000 peers would need about 80 s, which was not run.
