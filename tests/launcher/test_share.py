@@ -1,11 +1,13 @@
-"""`hubfleet cluster start` with an inventory, on two loopback addresses."""
+"""`hubfleet cluster start` with an inventory, on two loopback addresses, and when it replaces `cluster up`."""
 
 import shutil
 
 import pytest
 
 from hubfleet import Client
+from hubfleet.cluster.local_fleet import open_local_fleet
 from hubfleet.cluster.ports import reserve_ports
+from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
 from hubfleet.provisioning.fleet import create_fleet
 from hubfleet.provisioning.inventory import read_inventory
@@ -56,3 +58,13 @@ def test_wrong_selection_is_named(command, tmp_path):
     assert_error_line(run_command(*command, "--host", "127.0.0.3"), "127.0.0.1, 127.0.0.2")
     shutil.rmtree(tmp_path / "fleet" / "peers" / "b")
     assert_error_line(run_command(*command, "--host", "127.0.0.1"), "b/peer.toml does not exist")
+
+
+def test_local_fleet_reopens_beside_retired_directories_but_not_with_added_members(tmp_path):
+    with open_local_fleet(tmp_path, {"peers": 3, "parameters": 2000}):
+        (tmp_path / "peers" / ".retired").mkdir()
+    with open_local_fleet(tmp_path, {}) as fleet:
+        assert fleet.is_resumed
+    (tmp_path / "peers" / "added").mkdir()
+    with pytest.raises(ConfigurationError, match="cluster start"), open_local_fleet(tmp_path, {}):
+        pass

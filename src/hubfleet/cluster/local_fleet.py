@@ -134,10 +134,12 @@ def _reopen_fleet(directory: Path, given_options: Mapping[str, Any], resources: 
                 f"{name} = {getattr(options, name)}; omit the option, or use a new --directory"
             )
     validate_trainer_spec(options.trainer)
-    peer_directories = [PeerDirectory(path) for path in sorted((directory / "peers").iterdir())]
+    # The members commands keep retired and pending peer directories under names that start with a dot.
+    peer_directories = [PeerDirectory(path) for path in sorted((directory / "peers").glob("[!.]*"))]
     if len(peer_directories) != options.peers:
         raise ConfigurationError(
-            f"{directory / 'peers'} has {len(peer_directories)} peer directories, expected {options.peers}"
+            f"{directory / 'peers'} has {len(peer_directories)} peer directories, expected {options.peers}; "
+            "start a fleet whose members have changed with `hubfleet cluster start`"
         )
     check_resources(options.peers, len(peer_directories[0].read_initial_model()), None)
     ports = [
