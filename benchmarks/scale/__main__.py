@@ -22,6 +22,7 @@ def run_fleet(
     output: Annotated[Path, typer.Argument(help="The result file. The timeline goes beside it, as .log.")],
     sites: Annotated[Path, typer.Option(exists=True, dir_okay=False)] = Path(DEFAULTS.sites_file),
     peers: Annotated[int | None, typer.Option(min=10, help="Repeat or cut off the sites to this.")] = None,
+    max_site_size: Annotated[int | None, typer.Option(min=1, help="Keep this many peers per site.")] = None,
     rounds: Annotated[
         int, typer.Option(min=HEALED_ROUND_COUNT, help="Measured rounds. One warm-up round precedes them.")
     ] = DEFAULTS.round_count,
@@ -45,6 +46,7 @@ def run_fleet(
     parameters = Parameters(
         sites_file=str(sites),
         peer_count=peers,
+        max_site_size=max_site_size,
         round_count=rounds,
         seed=seed,
         model_bytes=model_bytes,

@@ -11,6 +11,8 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     sites_file: str = "benchmarks/fleets/sites-4000.csv"
     peer_count: int | None = None
     """The sites of sites_file are repeated, or cut off, to reach it."""
+    max_site_size: int | None = None
+    """Removes the further peers of each site. The hub count stays that of the whole fleet."""
     round_count: int = 36
     seed: int = 1
     model_bytes: float = 80e6

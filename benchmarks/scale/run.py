@@ -6,6 +6,7 @@ import math
 import resource
 import time
 from collections import defaultdict
+from dataclasses import replace
 from pathlib import Path
 from typing import TextIO
 
@@ -48,10 +49,18 @@ def read_sites(path: str, peer_count: int | None) -> tuple[Site, ...]:
 
 def build_config(parameters: Parameters) -> FleetConfig:
     sites = read_sites(parameters.sites_file, parameters.peer_count)
+    hub_count = None
+    if max_size := parameters.max_site_size:
+        hub_count = FleetConfig(sites, Settings()).create_roster().hub_count
+        sites = tuple(replace(site, peer_count=min(site.peer_count, max_size)) for site in sites)
     peer_count = sum(site.peer_count for site in sites)
     return FleetConfig(
         sites,
-        Settings(round_period=parameters.round_period, heartbeat_interval=parameters.heartbeat_interval),
+        Settings(
+            hub_count=hub_count,
+            round_period=parameters.round_period,
+            heartbeat_interval=parameters.heartbeat_interval,
+        ),
         training_time=parameters.training_time,
         irregular_update_probability=0.0,
         coordinates_per_peer=math.ceil(MIN_COORDINATE_COUNT / peer_count),
