@@ -35,7 +35,8 @@ back to a revoked key.
 
 Open connections keep the certificate that they began with. The revoking commit would close all of them at one moment, so
 each member closes its own over two heartbeats after installing. With rounds of about a second this still disturbs the roll
-call: in 2 of the first 3 renewals of 60 peers, one round had 37 updates in place of 60. No round was empty. Swapping links
+call: in 2 of the first 3 renewals of 60 peers, one round had 37 updates in place of 60. No round was empty, and
+in 3 later renewals, which took 5 to 7 s in place of 15 to 40 s, every round had 60. Swapping links
 one at a time, each after its replacement is up, should avoid that, and was not built.
 
 ## Who wrote an update
@@ -57,6 +58,8 @@ Detours are rare, so both ends simply sign the request, the reply and the digest
   80 MB model it was 84. The limit of 5,000 for each pair leaves room for faster machines.
 - A limit on all handshakes of one address would hit a site behind NAT, and 1,000 peers on loopback. Only failed ones count.
 - The old connection limit could be filled by 2,048 silent sockets of a stranger. Now such handshakes make room.
+- A locked-out box keeps dialling: 7 refused connections a second in all, in a fleet of 6. They are not counted as failed
+  handshakes, since that would throttle the members behind the same address.
 - The API delays before it refuses. A client that polls in a loop has one request in flight, and so never sees a 429.
 - A connection that never sent a frame had no channel, so neither a removal nor the idle timeout closed it. The network now
   reports it when it is accepted.
