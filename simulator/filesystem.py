@@ -12,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 
-from hubfleet.storage.spare_files import SCRATCH_DIRECTORY
+from hubfleet.storage.spare_files import SPARE_PREFIX
 
 TORN_BLOCK_BYTES = 64
 """Far below a real sector, so that the small files of a simulation tear too."""
@@ -122,11 +122,11 @@ class FileSystem:
     def rename(self, source: str, target: str) -> None:
         inode = self.get_file(source)
         if source != target:
-            if get_parent(target) == SCRATCH_DIRECTORY:
+            if f"/{SPARE_PREFIX}" in target:
                 inode.is_corrupt = False  # Its content no longer matters, so it excuses no later fence.
             self._link(target, inode, source)
             del self._directories[get_parent(source)][source]
-            if get_parent(target) == SCRATCH_DIRECTORY:  # The file is retired, to be overwritten.
+            if f"/{SPARE_PREFIX}" in target:  # The file is retired, to be overwritten.
                 self.on_remove(source)
 
     def remove(self, path: str) -> None:

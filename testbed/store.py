@@ -41,7 +41,7 @@ class Store:
         return any(self.path.glob(f"*/{round_number:010d}-*.safetensors"))
 
     def list_update_ids(self) -> list[str]:
-        return [path.name for path in (self.path / "updates").glob("*")]
+        return [path.name for path in (self.path / "updates").glob("*") if path.suffix != ".tmp"]
 
     def wipe(self) -> None:
         if self.path.exists():

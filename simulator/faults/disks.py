@@ -78,7 +78,7 @@ def flip_bit(context: FaultContext) -> Steps:
     host = context.select_targets()[0]
     directories: dict[str, list[str]] = {}
     for path, inode in host.disk.files.get_files().items():
-        if inode.data and not inode.is_corrupt:
+        if inode.data and not inode.is_corrupt and not path.endswith(".tmp"):
             directories.setdefault(path.rpartition("/")[0], []).append(path)
     if directories and can_destroy_disk(context.fleet, host):
         host.flip_bit(context.rng.choice(context.rng.choice(list(directories.values()))))

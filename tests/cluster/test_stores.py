@@ -177,7 +177,7 @@ def test_full_disk_acknowledges_nothing_and_recovers(
     base_round = run_rounds_with_all_voting(workload, 2)
 
     for _ in range(10):  # The peer frees space when it deletes the updates of the last round.
-        for spare_path in data_path.glob("scratch/*-*"):  # It could overwrite these without new blocks.
+        for spare_path in data_path.glob("*/spare-*"):  # It could overwrite these without new blocks.
             os.truncate(spare_path, 0)
         fill_disk(data_path / "filler")
         time.sleep(0.1)

@@ -134,3 +134,13 @@ def test_close_waits_for_cancelled_work(disk):
     assert disk.list_directory(".") == ["late"]
     with pytest.raises(OSError, match="closed"):
         asyncio.run(disk.run(int))
+
+
+def test_file_is_shared_while_it_is_open_or_linked(disk, tmp_path):
+    disk.create("a")
+    assert not disk.is_shared("a")
+    with (tmp_path / "data" / "a").open("rb"):
+        assert disk.is_shared("a")
+    assert not disk.is_shared("a")
+    disk.export_file("a", "b")
+    assert disk.is_shared("a")

@@ -17,12 +17,13 @@ from hubfleet.context import PeerContext
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
-from hubfleet.storage.durable import CorruptionError, is_damage, seal_value, unseal_value
-from hubfleet.storage.spare_files import SCRATCH_DIRECTORY, SpareFiles
+from hubfleet.storage.durable import TEMPORARY_SUFFIX, CorruptionError, is_damage, seal_value, unseal_value
+from hubfleet.storage.spare_files import SpareFiles
 
 logger = logging.getLogger(__name__)
 
 ORIGINAL_DIRECTORY = "updates"
+SCRATCH_DIRECTORY = "scratch"
 SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
 SWEEP_HEARTBEATS = 10
 
@@ -64,7 +65,9 @@ class Inbox:
         self.layout = layout
         self._report_error = report_error
         self._file_count = 0
-        self._spare_files = SpareFiles(context.disk, "update", SPARE_FILE_COUNT, syncs_removal=False)
+        self._spare_files = SpareFiles(
+            context.disk, ORIGINAL_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False
+        )
 
     def list_complete(self, *purposes: Purpose) -> list[Entry]:
         return [entry for entry in self.entries.values() if entry.is_complete and entry.purpose in purposes]
@@ -98,8 +101,9 @@ class Inbox:
         def prepare_directories() -> list[str]:
             for directory in (ORIGINAL_DIRECTORY, SCRATCH_DIRECTORY):
                 disk.make_directory(directory)
-            for name in disk.list_directory(SCRATCH_DIRECTORY):
-                disk.remove(f"{SCRATCH_DIRECTORY}/{name}")
+                for name in disk.list_directory(directory):
+                    if directory == SCRATCH_DIRECTORY or name.endswith(TEMPORARY_SUFFIX):
+                        disk.remove(f"{directory}/{name}")
             disk.sync_directory(ORIGINAL_DIRECTORY)
             disk.sync_directory(".")
             return disk.list_directory(ORIGINAL_DIRECTORY)
@@ -139,7 +143,8 @@ class Inbox:
         entry = self.entries.get((manifest.id, purpose, blocks))
         if entry is None:
             self._file_count += 1
-            entry = Entry(manifest, purpose, blocks, f"{SCRATCH_DIRECTORY}/{self._file_count}")
+            directory = ORIGINAL_DIRECTORY if purpose == Purpose.ORIGINAL else SCRATCH_DIRECTORY
+            entry = Entry(manifest, purpose, blocks, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}")
             self.entries[entry.key] = entry
         entry.used_time = get_time()
         return entry
@@ -265,7 +270,7 @@ class Inbox:
         paths = [
             entry.path
             for entry in entries
-            if entry.path.startswith(SCRATCH_DIRECTORY) or not self.is_open(entry.manifest)
+            if entry.path.endswith(TEMPORARY_SUFFIX) or not self.is_open(entry.manifest)
         ]
 
         def remove_files() -> None:

@@ -20,7 +20,6 @@ from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
     is_damage,
-    publish_file,
     replace_file,
     seal_value,
     unseal_value,
@@ -53,7 +52,7 @@ class RoundStore:
         self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
         self.report_error: Callable[[OSError], None] = lambda error: None
         self._disk = disk
-        self._spare_files = SpareFiles(disk, "model", max_count=1)
+        self._spare_files = SpareFiles(disk, RECENT_DIRECTORY, max_count=1)
         self._records: set[int] = set()
         self._models: dict[int, list[bytes]] = {}
         self._damaged_models: dict[int, list[bytes]] = {}  # Files that leave the disk with their round.
@@ -235,17 +234,13 @@ class RoundStore:
             return
         path = f"{RECENT_DIRECTORY}/{_name_model(round_number, sha256)}"
 
+        def create_file(temporary_path: str) -> None:
+            self._spare_files.create(temporary_path)
+            if self._disk.read(temporary_path, len(model), 1):  # Only a damaged spare is longer.
+                self._disk.create(temporary_path)
+
         def write_file() -> None:
-            temporary_path = path + TEMPORARY_SUFFIX
-            try:
-                self._spare_files.create(temporary_path)
-                if self._disk.read(temporary_path, len(model), 1):  # Only a damaged spare is longer.
-                    self._disk.create(temporary_path)
-                self._disk.write(temporary_path, 0, [model])
-                publish_file(self._disk, temporary_path, path)
-            except OSError:
-                self._disk.remove(temporary_path)
-                raise
+            replace_file(self._disk, path, lambda _: [model], create_file)
 
         def add_to_index() -> None:
             if not self.has_model(round_number, sha256):
@@ -308,7 +303,8 @@ class RoundStore:
 
         def remove_files() -> None:
             for directory, name in itertools.product(directories, names):
-                remove = self._disk.remove if name.endswith(".record") else self._spare_files.remove
+                is_reusable = directory == RECENT_DIRECTORY and not name.endswith(".record")
+                remove = self._spare_files.remove if is_reusable else self._disk.remove
                 remove(f"{directory}/{name}")
 
         await self._write(self._model_lock, remove_files, lambda: None)

@@ -47,22 +47,23 @@ def unseal_value(data: bytes, value_type: type[ValueT]) -> ValueT:
         raise CorruptionError(str(error)) from error
 
 
-def publish_file(disk: Disk, temporary_path: str, path: str) -> None:
-    """Give a written file its final name. Content and name are durable on return."""
-    disk.sync_file(temporary_path)
-    disk.rename(temporary_path, path)
-    disk.sync_directory(posixpath.dirname(path) or ".")
-
-
-def replace_file(disk: Disk, path: str, build_content: Callable[[str], Sequence[Buffer]]) -> None:
+def replace_file(
+    disk: Disk,
+    path: str,
+    build_content: Callable[[str], Sequence[Buffer]],
+    create_file: Callable[[str], object] | None = None,
+) -> None:
     """Replace path atomically and durably. build_content receives the identity of the new file.
 
-    The caller must not run two replacements of one path at the same time.
+    create_file replaces disk.create. The caller must not run two replacements of one path at the same time.
     """
     temporary_path = path + TEMPORARY_SUFFIX
     try:
-        disk.write(temporary_path, 0, build_content(disk.create(temporary_path)))
-        publish_file(disk, temporary_path, path)
+        (create_file or disk.create)(temporary_path)
+        disk.write(temporary_path, 0, build_content(disk.get_identity(temporary_path)))
+        disk.sync_file(temporary_path)
+        disk.rename(temporary_path, path)
+        disk.sync_directory(posixpath.dirname(path) or ".")
     except OSError:
         disk.remove(temporary_path)
         raise

@@ -96,7 +96,7 @@ class LocalDisk:
 
     def sync_file(self, path: str) -> None:
         with self._open_file(path, os.O_RDONLY) as descriptor:
-            os.fsync(descriptor)
+            os.fdatasync(descriptor)  # Covers the size and the blocks, and omits only timestamps.
 
     def sync_directory(self, path: str) -> None:
         with self._open_file(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
