@@ -54,11 +54,12 @@ class Pacer:
         if error is None:
             self._bytes_per_second = max(MIN_BYTES_PER_SECOND, self._in_flight_bytes / delay)
             known, rate = self.saturated_bytes_per_second, self._in_flight_bytes / delay
-            if delay > TARGET_DELAY / 2:
-                self.saturated_bytes_per_second = rate if known == math.inf else 0.9 * known + 0.1 * rate
-            else:
+            if delay <= TARGET_DELAY / 2:
                 is_unlimited = self.window_bytes >= MAX_WINDOW_BYTES
                 self.saturated_bytes_per_second = math.inf if is_unlimited else max(known, rate)
+            elif self._in_flight_count > 1:
+                # A lone request measures its receiver, such as a new hub to which every site sends at once.
+                self.saturated_bytes_per_second = rate if known == math.inf else 0.9 * known + 0.1 * rate
             change = size * (TARGET_DELAY - delay) / max(TARGET_DELAY, delay)
             self.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, self.window_bytes + change))
         elif isinstance(error, TimeoutError):

@@ -87,3 +87,11 @@ def test_reservations_are_granted_in_order_and_cancellation_releases_them():
 
     asyncio.run(run_script())
     assert pacer.get_extra_timeout() == 0
+
+
+def test_slow_receiver_of_a_lone_request_does_not_count_as_a_slow_uplink(clock):
+    pacer = Pacer()
+    start_time = pacer.start(100_000)
+    clock.now += 1.0
+    pacer.finish(100_000, start_time, None)
+    assert pacer.saturated_bytes_per_second == math.inf
