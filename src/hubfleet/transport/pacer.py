@@ -17,6 +17,9 @@ MAX_WINDOW_BYTES = 8 * 2**20
 MAX_PIECE_BYTES = 2**20
 MIN_BYTES_PER_SECOND = 16_000
 INITIAL_BYTES_PER_SECOND = 2e6
+PEAK_SHARE = 0.25
+"""A rate below this share of the recent peak is taken for congestion at the receivers, not on the own link."""
+PEAK_HALF_LIFE_WINDOWS = 4
 
 
 class Pacer:
@@ -25,6 +28,9 @@ class Pacer:
         self._bytes_per_second = INITIAL_BYTES_PER_SECOND
         self.saturated_bytes_per_second = math.inf
         """The smoothed rate of the requests that met a queue. Infinite until one does."""
+        self._peak_bytes_per_second = 0.0
+        self._interval_start_time = -math.inf
+        self._interval_bytes = 0
         self._in_flight_bytes = 0
         self._in_flight_count = 0
         self._queue: deque[object] = deque()
@@ -53,7 +59,9 @@ class Pacer:
         delay = max(get_time() - start_time, 1e-3)
         if error is None:
             self._bytes_per_second = max(MIN_BYTES_PER_SECOND, self._in_flight_bytes / delay)
-            known, rate = self.saturated_bytes_per_second, self._in_flight_bytes / delay
+            self._track_peak(size)
+            known = self.saturated_bytes_per_second
+            rate = max(self._in_flight_bytes / delay, PEAK_SHARE * self._peak_bytes_per_second)
             if delay <= TARGET_DELAY / 2:
                 is_unlimited = self.window_bytes >= MAX_WINDOW_BYTES
                 self.saturated_bytes_per_second = math.inf if is_unlimited else max(known, rate)
@@ -67,6 +75,14 @@ class Pacer:
         self._in_flight_bytes -= size
         self._in_flight_count -= 1
         self._changed.notify()
+
+    def _track_peak(self, size: int) -> None:
+        """The peak is throughput over intervals of TARGET_DELAY. It decays with bytes sent, not with idle time."""
+        self._peak_bytes_per_second *= 0.5 ** (size / (PEAK_HALF_LIFE_WINDOWS * MAX_WINDOW_BYTES))
+        self._interval_bytes += size
+        if (seconds := get_time() - self._interval_start_time) >= TARGET_DELAY:
+            self._peak_bytes_per_second = max(self._peak_bytes_per_second, self._interval_bytes / seconds)
+            self._interval_start_time, self._interval_bytes = get_time(), 0
 
     @asynccontextmanager
     async def reserve(self, size: int) -> AsyncIterator[None]:

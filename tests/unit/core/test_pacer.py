@@ -95,3 +95,12 @@ def test_slow_receiver_of_a_lone_request_does_not_count_as_a_slow_uplink(clock):
     clock.now += 1.0
     pacer.finish(100_000, start_time, None)
     assert pacer.saturated_bytes_per_second == math.inf
+
+
+def test_fast_uplink_is_measured_as_slow_only_after_many_slow_bytes(clock):
+    pacer = Pacer()
+    saturate_link(pacer, clock, 6e7)
+    saturate_link(pacer, clock, 5e5, piece_count=100)
+    assert pacer.saturated_bytes_per_second > 5e6
+    saturate_link(pacer, clock, 5e5, piece_count=4000)
+    assert pacer.saturated_bytes_per_second == pytest.approx(5e5, rel=0.2)
