@@ -2,6 +2,7 @@
 
 import dataclasses
 import gc
+import logging
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
@@ -110,6 +111,7 @@ class LargeSimulation(Simulation):
         """By checker. A condition that lasts is counted at each sample."""
         self.violations: list[str] = []
         """The first ones of each checker."""
+        self._log_level = logging.INFO
         self._piece_factor = piece_factor
         self._collection_count = 0
 
@@ -133,6 +135,7 @@ class LargeSimulation(Simulation):
 
     def record_violation(self, violation: Violation) -> None:
         self.violation_counts[violation.checker] += 1
+        self.monitor.progress.longest_gap = 0.0  # Otherwise one long gap would be reported for ever.
         if self.violation_counts[violation.checker] <= MAX_KEPT_VIOLATION_COUNT:
             self.violations.append(str(violation)[:MAX_VIOLATION_CHARACTERS])
             self.write_line("checker", self.violations[-1])

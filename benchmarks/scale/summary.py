@@ -63,7 +63,8 @@ def summarize_results(results: Sequence[RunResult]) -> dict[str, Any]:
             item.max_handled_messages_per_second for item in rounds
         ),
         "busiest_peer_wan_gb_per_round": _describe(item.max_wan_bytes / GIGABYTE for item in rounds),
-        **_summarize_costs(results, seconds),
+        # Round 2 commits early, so the time of a short run would overstate the rounds per day.
+        **_summarize_costs(results, max(seconds, len(rounds) * results[0].parameters.round_period)),
         "message_types_per_peer_per_round": _summarize_message_types(results, len(rounds)),
     }
 
