@@ -7,13 +7,14 @@ from functools import partial
 import msgspec
 import pytest
 
+from hubfleet.context import PeerContext
 from hubfleet.distribution import ledger_transfer
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.transport.channel import RefusedError
-from simulator import FleetConfig, Simulation, Violation, create_sites, store
+from simulator import FleetConfig, Host, Simulation, Violation, create_sites, store
 
 SETTINGS = Settings(round_period=0.0, collect_timeout=15.0)
 PERIODIC = Settings(round_period=60.0, collect_timeout=15.0)
@@ -116,6 +117,17 @@ def test_update_of_a_dead_peer_is_included_after_its_removal():
     assert checker.included_rounds[update_id] > round_number
 
 
+@pytest.mark.parametrize("stop", [Host.kill, Host.lose_power])
+def test_box_that_has_just_died_is_replaced_without_waiting_for_it(stop):
+    """The last roll call lists it, so the request to hand over takes a detour, which another peer refuses."""
+    with run_fleet(4, 3, spares=(0,), settings=PERIODIC) as simulation:
+        via, dead, *_ = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))
+        stop(dead)
+        start_time = simulation.now
+        commit_change(simulation, via, removed=[dead], added_count=1)
+        assert simulation.now - start_time < 25
+
+
 def test_whole_roster_turns_over_while_a_peer_is_off_and_a_bundle_is_unused(monkeypatch):
     """Neither knows a live member when it starts. The log reaches them in several pages."""
     monkeypatch.setattr(ledger_transfer, "MAX_PAGE_BYTES", 200)
@@ -152,6 +164,19 @@ def test_peer_with_a_new_address_keeps_contributing():
         assert simulation.call_peer(via, lambda peer: peer.parts.context.messenger.open_channel(target.id))
         view = simulation.history.views[simulation.history.latest_round]
         assert target.name in {update.peer for update in view.updates}
+
+
+def test_peer_that_knows_no_current_address_is_found_in_time():
+    """The fleet is large enough that no other peer needs a link to it."""
+    with run_fleet(*[6] * 5, settings=PERIODIC, is_audited=False) as simulation:
+        sleeper, *others = simulation.hosts
+        sleeper.lose_power()
+        for group in (others[:10], others[10:20], others[20:]):
+            moved = [msgspec.structs.replace(host.member, address=f"{host}.invalid:1") for host in group]
+            commit_change(simulation, others[0], updated=moved)
+        simulation.run_for(30.0)
+        sleeper.start()
+        assert simulation.wait_for_round(simulation.history.latest_round, [sleeper]) < 20
 
 
 @pytest.mark.parametrize(("first", "second", "expected_state"), [(1, 20, "committed"), (20, 1, "rejected")])
@@ -300,6 +325,15 @@ def test_wiped_peer_polls_again_when_it_learns_of_a_newer_roster():
         simulation.run_until(lambda: state.fence is None or state.fence.roster_version, 60, "a second poll")
         assert state.fence and state.fence.highest_round >= wiped.erased_round
         retire_hosts(leaving)
+
+
+def test_checker_catches_a_change_that_the_operator_did_not_sign(monkeypatch):
+    monkeypatch.setattr(PeerContext, "verify_change", lambda self, change: None)
+    with pytest.raises(Violation, match="S1"), run_fleet(3, 2) as simulation:
+        via = simulation.hosts[0]
+        data = msgspec.msgpack.encode(Change(0, via.ledger.roster.digest, 99, removed=(4,)))
+        simulation.operator.submit(via, SignedChange(data, b""))
+        run_rounds(simulation, 3)
 
 
 def test_damaged_log_of_changes_fences_the_peer():

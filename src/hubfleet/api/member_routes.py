@@ -42,7 +42,7 @@ class MemberRoutes:
                 member.uplink_mbit,
                 member.downlink_mbit,
                 member.batch_bits,
-                has_bit(present, member.id),
+                has_bit(present, member.id) if ledger.round else None,
             )
             for member in roster.members
         ]

@@ -20,6 +20,8 @@ from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow
 
+PRESENCE_LABELS = {True: "yes", False: "no", None: None}
+
 NameArgument: TypeAlias = Annotated[str | None, typer.Argument(metavar="[NAME]", show_default=False)]
 InventoryOption: TypeAlias = Annotated[
     Path | None, typer.Option(metavar="CSV", help="Many peers at once, in the format of `init`.")
@@ -81,13 +83,13 @@ def list_members(
         return
     header = "NAME", "SITE", "ADDRESS", "UP_MBIT", "DOWN_MBIT", "PRESENT"
     rows = [
-        (item.name, item.site, item.address, item.uplink_mbit, item.downlink_mbit, "yes" if item.is_present else "no")
+        (item.name, item.site, item.address, item.uplink_mbit, item.downlink_mbit, PRESENCE_LABELS[item.is_present])
         for item in members
     ]  # fmt: skip
     print_table([header, *rows])
     print(
         f"Roster version {view.roster_version} at round {view.round}: {len(view.members)} members, "
-        f"{sum(member.is_present for member in view.members)} present, quorum {view.quorum_size}."
+        f"quorum {view.quorum_size}."
     )
     settings = msgspec.structs.asdict(view.settings).items()
     print(
@@ -294,7 +296,7 @@ class _Operation:
         model_size = self.ledger.record.body.model.size
         known_warnings = set(iterate_warnings(roster, model_size))
         for warning in iterate_warnings(edit.build_roster(), model_size):
-            if warning not in known_warnings:
+            if warning not in known_warnings and (edit.added or updated or edit.get_changed_settings()):
                 print(f"Warning: {warning}.", file=sys.stderr)
         if self.is_json:
             paths = list(map(str, directories))

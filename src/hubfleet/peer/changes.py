@@ -21,6 +21,7 @@ from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
 
 RETRY_HEARTBEATS = 0.5
+HAND_OVER_STEP = "the leaving peers to hand over their saved rounds"
 
 
 @dataclass
@@ -143,9 +144,10 @@ class Changes:
         if leaving and not skips_hand_over and not is_handed_over:
             if not await self._call_coordinator(pulse, roster, attempt, is_probe=True):
                 return
-            attempt.waiting_for = "the leaving peers to hand over their saved rounds"
+            if not attempt.waiting_for.startswith(HAND_OVER_STEP):
+                attempt.waiting_for = HAND_OVER_STEP
             if round_count := await self._hand_over.request(attempt.signed, leaving):
-                attempt.waiting_for += f": {round_count} left"
+                attempt.waiting_for = f"{HAND_OVER_STEP}: {round_count} left"
                 return
             attempt.hand_over_time = get_time()
         if await self._call_coordinator(pulse, roster, attempt, is_probe=False):

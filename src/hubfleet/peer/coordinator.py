@@ -127,7 +127,7 @@ class Coordinator:
         )
         live_count = staging.get_live(get_time()).bit_count()
         if live_count < roster.quorum_size:
-            if not (self._hub_plan.is_roll_call_over() and self._has_quorum()):
+            if not self._has_all_promises():
                 raise RefusedError("the roll call is not over")
         elif self._staging and self._staging.change != request.change:
             raise RefusedError("another change is being committed")
@@ -139,6 +139,13 @@ class Coordinator:
             self._pulse_time = -math.inf  # The next pulse tells the relays of the earlier deadline.
             self._changed.notify()
         return live_count
+
+    def _has_all_promises(self) -> bool:
+        """Return whether a peer without a promise can be taken as down. A promise waits for an fsync."""
+        now, ledger = get_time(), self._ledger
+        missing = (ledger.record.present or ledger.roster.bitmap) & ~self._roll_call.get_promised(now)
+        has_expired = now - self._hub_plan.start_time > self._parts.follower.timeout
+        return self._has_quorum() and (has_expired or not missing)
 
     def _has_quorum(self) -> bool:
         return self._ledger.roster.is_quorum(self._roll_call.get_promised(get_time()))

@@ -6,7 +6,7 @@ from hubfleet.ledger.change import SignedChange
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
-from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.transport.channel import BusyError, Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
 MAX_CONCURRENT_REQUESTS = 128
@@ -32,9 +32,9 @@ class HandOver:
             try:
                 async with slots:
                     return (await self._parts.history.call(peer_id, HandOverRounds(signed), int))[0]
-            except RefusedError:
+            except BusyError:
                 return 1
-            except OSError:
+            except OSError:  # A refusal, too, may be a detour's report that the peer is unreachable.
                 return 0
 
         return sum(await run_concurrently(map(ask_peer, leaving)))
@@ -43,6 +43,8 @@ class HandOver:
         context = self._context
         try:
             context.verify_change(request.change)
+            if context.roster.version < request.change.decode().base_version:
+                return 1, b""  # Asked again once this peer has caught up.
             roster = context.ledger.build_roster(request.change)
         except ValueError as error:
             raise RefusedError(str(error)) from error

@@ -107,7 +107,11 @@ class Peer:
 
     def _hears_quorum(self) -> bool:
         recovery = self.parts.recovery
-        return recovery.is_polled and (self.parts.follower.hears_quorum() or recovery.is_poll_recent())
+        return (
+            self._context.is_enrolled
+            and recovery.is_polled
+            and (self.parts.follower.hears_quorum() or recovery.is_poll_recent())
+        )
 
     def _is_contributing(self) -> bool:
         is_skipping = self._skipped_round >= self._context.ledger.round and not self.parts.courier.list_own()

@@ -94,8 +94,8 @@ class MemberView(msgspec.Struct, frozen=True):
     uplink_mbit: float | None
     downlink_mbit: float | None
     batch_bits: int
-    is_present: bool
-    """The peer answered the roll call of the latest round."""
+    is_present: bool | None
+    """Whether the peer answered the roll call of the latest round. None in round 0, which had none."""
 
 
 class RosterView(msgspec.Struct, frozen=True):
