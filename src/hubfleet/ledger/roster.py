@@ -180,14 +180,18 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return make_bitmap(self.by_id)
 
     @cached_property
-    def well_connected(self) -> frozenset[int]:
-        """The peers whose link has at least half the rate of the hub_count-th best site."""
+    def link_deficits(self) -> dict[int, float]:
+        """The bytes per second by which each peer's link is below half the rate of the hub_count-th best site."""
         rates = {
             member.site: min(member.uplink_bytes_per_second, member.downlink_bytes_per_second)
             for member in self.members
         }
         threshold = sorted(rates.values(), reverse=True)[: self.hub_count][-1] / 2
-        return frozenset(member.id for member in self.members if rates[member.site] >= threshold)
+        return {member.id: max(0.0, threshold - rates[member.site]) for member in self.members}
+
+    @cached_property
+    def well_connected(self) -> frozenset[int]:
+        return frozenset(peer_id for peer_id, deficit in self.link_deficits.items() if not deficit)
 
     @cached_property
     def slowest_uplink_bytes_per_second(self) -> float:

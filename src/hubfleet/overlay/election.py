@@ -131,16 +131,16 @@ class Election:
 
     def _rank_peers(self, peer_ids: Iterable[int], frequencies: Counter[int], is_filtered: bool) -> list[int]:
         """Sort by eligibility, then link capacity, then frequency, then the seeded tie-break."""
-        well_connected = self.roster.well_connected if is_filtered else ()
+        link_deficits = self.roster.link_deficits if is_filtered else {}
         ineligible = self.previous_hubs if is_filtered else ()
 
-        def get_rank(peer_id: int) -> tuple[bool, bool, int, int]:
+        def get_rank(peer_id: int) -> tuple[bool, float, int, int]:
             tie_break = self._tie_breaks.get(peer_id)
             if tie_break is None:
                 tie_break = self._tie_breaks[peer_id] = mix_seed(self._seed, peer_id)
             return (
                 peer_id in ineligible,
-                peer_id not in well_connected,
+                link_deficits.get(peer_id, 0.0),
                 -min(FREQUENCY_CAP, frequencies.get(peer_id, 0)),
                 tie_break,
             )

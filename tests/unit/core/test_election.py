@@ -146,3 +146,10 @@ def test_hubs_of_another_election_and_unknown_peers_are_ignored():
     other_round, other_attempt = Cache(2, 0, (2,), (1,), (99,), 1), Cache(1, 1, (3,), (1,), (), 1)
     election.run_cycle([(1, other_round), (1, other_attempt)], now=0.0)
     assert set(election.hubs) == {0, 1}
+
+
+def test_next_fastest_sites_replace_the_well_connected_ones():
+    site_mbit = {2: 100.0, 3: 100.0} | dict.fromkeys(range(4, 12), 10.0)
+    roster = create_roster(*[1] * 12, site_mbit=site_mbit, hub_count=2)
+    for seed in range(5):
+        assert set(Overlay(roster, seed, previous_hubs={0, 1}).elect_hubs()) == {2, 3}
