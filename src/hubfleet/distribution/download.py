@@ -44,6 +44,7 @@ class Download:
         self._request_counts: Counter[int] = Counter()
         self._slow_sources: set[int] = set()
         self._retry_times: dict[int, float] = {}
+        self._link_failures: dict[int, asyncio.Future[OSError | None]] = {}
         # Peers start at different chunks, so that they have something to give each other.
         self._first_chunk = context.rng.randrange(len(buffer.manifest.chunk_digests))
 
@@ -74,6 +75,11 @@ class Download:
             source = min(candidates, key=self._request_counts.__getitem__)
             self._start_request(source, sources[source] & needed, pacer)
 
+    def abandon_source(self, source: int) -> None:
+        """Let other sources be asked at once for the chunks that are requested from source."""
+        if link_failure := self._link_failures.pop(source, None):
+            link_failure.set_result(None)
+
     def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
         preferred = available >> self._first_chunk << self._first_chunk or available
         first = (preferred & -preferred).bit_length() - 1
@@ -86,13 +92,14 @@ class Download:
         self._requested |= chunks
         self._request_counts[source] += 1
         start_time = pacer.start(request.size)
+        link_failure = self._link_failures.setdefault(source, asyncio.get_running_loop().create_future())
 
         async def fetch_chunks() -> None:
             # A source that is alive but slow keeps its request, since a restart would waste what it has
             # sent. After the usual timeout, other sources may be asked for the same chunks.
             timeout = self._context.settings.request_timeout + pacer.get_extra_timeout()
             fetch = self._context.tasks.spawn(self._fetch(source, request))
-            await asyncio.wait([fetch], timeout=timeout)
+            await asyncio.wait([fetch, link_failure], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
             pacer.finish(request.size, start_time, fetch.result() if fetch.done() else TimeoutError())
             self._requested &= ~chunks
             if not fetch.done():

@@ -261,3 +261,5 @@ class ModelSpread:
 
     def _on_link_down(self, channel: Channel) -> None:
         del self._adverts[channel]
+        if self._download and not channel.is_open:  # A link that is merely retired stays open.
+            self._download.abandon_source(channel.peer_id)
