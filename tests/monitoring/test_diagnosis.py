@@ -215,3 +215,16 @@ def test_all_peers_asking_at_once_cost_one_request_each_at_most(monkeypatch):
         fleet.simulation.run_until(lambda: all(task.done() for task in tasks), 10.0, "the diagnoses")
         assert {task.result().heard_peer_count for task in tasks} == {40}
         assert len(senders) == len(set(senders)) == 39
+
+
+def test_peer_that_is_slow_to_answer_a_new_roll_call_is_not_unreachable_yet():
+    with run_fleet(8, 7, round_period=30.0) as fleet:
+        simulation = fleet.simulation
+        simulation.run_for(28.5)
+        observer, slow_host = [host for host in fleet.hosts if not host.get_status().roles][:2]
+        slow_host.pause()
+        simulation.wait_for_round(3, [observer])
+        simulation.run_for(2.2 * simulation.settings.heartbeat_interval)
+        assert fleet.fetch_health(observer).problems == []
+        simulation.run_for(10.0)
+        assert fleet.fetch_health(observer).problems == [f"unreachable peers: {slow_host.name}"]

@@ -111,19 +111,19 @@ class CensusExchange:
         return get_time() - self._census_time < self._context.settings.failure_timeout
 
     def _has_just_committed(self) -> bool:
-        """Return whether the latest record has a roll call that can stand in for the next one."""
+        """Return whether the peers of the latest record's roll call still count as heard."""
         age = self._round_log.get_commit_age()
-        return age is not None and age < self._context.heartbeat_interval
+        return age is not None and age < self._context.settings.failure_timeout
 
     def _read_ballot(self, coordinator: Coordinator) -> Census:
         context, follower, now = self._context, self._parts.follower, get_time()
         roll_call, collection, voters = coordinator.get_tallies()
         heard, healthy = roll_call.get_heard(now), roll_call.get_healthy(now)
-        if heard.bit_count() < follower.heard_peer_count:
-            if not self._has_just_committed():
-                raise RefusedError("the roll call is in progress")
+        if self._has_just_committed():
             unheard = context.ledger.record.present & ~roll_call.ever_heard
             heard, healthy = heard | unheard, healthy | unheard
+        elif heard.bit_count() < follower.heard_peer_count:
+            raise RefusedError("the roll call is in progress")
         oldest_time = now - 1.5 * context.heartbeat_interval
         notices = tuple(notice for notice, time in coordinator.notice_times.items() if time > oldest_time)
         fenced = make_bitmap(peer_id for peer_id, condition, _ in notices if condition == Condition.FENCED)
