@@ -41,7 +41,6 @@ highest id displaces the others.
 | An unused bundle voted again, although a record that others had voted for listed it as started. | 1 seed in 10,000. | Poll answers carry the started peers of the voted record. |
 | Round 2 always took a second longer. | A simulated timeline. Peers still fetching round 1 began the delay of rule S8 and sat it out. | The delay ends when its reason does. |
 
-## Not built yet
-The roster cannot change: `Ledger.validate` refuses it. The model check shows two duties that must come with it. A
-fenced peer has to poll again when it learns of a newer roster, and peers of the new roster have to keep the staged
-model until the round is decided.
+## Roster changes
+The model check showed two duties that come with them: a fenced peer polls again when it learns of a newer roster, and
+peers of the new roster keep the staged model until the round is decided. `membership.md` has the design.

@@ -167,8 +167,8 @@ def test_peer_with_a_new_address_keeps_contributing():
 
 
 def test_peer_that_knows_no_current_address_is_found_in_time():
-    """The fleet is large enough that no other peer needs a link to it."""
-    with run_fleet(*[6] * 5, settings=PERIODIC, is_audited=False) as simulation:
+    """It is alone in its site, and the fleet is large enough that no other peer needs a link to it."""
+    with run_fleet(1, *[6] * 5, settings=PERIODIC, is_audited=False) as simulation:
         sleeper, *others = simulation.hosts
         sleeper.lose_power()
         for group in (others[:10], others[10:20], others[20:]):
