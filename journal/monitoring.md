@@ -5,7 +5,7 @@ An operator asks one peer why training has stopped. That peer knows its 10 links
 knows who answers now, and during a stall no new record arrives to say so. Idle traffic was at 790 to 970 B/s per peer
 against a budget of 1,000.
 
-The peer count in the status was also wrong exactly when it mattered. It used the last record's roll call for the first
+Reading the code showed that the peer count in the status was also wrong exactly when it mattered. It used the last record's roll call for the first
 three pulses of a ballot, and a coordinator without a quorum resigns after about four. A minority therefore mostly
 reported that it heard the whole fleet.
 
@@ -47,6 +47,9 @@ the common ones set markup from strings, which the content security policy forbi
   update settles before its round's model is on disk, so the trainer started on the previous model and was late again.
   No checker saw it, since late updates are included. It now has a regression test.
 - The first version called the 6.5 s of a coordinator's failover a stall. It is `degraded` until no quorum is heard.
+- A roll call counted as finished after one heartbeat. With 1,000 processes on loaded cores it was not, and the line said
+  "hears 611" while 914 peers ran, and once "hears 69" of 450. The peers in the last record now count as heard for one
+  failure timeout after its commit. A simulated test covers this; the 1,000-peer run was not repeated.
 - An alert that matched each peer's round with `==` against a recording rule of another group never fired: the two
   differ for one evaluation at each commit, which restarts the `for` timer. The promtool test found it; the rules use `>=`.
 - A hop gave up on its parent after one heartbeat. It now waits for the request timeout, after 1,000 peers on

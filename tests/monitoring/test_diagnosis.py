@@ -8,6 +8,7 @@ from hubfleet.api.monitoring.census import CensusExchange
 from hubfleet.api.monitoring.monitor import FleetMonitor
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
+from tests.simulation.test_membership import commit_change
 
 SETTLE_SECONDS = 30.0
 
@@ -44,12 +45,13 @@ class MonitoredFleet:
 
 
 @contextmanager
-def run_fleet(*site_sizes, seed=0, training_time=3.0, **settings):
+def run_fleet(*site_sizes, seed=0, training_time=3.0, spares=(), **settings):
     config = FleetConfig(
         create_sites(*site_sizes),
         Settings(**{"round_period": 10.0, "collect_timeout": 8.0} | settings),
         training_time=training_time,
         irregular_update_probability=0.0,
+        spare_site_indexes=spares,
     )
     with Simulation(config, seed) as simulation:
         fleet = MonitoredFleet(simulation)
@@ -228,3 +230,19 @@ def test_peer_that_is_slow_to_answer_a_new_roll_call_is_not_unreachable_yet():
         assert fleet.fetch_health(observer).problems == []
         simulation.run_for(10.0)
         assert fleet.fetch_health(observer).problems == [f"unreachable peers: {slow_host.name}"]
+
+
+def test_overview_follows_the_roster():
+    with run_fleet(4, 3, 0, spares=(2, 2)) as fleet:
+        simulation, observer = fleet.simulation, fleet.hosts[0]
+        removed = fleet.list_site_hosts("s1")
+        commit_change(simulation, observer, added_count=2)
+        simulation.run_for(SETTLE_SECONDS)
+        commit_change(simulation, observer, removed=removed)
+        assert [site.name for site in fleet.fetch_overview(observer).sites] == ["s0", "s2"]
+        simulation.run_for(SETTLE_SECONDS)
+        overview = fleet.fetch_overview(observer)
+        assert overview.health.summary.endswith("; hears 6 of 6 peers, needs 4")
+        assert [(site.state, site.peer_count) for site in overview.sites] == [("healthy", 4), ("healthy", 2)]
+        health = fleet.fetch_overview(removed[0]).health
+        assert health.summary.startswith("stalled: locked out: this peer was removed from the roster")

@@ -183,6 +183,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
         is_explained = names == [observation.status.peer] and condition != Condition.LOW_DISK
         if names and not is_explained:
             problems.append(f"{label}: {format_names(names)}")
-    if observation.ledger.round > 0 and not observation.ledger.record.body.batches:
-        problems.append(f"round {observation.ledger.round:,} included no update")
+    body = observation.ledger.record.body
+    if body.round > 0 and not body.batches and not body.change:  # A change does not wait for updates.
+        problems.append(f"round {body.round:,} included no update")
     return problems
