@@ -41,7 +41,7 @@ class Follower:
         self._records = records
         self._round = context.ledger.round + 1
         self._failure_count = 0
-        self._ballot_time = -math.inf
+        self._roll_call_end_time = -math.inf
         self._sequences: dict[object, int] = {}
         self._early_pulse: tuple[Channel, Pulse] | None = None
         self._votes = VoteTally()
@@ -137,12 +137,13 @@ class Follower:
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live
             self._echo_path.clear()
             self._routes.clear()
-            self._ballot_time = get_time()
+            end_time = get_time() + 0.9 * self._context.heartbeat_interval
+            self._roll_call_end_time = max(self._roll_call_end_time, end_time)
         self._sequences[pulse.ballot] = pulse.sequence
         if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
             del self._sequences[next(iter(self._sequences))]
         self.pulse, self.heard_time, self._echo_path.parent = pulse, get_time(), channel
-        is_new = self.heard_time - self._ballot_time < 0.9 * self._context.heartbeat_interval
+        is_new = self.heard_time < self._roll_call_end_time
         self.heard_peer_count = max(pulse.heard_peer_count, self.heard_peer_count if is_new else 0)
         if pulse.has_quorum:
             self.quorum_time = self.heard_time
@@ -194,6 +195,7 @@ class Follower:
                 self.open_time = max(now, self.open_time + round_period)
             self.quorum_time = now
             self.heard_peer_count = context.ledger.record.present.bit_count()
+            self._roll_call_end_time = now + context.settings.request_timeout
         else:
             self.open_time = None
         self._round = context.ledger.round + 1
