@@ -15,6 +15,10 @@ from simulator.host import Host
 from simulator.keyring import sign_as_admin
 from simulator.membership import RosterVersion
 
+POLL_SECONDS = 1.0
+CHANGE_TIMEOUT_SECONDS = 90.0
+"""A change needs an outcome once its peer has been in a connected majority this long, without a new fault."""
+
 
 @dataclass
 class Request:
@@ -24,6 +28,8 @@ class Request:
     round: int | None = None
     error: HubfleetError | None = None
     waiting_for: str | None = None
+    heard_time: float = 0.0
+    """When the peer last answered, or else when the request was made."""
 
 
 class Operator:
@@ -73,17 +79,39 @@ class Operator:
         return signed
 
     def submit(self, via: Host, signed: SignedChange, skips_hand_over: bool = False) -> Request:
-        request = Request(signed)
+        request = Request(signed, heard_time=self._fleet.now)
         self.requests.append(request)
         via.loop.spawn_task(self._wait_for_outcome(via, request, skips_hand_over), "operator")
         return request
 
+    def has_pending_request(self) -> bool:
+        oldest_time = self._fleet.now - 2 * POLL_SECONDS
+        return any(not (item.round or item.error) and item.heard_time > oldest_time for item in self.requests)
+
+    def _check_progress(self, via: Host, request: Request, start_time: float) -> None:
+        fleet, connectivity = self._fleet, self._fleet.connectivity
+        since = max(
+            start_time,
+            fleet.last_fault_time,
+            connectivity.majority_since,
+            connectivity.connected_since[via.id],
+        )
+        if request.round is None and fleet.now - since > CHANGE_TIMEOUT_SECONDS:
+            fleet.scheduler.report_violation(
+                "S1", f"since {since:.3f} s, a change through {via} waits for {request.waiting_for}"
+            )
+
     async def _wait_for_outcome(self, via: Host, request: Request, skips_hand_over: bool) -> None:
-        fleet = self._fleet
+        fleet, start_time = self._fleet, self._fleet.now
         try:
             while request.round is None and self.is_waiting:
-                view = await via.peer.changes.submit(request.signed, 1.0, skips_hand_over)
-                request.round, request.waiting_for = view.round, view.waiting_for
+                view = await via.peer.changes.submit(request.signed, POLL_SECONDS, skips_hand_over)
+                request.round, request.waiting_for, request.heard_time = (
+                    view.round,
+                    view.waiting_for,
+                    fleet.now,
+                )
+                self._check_progress(via, request, start_time)
         except HubfleetError as error:
             request.error = error
         fleet.record_event("operator", f"hears from {via}: {request.error or request.round}")

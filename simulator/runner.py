@@ -12,6 +12,7 @@ from simulator.config import add_spares, generate_config
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
 from simulator.faults.injector import FaultInjector, get_change_weights
+from simulator.operator import CHANGE_TIMEOUT_SECONDS
 from simulator.simulation import Simulation
 from simulator.violation import Violation
 
@@ -105,6 +106,13 @@ def _run_phases(simulation: Simulation, context: FaultContext, injectors: list[F
         3 * MAX_COMMIT_GAP_SECONDS,
         "two commits by the connected majority",
     )
+    deadline = simulation.now + 1.2 * CHANGE_TIMEOUT_SECONDS
+    while (
+        simulation.operator.has_pending_request()
+        and simulation.now < deadline
+        and simulation.connectivity.majority_since < math.inf
+    ):
+        simulation.run_for(context.heartbeat)
     simulation.finish()
 
 
