@@ -69,11 +69,12 @@ Keeping each update's original window was rejected: the oldest open base round w
 ## What failed
 | fault | how it was found | fix |
 | --- | --- | --- |
-| Replacing a box that had just died took 463 s. The last roll call listed it, so the request to hand over took a detour, and the detour's refusal counted as "not finished" until the next round. | Running the commands by hand with default settings. The tests had short rounds, and 1,600 simulator seeds passed because no checker bounds how long a change takes. | Only the peer's own answer counts. A scripted test bounds the time. |
+| Replacing a box that had just died took 463 s. The last roll call listed it, so the request to hand over took a detour, and the detour's refusal counted as "not finished" until the next round. | Running the commands by hand with default settings. The tests had short rounds, and 1,600 simulator seeds passed because no checker bounded how long a change takes. | Only the peer's own answer counts. The simulator now requires an outcome within 90 s. |
+| With three of a round's holders paused, the hand-over waited for the two round periods after which the archive replaces them. | That new check, in 1 of its first 250 seeds. | It also asks a substitute for each holder that is failing now. |
 | A refusal counted 1 live member where there were 2. It was given one heartbeat into a ballot, when a promise can still be waiting for its fsync. | A real-process test on an overloaded machine. | Refuse only when every peer of the last roll call has promised, or after a failure timeout. |
 | `audit` read from a removed peer that was still running, and reported lost rounds. | By hand. | It skips such peers. |
 
-The random simulations found no fault in this design. Its checkers do fail when staging is skipped or a signature is not
+The random simulations found no safety fault in this design. Their checkers do fail when staging is skipped or a signature is not
 verified (`tests/simulation/test_membership.py`).
 
 ## Left open
