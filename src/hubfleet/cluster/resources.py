@@ -11,7 +11,7 @@ from hubfleet.errors import ConfigurationError
 
 PEER_BASE_MEMORY_BYTES = 25 * 2**20
 MODEL_COPIES_IN_MEMORY = 6
-MODEL_COPIES_ON_DISK = 7
+MODEL_COPIES_ON_DISK = 8
 THREADS_PER_PEER = 8
 _SPARE_FILE_COUNT = 128
 _CGROUP_MEMORY_LIMIT_PATH = Path("/sys/fs/cgroup/memory.max")
