@@ -19,7 +19,7 @@ import msgspec
 from hubfleet.api.monitoring.views import Health
 from hubfleet.api.schema import Acknowledgement, ErrorBody, HeldUpdateList, HolderList, Status
 from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
-from hubfleet.model.arithmetic import allocate_buffer
+from hubfleet.model.arithmetic import allocate_small_pages
 from hubfleet.model.files import decode_file, encode_parts
 from hubfleet.model.header import Array
 from hubfleet.peer.views import OverlayView, RoundView, UpdateView
@@ -71,7 +71,7 @@ class Client:
     def _download_model(self, round_number: int, model_hash: str) -> Buffer:
         """The peer verifies what it sends. SHA-256 costs several copies, so only a remote peer's is checked."""
         with self._open_response("GET", f"/v1/rounds/{round_number}/model") as (response, is_local):
-            model_file = allocate_buffer(response.length or 0)
+            model_file = allocate_small_pages(response.length or 0)
             if response.readinto(model_file) != len(model_file):
                 raise ConnectionError("the model is truncated")
         if not is_local:

@@ -28,7 +28,7 @@ from hubfleet.api.schema import (
 )
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT, parse_update_key
-from hubfleet.model.arithmetic import allocate_buffer
+from hubfleet.model.arithmetic import allocate_small_pages
 from hubfleet.peer.peer import Peer
 from hubfleet.storage.disk import Disk
 
@@ -155,7 +155,7 @@ class Routes:
 
     async def _read_body(self, request: web.Request) -> memoryview:
         """Read a body with or without Content-Length, up to the size limit."""
-        body, size = allocate_buffer(request.content_length or self._max_body_bytes), 0
+        body, size = allocate_small_pages(request.content_length or self._max_body_bytes), 0
         try:
             while True:
                 async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
