@@ -7,6 +7,7 @@ scratch/ without fsync.
 import asyncio
 import enum
 import logging
+import math
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -15,6 +16,7 @@ from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_dig
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
 from hubfleet.model.layout import Layout
+from hubfleet.overlay.plan import PlanBoard
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.durable import TEMPORARY_SUFFIX, CorruptionError, is_damage, seal_value, unseal_value
@@ -26,6 +28,7 @@ ORIGINAL_DIRECTORY = "updates"
 SCRATCH_DIRECTORY = "scratch"
 SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
 SWEEP_HEARTBEATS = 10
+PHASE_ONE_HEARTBEATS = 0.5
 
 
 class Purpose(enum.IntEnum):
@@ -56,7 +59,9 @@ class Entry:
 
 
 class Inbox:
-    def __init__(self, context: PeerContext, layout: Layout, report_error: Callable[[OSError], None]) -> None:
+    def __init__(
+        self, context: PeerContext, layout: Layout, board: PlanBoard, report_error: Callable[[OSError], None]
+    ) -> None:
         """report_error is told when a write fails."""
         self.geometry = Geometry(layout.vector_size)
         self.entries: dict[tuple[bytes, Purpose, range], Entry] = {}
@@ -64,6 +69,8 @@ class Inbox:
         self._context = context
         self.layout = layout
         self._report_error = report_error
+        self._board = board
+        self._commit_time = -math.inf
         self._file_count = 0
         self._spare_files = SpareFiles(
             context.disk, ORIGINAL_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False
@@ -207,6 +214,7 @@ class Inbox:
                     entry.is_complete = True
                     self.changed.notify()
                     if is_original and not entry.is_durable:
+                        await self._wait_for_phase_one()
                         await disk.run(sync_original)
             except OSError as error:
                 if not isinstance(error, CorruptionError):
@@ -214,6 +222,11 @@ class Inbox:
                 self.remove([entry])
                 return error
         return None
+
+    async def _wait_for_phase_one(self) -> None:
+        """Leave the disk to the small syncs that follow a commit, which large ones delay (journal/disk.md)."""
+        deadline = self._commit_time + PHASE_ONE_HEARTBEATS * self._context.heartbeat_interval
+        await self._board.changed.wait_until(lambda: self._board.plan, deadline - get_time())
 
     async def is_stored(self, entry: Entry) -> bool:
         """Return whether entry is complete and, for an original, durable. Waits for a sync in progress."""
@@ -285,8 +298,8 @@ class Inbox:
     async def run(self) -> None:
         """Remove what is settled, and what its sender has abandoned."""
         context = self._context
-        context.ledger_changed.subscribe(self._remove_settled)
-        self._remove_settled()
+        context.ledger_changed.subscribe(self._on_ledger_changed)
+        self._on_ledger_changed()
         while True:
             await asyncio.sleep(SWEEP_HEARTBEATS * context.heartbeat_interval)
             settings = context.settings
@@ -301,7 +314,8 @@ class Inbox:
                 ]
             )
 
-    def _remove_settled(self) -> None:
+    def _on_ledger_changed(self) -> None:
+        self._commit_time = get_time()
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
 
 

@@ -50,7 +50,7 @@ class Parts:
         )
         links.hears_quorum = self.follower.hears_quorum
 
-        self.inbox = inbox = Inbox(context, layout, state.report_error)
+        self.inbox = inbox = Inbox(context, layout, board, state.report_error)
         self.routes = routes = Routes(context, links, board)
         transfers = Transfers(context, inbox, layout, can_write=lambda: state.storage_error is None)
         uploader = Uploader(context, board, routes, inbox, transfers)
