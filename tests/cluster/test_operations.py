@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from hubfleet.audit.live import run_audit
+from hubfleet.audit.live import fetch_claims, run_audit
 from hubfleet.ledger.roster import Settings
 from testbed.checker import check_history
 from testbed.collection import read_final_states, read_ledger, save_models, wait_until_settled
@@ -82,6 +82,7 @@ def remove_hub(guide: Guide) -> str:
     assert not any(hub in fleet.clients[name].get_overlay().links for name in guide.state.list_responsive())
     status = fleet.clients[hub].get_status()
     assert status.membership == "removed" or "removed" in status.denial_reason
+    assert list(fetch_claims({hub: fleet.clients[hub]})[1]) == [hub]
     fleet.stop(hub)
     return hub
 

@@ -128,6 +128,20 @@ def test_box_that_has_just_died_is_replaced_without_waiting_for_it(stop):
         assert simulation.now - start_time < 25
 
 
+def test_hand_over_passes_over_holders_that_have_just_stopped():
+    with run_fleet(*[1] * 9, settings=PERIODIC) as simulation:
+        simulation.run_for(10.0)
+        leaving, *others = [host for host in simulation.hosts if store.list_archive_paths(host.disk.files)]
+        path = store.list_archive_paths(leaving.disk.files)[0]
+        stopped = [host for host in others if host.disk.files.find_inode(path)][:3]
+        assert len(stopped) == 3
+        for host in stopped:
+            host.kill()
+        start_time = simulation.now
+        commit_change(simulation, simulation.list_other_hosts([leaving, *stopped])[0], removed=[leaving])
+        assert simulation.now - start_time < 30
+
+
 def test_whole_roster_turns_over_while_a_peer_is_off_and_a_bundle_is_unused(monkeypatch):
     """Neither knows a live member when it starts. The log reaches them in several pages."""
     monkeypatch.setattr(ledger_transfer, "MAX_PAGE_BYTES", 200)

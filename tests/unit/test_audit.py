@@ -78,7 +78,13 @@ class FakeClient(Client):
         if not self.is_reachable:
             raise UnavailableError("connection refused")
         view = self.rounds[-1]
-        return SimpleNamespace(round=view.round, model_hash=view.model_hash, oldest_round=self.oldest_round)
+        return SimpleNamespace(
+            membership="member",
+            denial_reason=None,
+            round=view.round,
+            model_hash=view.model_hash,
+            oldest_round=self.oldest_round,
+        )
 
     def get_round(self, round_number: int) -> RoundView:
         return self.rounds[round_number]

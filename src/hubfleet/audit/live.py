@@ -71,6 +71,8 @@ def fetch_claims(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[
     def ask_peer(name: str) -> None:
         try:
             status = clients[name].get_status()
+            if status.membership == "removed" or status.denial_reason:
+                raise UnavailableError("it is locked out of the fleet, and reaches no holder")
             if status.round is None or status.model_hash is None:
                 raise UnavailableError(f"its state is {status.state}")
             claims.append(RoundClaim(name, status.round, status.model_hash))

@@ -72,7 +72,7 @@ class Archive:
         round_limit = self._copies.stop_confirming()
         stored_rounds = [*self._store.archived_rounds, *self._list_unarchived_copies(round_limit)]
         for rounds in self._split_retained_rounds(stored_rounds):
-            holders = {number: self._holders.select_holders(number, True, placement) for number in rounds}
+            holders = {number: self._holders.select_successors(number, placement) for number in rounds}
             counts = await self._holders.count_confirmations(holders, must_verify=False, is_pinned=True)
             missing_rounds += [
                 number

@@ -58,6 +58,16 @@ class ArchiveHolders:
             lambda peer_id: round_number < self._round_limits.get(peer_id, round_number + 1),
         )
 
+    def select_successors(self, round_number: int, placement: Placement) -> list[int]:
+        """Return the holders under placement, and a substitute for each one that is failing now.
+
+        A hand-over cannot wait out the grace period after which a failing holder is replaced.
+        """
+        answering = placement.select_holders(
+            round_number, lambda peer_id: self._is_present(peer_id) and peer_id not in self._failing_since
+        )
+        return list(dict.fromkeys(self.select_holders(round_number, True, placement) + answering))
+
     def _is_present(self, peer_id: int) -> bool:
         return has_bit(self._context.ledger.record.present, peer_id) and not self._is_lost(peer_id)
 
