@@ -39,7 +39,7 @@ def plot_curves(results: Mapping[tuple[str, int], dict[str, Any]], path: Path) -
         score_axes.set(
             title=metric.replace("_", " "), ylabel=f"%, mean of {len(values)} seeds", ylim=(55, 100)
         )
-        difference_axes.set(xlabel="round", ylabel="minus the server, points, each seed")
+        difference_axes.set(xlabel="round", ylabel="minus server, points")
         difference_axes.axhspan(-0.5, 0.5, color="#000000", alpha=0.07, linewidth=0)
         faults = next((result["faults"] for result in results.values() if result.get("faults")), [])
         for axes in (score_axes, difference_axes):
