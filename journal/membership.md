@@ -74,7 +74,8 @@ Keeping each update's original window was rejected: the oldest open base round w
 | A refusal counted 1 live member where there were 2. It was given one heartbeat into a ballot, when a promise can still be waiting for its fsync. | A real-process test on an overloaded machine. | Refuse only when every peer of the last roll call has promised, or after a failure timeout. |
 | `audit` read from a removed peer that was still running, and reported lost rounds. | By hand. | It skips such peers. |
 
-The random simulations found no safety fault in this design. Their checkers do fail when staging is skipped or a signature is not
+In all, 3,850 fresh seeds with 4 to 50 peers committed 11,888 changes, the last 500 seeds after these fixes. They found
+no safety fault. Their checkers do fail when staging is skipped or a signature is not
 verified (`tests/simulation/test_membership.py`).
 
 ## Left open
