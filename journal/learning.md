@@ -34,7 +34,7 @@ debugging run with seed 0 and faults ended at -0.04 / -0.04 points.
   the wider limit of faulty-updates.md, the same 5 peers have none.
 - **I expected an update that is 250 rounds old to hurt.** Its norm is about 25 times that of a fresh one. It changed the
   scores by 0.01 points, and by at most 0.12 at full weight. In the sweep, the discount only gave away gain: full weight was
-  better in 7 of 10 rows and at most 0.03 points worse in the others. The formula stays, since this task has no drift, which is what
+  better in 8 of 10 rows and at most 0.03 points worse in the others. The formula stays, since this task has no drift, which is what
   would make an old update wrong.
 - **The first sweep row is too easy.** Sites 0 and 4 have the same defect mix, so losing site 0 costs nothing. The rows
   with two stale sites show the real cost, which is absence and not staleness.

@@ -17,7 +17,7 @@ a leak of objects:
 - `tracemalloc` in one of 8 peers, from round 400 to 800, found 148 kB. The growing lines were the index of the archive (about 250
   bytes per held round, and in so small a fleet a peer holds most rounds) and URL caches of the HTTP server. With 50 peers the
   index explains 0.003 MB per 100 rounds.
-- `sys.getallocatedblocks()`, which I then added as a measure, is flat from round 400: 281,300 to 281,800 over 1,500 rounds.
+- `sys.getallocatedblocks()`, which I then added as a measure, stays between 279,800 and 282,300 from round 400.
 
 In the full run the rise decayed from 0.8 to 0.03 MB per 100 rounds. The rest is probably disk threads that start on demand,
 and shared pages that a forked peer touches for the first time. I did not attribute it. If it did not decay further, it
