@@ -1,5 +1,6 @@
 """The audit command: check the promises of a live fleet without changing it."""
 
+import os
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -10,6 +11,7 @@ import typer
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.audit.live import AuditReport, run_audit
+from hubfleet.cli.common import PEER_DIRECTORY_VARIABLE
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.roster import Roster
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -68,7 +70,11 @@ def _list_peer_directories(paths: list[Path], fleet_directory: Path | None) -> l
             raise ConfigurationError(f"--fleet-directory {fleet_directory} has no peers/NAME/peer.toml")
         paths = [*paths, *(path.parent for path in config_paths)]
     if not paths:
-        raise ConfigurationError("give --peer-directory or --fleet-directory")
+        if not (default_path := os.environ.get(PEER_DIRECTORY_VARIABLE)):
+            raise ConfigurationError(
+                f"give --peer-directory or --fleet-directory, or set {PEER_DIRECTORY_VARIABLE}"
+            )
+        paths = [Path(default_path)]
     directories = [PeerDirectory(path) for path in paths]
     ca_certificate = _read_ca_certificate(directories[0])
     for directory in directories:

@@ -18,7 +18,10 @@ from hubfleet.ledger.roster import Member, Roster
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.renewal import SECONDS_PER_DAY, Outcome, RenewCertificate, renew_members
 
+group = typer.Typer(no_args_is_help=True)
 
+
+@group.command("renew", short_help="Give members new keys, and revoke the old ones.")
 def renew_certificates(
     peer_directory: PeerDirectoryOption,
     admin_directory: AdminDirectoryOption,

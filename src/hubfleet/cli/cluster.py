@@ -26,7 +26,10 @@ from hubfleet.training.loader import validate_trainer_spec
 _DEFAULTS = FleetOptions()
 _EXIT_POLL_SECONDS = 0.5
 
+group = typer.Typer(no_args_is_help=True)
 
+
+@group.command("up", short_help="Provision or resume a local fleet, and show its progress.")
 def run_local_fleet(
     peers: Annotated[int | None, typer.Option(help=f"Peer processes. [default: {_DEFAULTS.peers}]")] = None,
     sites: Annotated[
@@ -80,10 +83,12 @@ def run_local_fleet(
     with open_local_fleet(directory, given_options) as fleet:
         reporter = JsonReporter() if as_json else TextReporter(fleet, is_temporary=directory is None)
         try:
-            with ProcessGroup(fleet.peer_directories, fleet.options.trainer, fleet.log_directory) as group:
-                group.start_all()
+            with ProcessGroup(
+                fleet.peer_directories, fleet.options.trainer, fleet.log_directory
+            ) as processes:
+                processes.start_all()
                 reporter.start()
-                monitor = FleetMonitor(group, fleet.roster.quorum_size, reporter)
+                monitor = FleetMonitor(processes, fleet.roster.quorum_size, reporter)
                 start_round = None if fleet.is_resumed else 0
                 is_interrupted = asyncio.run(run_until_signal(monitor.run(start_round, rounds)))
         finally:
@@ -93,6 +98,7 @@ def run_local_fleet(
         raise typer.Exit(128 + signal.SIGINT)
 
 
+@group.command("start", short_help="Run this machine's share of a provisioned fleet.")
 def run_provisioned_peers(
     peer_directories: Annotated[list[Path] | None, typer.Argument(metavar="[PEER_DIRECTORY]...")] = None,
     inventory: Annotated[
@@ -124,13 +130,13 @@ def run_provisioned_peers(
         validate_trainer_spec(trainer)
     check_resources(len(paths_by_name), len(PeerDirectory(peer_directories[0]).read_initial_model()), None)
     raise_interrupt_on_signal()
-    with suppress(KeyboardInterrupt), ProcessGroup(paths_by_name, trainer, log_directory) as group:
-        group.start_all()
+    with suppress(KeyboardInterrupt), ProcessGroup(paths_by_name, trainer, log_directory) as processes:
+        processes.start_all()
         print(f"Started {len(paths_by_name)} peers.", flush=True)
         running_names = set(paths_by_name)
         while running_names:
             time.sleep(_EXIT_POLL_SECONDS)
-            for name in sorted(running_names.difference(group.list_running())):
+            for name in sorted(running_names.difference(processes.list_running())):
                 running_names.remove(name)
-                print(f"warning: {group.describe_exit(name)}", file=sys.stderr)
+                print(f"warning: {processes.describe_exit(name)}", file=sys.stderr)
         raise HubfleetError("every peer has exited")

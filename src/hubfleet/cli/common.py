@@ -7,11 +7,13 @@ from typing import Annotated, TypeAlias
 import msgspec
 import typer
 
+PEER_DIRECTORY_VARIABLE = "HUBFLEET_PEER_DIRECTORY"
+
 PeerDirectoryOption: TypeAlias = Annotated[
     Path,
     typer.Option(
         "--peer-directory",
-        envvar="HUBFLEET_PEER_DIRECTORY",
+        envvar=PEER_DIRECTORY_VARIABLE,
         metavar="DIR",
         help="The directory of the peer to query, which gives its API address and token.",
     ),

@@ -3,70 +3,88 @@
 import os
 import signal
 import sys
-from typing import TYPE_CHECKING
+from collections.abc import Container
+from importlib import import_module
+from typing import Annotated, NamedTuple
+
+import typer
 
 from hubfleet.errors import HubfleetError
 from hubfleet.service.limits import BLAS_THREAD_VARIABLE
 
-if TYPE_CHECKING:
-    import typer
+
+class Command(NamedTuple):
+    module_name: str
+    attribute_name: str
+    """Of a function, or of a Typer with subcommands."""
+    summary: str
+
+
+COMMANDS = {
+    "cluster": Command("cluster", "group", "Run many peers on this machine."),
+    "init": Command("init", "init_fleet", "Provision a fleet from an inventory."),
+    "run": Command("peer", "run_in_foreground", "Run one peer."),
+    "status": Command("status", "show_status", "Show what a peer and its fleet are doing."),
+    "dashboard": Command("status", "print_dashboard_link", "Print the link to a peer's dashboard."),
+    "rounds": Command("history", "list_rounds", "List committed rounds."),
+    "updates": Command("history", "list_updates", "List updates and their states."),
+    "export": Command("history", "export_model", "Write a round's model as a safetensors file."),
+    "audit": Command("audit", "audit_fleet", "Check a live fleet against its promises."),
+    "members": Command("members", "group", "Show or change the roster and the round settings."),
+    "certificates": Command("certificates", "group", "Renew the members' keys."),
+    "prune": Command("prune", "prune_rounds", "Remove old rounds from every peer."),
+    "recover": Command("recover", "recover_fleet", "Continue after a majority is lost."),
+    "prepare-move": Command("peer", "prepare_move", "Let a stopped peer's directory be moved."),
+}
 
 
 def main() -> None:
     # OpenBLAS starts one thread per core when NumPy is imported, so the commands are imported after this.
     os.environ.setdefault(BLAS_THREAD_VARIABLE, "1")
     try:
-        create_application()(prog_name="hubfleet")
+        create_application(sys.argv[1:])(prog_name="hubfleet")
     except (HubfleetError, OSError) as error:
         sys.exit(f"hubfleet: error: {error}")
     except KeyboardInterrupt:
         sys.exit(128 + signal.SIGINT)
 
 
-def create_application() -> "typer.Typer":
-    import typer
-
-    from hubfleet.cli import (
-        audit,
-        certificates,
-        cluster,
-        history,
-        init,
-        members,
-        peer,
-        prune,
-        recover,
-        status,
+def create_application(loaded_names: Container[str] = COMMANDS) -> typer.Typer:
+    """Import only the commands in loaded_names, to save start-up time. The others are only listed in --help."""
+    application = typer.Typer(
+        help="Peer-to-peer federated training through rotating hubs.",
+        callback=_declare_options,
+        no_args_is_help=True,
+        add_completion=False,
+        rich_markup_mode=None,
+        pretty_exceptions_enable=False,
     )
-
-    def create_group(description: str) -> typer.Typer:
-        return typer.Typer(
-            help=description,
-            no_args_is_help=True,
-            add_completion=False,
-            rich_markup_mode=None,
-            pretty_exceptions_enable=False,
-        )
-
-    cluster_group = create_group("Run many peers on this machine.")
-    cluster_group.command("up")(cluster.run_local_fleet)
-    cluster_group.command("start")(cluster.run_provisioned_peers)
-
-    application = create_group("Peer-to-peer federated training through rotating hubs.")
-    application.add_typer(cluster_group, name="cluster")
-    certificate_group = create_group("Manage the members' keys.")
-    certificate_group.command("renew")(certificates.renew_certificates)
-    application.add_typer(certificate_group, name="certificates")
-    application.add_typer(members.create_group(), name="members")
-    application.command("prune")(prune.prune_rounds)
-    application.command("recover")(recover.recover_fleet)
-    application.command("init")(init.init_fleet)
-    application.command("run")(peer.run_in_foreground)
-    application.command("status")(status.show_status)
-    application.command("dashboard")(status.print_dashboard_link)
-    application.command("rounds")(history.list_rounds)
-    application.command("updates")(history.list_updates)
-    application.command("export")(history.export_model)
-    application.command("audit")(audit.audit_fleet)
-    application.command("prepare-move")(peer.prepare_move)
+    for name, command in COMMANDS.items():
+        target: object = typer.Typer()
+        if name in loaded_names:
+            target = getattr(import_module(f"hubfleet.cli.{command.module_name}"), command.attribute_name)
+        if isinstance(target, typer.Typer):
+            application.add_typer(target, name=name, help=command.summary)
+        else:
+            assert callable(target)
+            application.command(name, short_help=command.summary)(target)
     return application
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        from hubfleet.storage.durable import STORE_VERSION
+        from hubfleet.transport.network import WIRE_VERSION
+
+        print(f"hubfleet {version('hubfleet')} (store format {STORE_VERSION}, wire protocol {WIRE_VERSION})")
+        raise typer.Exit
+
+
+def _declare_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Show the version and exit.")
+    ] = False,
+) -> None:
+    pass

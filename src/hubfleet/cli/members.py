@@ -10,7 +10,13 @@ import typer
 
 from hubfleet.api.admin_client import AdminClient, ChangeRefusedError, InvalidSignatureError
 from hubfleet.cli.changes import DEFAULT_TIMEOUT_SECONDS, AdminDirectoryOption, TimeoutOption, commit_change
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
+from hubfleet.cli.common import (
+    PEER_DIRECTORY_VARIABLE,
+    JsonOption,
+    PeerDirectoryOption,
+    print_json,
+    print_table,
+)
 from hubfleet.cli.init import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.ledger import Ledger
@@ -44,22 +50,14 @@ SkipOption: TypeAlias = Annotated[
     ),
 ]
 
-
-def create_group() -> typer.Typer:
-    group = typer.Typer(help="Show or change the roster and the round settings.", rich_markup_mode=None)
-    group.callback(invoke_without_command=True)(_list_by_default)
-    group.command("list")(list_members)
-    group.command("add")(add_members)
-    group.command("remove")(remove_members)
-    group.command("update")(update_members)
-    group.command("replace")(replace_member)
-    return group
+group = typer.Typer()
 
 
+@group.callback(invoke_without_command=True)
 def _list_by_default(
     context: typer.Context,
     peer_directory: Annotated[
-        Path | None, typer.Option(envvar="HUBFLEET_PEER_DIRECTORY", metavar="DIR", help="As for `list`.")
+        Path | None, typer.Option(envvar=PEER_DIRECTORY_VARIABLE, metavar="DIR", help="As for `list`.")
     ] = None,
     is_json: JsonOption = False,
 ) -> None:
@@ -69,6 +67,7 @@ def _list_by_default(
         list_members(peer_directory, None, is_json)
 
 
+@group.command("list", short_help="List the members.")
 def list_members(
     peer_directory: PeerDirectoryOption, site: SiteOption = None, is_json: JsonOption = False
 ) -> None:
@@ -97,6 +96,7 @@ def list_members(
     )
 
 
+@group.command("add", short_help="Enrol peers, and write their directories.")
 def add_members(
     peer_directory: PeerDirectoryOption,
     admin_directory: AdminDirectoryOption,
@@ -136,6 +136,7 @@ def add_members(
     operation.commit(output_directory)
 
 
+@group.command("remove")
 def remove_members(
     peer_directory: PeerDirectoryOption,
     admin_directory: AdminDirectoryOption,
@@ -157,6 +158,7 @@ def remove_members(
     operation.commit(skips_hand_over=skips_hand_over)
 
 
+@group.command("update", short_help="Change a site, an address, a link or the round settings.")
 def update_members(
     peer_directory: PeerDirectoryOption,
     admin_directory: AdminDirectoryOption,
@@ -209,6 +211,7 @@ def update_members(
     operation.commit()
 
 
+@group.command("replace", short_help="Lock out a box, and enrol a new one under its name.")
 def replace_member(
     peer_directory: PeerDirectoryOption,
     admin_directory: AdminDirectoryOption,
