@@ -27,7 +27,9 @@ debugging run with seed 0 and faults ended at -0.04 / -0.04 points.
 - **A peer that was late once stayed one round stale for ever.** Seed 1 without faults had 59 stale updates, one in every
   round after the first, and the runs with faults had 2,293, 1,605 and 263, where about 140 are expected. The
   cause was found independently and fixed ("Train on the latest model after a late update"). The published 50,000-parameter
-  runs predate the fix. Seed 1 with faults, which had most of them, has the largest difference: -0.19 points.
+  runs predate the fix. Seed 1 with faults, which had most of them, has the largest difference: -0.19 points. After the fix, the
+  run with 1M parameters and faults had 161 stale updates. A first attempt at that run, which I stopped in round 15, took
+  24 s per round on the overloaded machine.
 - **Honest updates were rejected as outliers, but only after convergence.** No real run of up to 320 rounds had a
   rejection. The largest of 200 honest norms was 2 times the median in round 0, and 30 times in round 300, so I ran the
   verdict in one process for longer: 5 peers had 23 rejections between rounds 2,848 and 5,000, and 20 peers had none in 3,000. With
