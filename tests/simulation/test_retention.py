@@ -2,6 +2,7 @@
 
 import pytest
 
+from hubfleet.distribution import history
 from hubfleet.distribution.archive_progress import MAX_CONFIRMATION_LAG
 from hubfleet.distribution.archive_space import MIN_RESERVE_BYTES
 from simulator import Simulation, store
@@ -87,3 +88,23 @@ def test_copy_that_was_confirmed_during_its_release_is_not_deleted(is_confirmed_
             return peer.parts.store.is_archived(1)
 
         assert simulation.call_peer(host, release_round) == is_confirmed_meanwhile
+
+
+@pytest.mark.parametrize(("cache_bytes", "is_fetched_once"), [(history.CACHE_BYTES, True), (0, False)])
+def test_old_record_is_fetched_once_for_all_of_its_updates(monkeypatch, cache_bytes, is_fetched_once):
+    monkeypatch.setattr(history, "CACHE_BYTES", cache_bytes)
+    with Simulation(create_config(*[1] * 9)) as simulation:
+        start_fleet(simulation, 14)
+        holder, *_ = holders = simulation.list_round_holders(2)
+        host, *_ = simulation.list_other_hosts(holders)
+        updates = simulation.call_peer(holder, lambda peer: peer.get_round(2)).updates
+        request_sources = []
+        simulation.network.taps.append(
+            lambda source_id, _, header, payload: b"GetCommit" in header and request_sources.append(source_id)
+        )
+
+        async def get_rounds(peer):
+            return [(await peer.get_update(update.update_id)).round for update in updates]
+
+        assert simulation.call_peer(host, get_rounds) == [2] * 9
+        assert request_sources.count(host.id) == (1 if is_fetched_once else 9)

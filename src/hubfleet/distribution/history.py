@@ -28,6 +28,8 @@ ResultT = TypeVar("ResultT")
 SEARCH_TIMEOUT_FACTOR = 4  # A search ends after this many request timeouts.
 SEARCH_WIDTH = 8
 VERIFY_SLOT_COUNT = 16
+CACHE_BYTES = 2**20
+"""Of encoded records: about 40,000 updates."""
 
 
 class GetCommit(Message, frozen=True):
@@ -44,6 +46,8 @@ class History:
         self._store = store
         self._spread = spread
         self._placement = placement
+        self._cache: dict[int, Commit] = {}  # The least recently used comes first.
+        self._cached_bytes = 0
         context.messenger.serve(GetCommit, self._serve_commit)
         context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
@@ -88,9 +92,23 @@ class History:
         self.check_retained(round_number)
         if round_number == self._context.ledger.round:
             return self._context.ledger.commit
-        if commit := await self._store.read_commit(round_number):
-            return commit
+        commit = (
+            self._cache.get(round_number)
+            or await self._store.read_commit(round_number)
+            or await self._fetch_remote_commit(round_number, hints)
+        )
+        self._cache_commit(commit)
+        return commit
 
+    def _cache_commit(self, commit: Commit) -> None:
+        """The states of a round's updates are asked for one by one, and each needs the same record."""
+        if self._cache.pop(commit.round, None) is None:
+            self._cached_bytes += len(commit.record.data)
+        self._cache[commit.round] = commit
+        while self._cached_bytes > CACHE_BYTES:
+            self._cached_bytes -= len(self._cache.pop(next(iter(self._cache))).record.data)
+
+    async def _fetch_remote_commit(self, round_number: int, hints: Sequence[int]) -> Commit:
         async def ask_for_commit(peer_id: int) -> Commit | None:
             stored, _ = await self.call(peer_id, GetCommit(round_number, self.lineage_id), StoredCommit)
             commit = stored.to_commit()
