@@ -5,13 +5,14 @@ import hashlib
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import DEFAULT, Mock
 
 import numpy as np
 import pytest
 
 from hubfleet import Client, HubfleetError
 from hubfleet.cluster.ports import reserve_ports
-from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.model.files import decode_file
 from hubfleet.peer.updates import MAX_PENDING_COUNT
 from tests.api.support import create_delta, wait_for_unused_round
@@ -71,6 +72,17 @@ def test_errors_keep_their_type_and_proxy_variables_are_ignored(fleet, monkeypat
             fleet.clients[0].wait_for_model(10**9, timeout=0.2)
         with pytest.raises(UnavailableError):
             Client(f"127.0.0.1:{closed_port}").submit_update(b"", base_round=0, sample_count=1, timeout=0.2)
+
+
+@pytest.mark.parametrize("error_type", [NotFoundError, PrunedError, UnavailableError])
+def test_waiting_for_a_model_survives_the_loss_of_the_reported_round(fleet, monkeypatch, error_type):
+    client = Client.from_peer_directory(fleet.paths[0])
+    download = Mock(wraps=client._download_model, side_effect=[error_type("gone"), DEFAULT])
+    monkeypatch.setattr(client, "_download_model", download)
+
+    model = client.wait_for_model(timeout=TIMEOUT_SECONDS)
+
+    assert (download.call_count, model.model_hash) == (2, client.get_round(model.round).model_hash)
 
 
 def test_submission_is_retried_across_a_restart_and_listed_while_deferred():

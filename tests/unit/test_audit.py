@@ -3,6 +3,7 @@
 import hashlib
 from http import HTTPStatus
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from hubfleet.api.client import Client
 from hubfleet.audit.checks import check_ledger
 from hubfleet.audit.live import run_audit
-from hubfleet.errors import HubfleetError, UnavailableError
+from hubfleet.errors import HubfleetError, PrunedError, UnavailableError
 from hubfleet.peer.views import IncludedUpdate, RejectedUpdate, RoundView
 
 MEMBERS = ["a", "b", "c", "d", "e", "f"]
@@ -145,6 +146,15 @@ def test_pruned_rounds_are_not_requested() -> None:
     report = run_audit({"a": client}, MEMBERS, MAX_STALENESS)
 
     assert (report.first_round, report.record_count, report.violations) == (3, 3, [])
+
+
+def test_peer_that_is_catching_up_from_a_pruned_round_is_skipped(monkeypatch: pytest.MonkeyPatch) -> None:
+    behind = FakeClient()
+    monkeypatch.setattr(behind, "get_round", Mock(side_effect=PrunedError("pruned")))
+
+    report = run_audit({"a": FakeClient(), "b": behind}, MEMBERS, MAX_STALENESS)
+
+    assert (report.skipped_peers, report.violations) == ({"b": "pruned"}, [])
 
 
 def test_two_holders_fail() -> None:

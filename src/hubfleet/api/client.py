@@ -18,7 +18,7 @@ import msgspec
 
 from hubfleet.api.monitoring.views import Health
 from hubfleet.api.schema import Acknowledgement, ErrorBody, HeldUpdateList, HolderList, Status
-from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
+from hubfleet.errors import ConfigurationError, HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.model.arithmetic import allocate_small_pages
 from hubfleet.model.files import decode_file, encode_parts
 from hubfleet.model.header import Array
@@ -62,11 +62,18 @@ class Client:
     def wait_for_model(self, min_round: int = 0, timeout: float | None = None) -> Model:
         """Return the peer's latest model once its round is at least min_round. Raises TimeoutError."""
         deadline = _compute_deadline(timeout)
-        status = self.wait_for_round(min_round, timeout)
-        round_number, model_hash = status.round, status.model_hash
-        assert round_number is not None and model_hash is not None
-        model_file = _retry_until(deadline, lambda: self._download_model(round_number, model_hash))
-        return Model(round_number, model_hash, decode_file(model_file))
+
+        def fetch_latest_model() -> Model:
+            status = self._wait_for_round(min_round, deadline, timeout)
+            assert status.round is not None and status.model_hash is not None
+            try:
+                model_file = self._download_model(status.round, status.model_hash)
+            except (NotFoundError, PrunedError) as error:
+                # The peer has restarted since the status, or is catching up from a pruned round.
+                raise UnavailableError(str(error)) from None
+            return Model(status.round, status.model_hash, decode_file(model_file))
+
+        return _retry_until(deadline, fetch_latest_model)
 
     def _download_model(self, round_number: int, model_hash: str) -> Buffer:
         """The peer verifies what it sends. SHA-256 costs several copies, so only a remote peer's is checked."""
@@ -83,8 +90,9 @@ class Client:
 
         Raises TimeoutError after timeout seconds.
         """
-        deadline = _compute_deadline(timeout)
+        return self._wait_for_round(min_round, _compute_deadline(timeout), timeout)
 
+    def _wait_for_round(self, min_round: int, deadline: float, timeout: float | None) -> Status:
         def poll_status() -> Status:
             wait = min(_LONG_POLL_SECONDS, self._request_timeout / 2, max(0, deadline - time.monotonic()))
             status = self._get_json(f"/v1/status?min_round={min_round}&wait={wait:.3f}", Status)
@@ -168,10 +176,8 @@ class Client:
             raise HubfleetError(f"the server at {self.address} is not a hubfleet API: {error}") from None
 
     def _send_request(self, method: str, target: str, body: bytes | Sequence[Buffer] | None = None) -> bytes:
-        with self._open_response(method, target, [body] if isinstance(body, bytes) else body) as (
-            response,
-            _,
-        ):
+        parts = [body] if isinstance(body, bytes) else body
+        with self._open_response(method, target, parts) as (response, _):
             return response.read()
 
     @contextmanager

@@ -14,7 +14,7 @@ from hubfleet.audit.checks import (
     check_holders,
     check_ledger,
 )
-from hubfleet.errors import HubfleetError, NotFoundError, UnavailableError
+from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.peer.views import RoundView
 
 MAX_CONCURRENT_REQUESTS = 16
@@ -78,7 +78,7 @@ def fetch_claims(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[
             claims.append(RoundClaim(name, status.round, status.model_hash))
             view = clients[name].get_round(status.round)
             claims.append(RoundClaim(name, status.round, view.model_hash, view.record_hash))
-        except (UnavailableError, NotFoundError) as error:
+        except (UnavailableError, NotFoundError, PrunedError) as error:
             skipped_peers[name] = str(error)
 
     with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:

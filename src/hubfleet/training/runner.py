@@ -6,7 +6,7 @@ import logging
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, TypeVar
 
-from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.peer.peer import Peer
 from hubfleet.training.fitting import Executor, TrainerError
 from hubfleet.training.loader import BUILT_IN_FACTORIES, load_trainer, validate_trainer_spec
@@ -92,7 +92,7 @@ class TrainingRunner:
             self._delay_restart(error)
         except (ConflictError, InvalidUpdateError) as error:
             self._report_error(f"the update for base round {base_round} was refused: {error}")
-        except (NotFoundError, UnavailableError) as error:
+        except (NotFoundError, PrunedError, UnavailableError) as error:
             self._report_error(f"the model of round {base_round} cannot be read: {error}")
         else:
             self.error = None

@@ -4,6 +4,7 @@ import subprocess
 import sys
 import tracemalloc
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import numpy as np
 import psutil
@@ -11,7 +12,7 @@ import pytest
 import uvloop
 from threadpoolctl import threadpool_limits
 
-from hubfleet.errors import ConfigurationError, ConflictError, UnavailableError
+from hubfleet.errors import ConfigurationError, ConflictError, PrunedError, UnavailableError
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
@@ -245,3 +246,15 @@ def test_built_in_trainer_allocates_about_one_model(spec):
 def test_invalid_limit_is_refused(settings):
     with pytest.raises(ConfigurationError, match=next(iter(settings))):
         TrainingRunner(FakePeer(), FAULTY_SPEC, "peer", "site", settings)
+
+
+def test_pruned_base_round_is_skipped():
+    async def run_scenario():
+        peer = FakePeer()
+        peer.get_model = AsyncMock(side_effect=[PrunedError("round 0 was pruned"), MODEL])
+        async with start_runner(peer) as runner:
+            assert await peer.run_round(0) == "skipped"
+            assert "round 0 was pruned" in runner.error
+            assert await peer.run_round(1) != "skipped"
+
+    asyncio.run(run_scenario())
