@@ -157,3 +157,19 @@ def test_low_file_limit_is_named():
     command = ["bash", "-c", 'ulimit -n 130 && exec "$@"', "bash", *COMMAND, "cluster", "up"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert_error_line(result, "open files")
+
+
+def test_rounds_are_reported_after_a_running_member_is_removed(tmp_path):
+    with start_command(*SMALL_FLEET, "--json", "--directory", tmp_path) as launcher:
+        wait_for_peers(launcher)
+        directories = (
+            "--peer-directory",
+            tmp_path / "peers" / "peer0",
+            "--admin-directory",
+            tmp_path / "admin",
+        )
+        (change,) = parse_json_lines(run_command("members", "remove", "peer4", "--json", *directories))
+        while json.loads(launcher.stdout.readline())["round"] < change["round"] + 3:
+            pass
+        launcher.terminate()
+        assert "peer peer4 is locked out" in launcher.communicate(timeout=TIMEOUT_SECONDS)[1]

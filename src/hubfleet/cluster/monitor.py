@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 
 from hubfleet.api.client import Client
+from hubfleet.api.monitoring.diagnosis import is_locked_out
 from hubfleet.api.schema import Status
 from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import HubfleetError, NotFoundError, UnavailableError
@@ -132,9 +133,19 @@ class FleetMonitor:
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
             else:
                 self._record_status(name, status)
+                if is_locked_out(status):
+                    # The peer keeps running without further rounds, and may never see the new quorum size.
+                    self._listener.on_warning(f"peer {name} is locked out, so no round waits for it")
+                    self._remove_peer(name)
+                    return
+        description = self._group.describe_exit(name)
+        if len(self._held_rounds) <= self._quorum_size:
+            raise UnavailableError(f"{description}; fewer than {self._quorum_size} peers, the quorum, run")
+        self._listener.on_warning(description)
         self._remove_peer(name)
 
     def _record_status(self, name: str, status: Status) -> None:
+        self._quorum_size = min(self._quorum_size, status.quorum_size)  # Added peers run elsewhere.
         if status.trainer_error and status.trainer_error not in self._reported_trainer_errors:
             self._reported_trainer_errors.add(status.trainer_error)
             self._listener.on_warning(f"the trainer of peer {name} failed: {status.trainer_error}")
@@ -157,10 +168,8 @@ class FleetMonitor:
         self._changed.notify()
 
     def _remove_peer(self, name: str) -> None:
-        description = self._group.describe_exit(name)
-        if len(self._held_rounds) <= self._quorum_size:
-            raise UnavailableError(f"{description}; fewer than {self._quorum_size} peers, the quorum, run")
-        self._listener.on_warning(description)
+        if len(self._held_rounds) == 1:
+            raise UnavailableError("no peer of this launcher is still a member")
         self._trainer_errors.pop(name, None)
         self._peer_counts -= Counter([self._held_rounds.pop(name)])
         self._changed.notify()
