@@ -1,6 +1,7 @@
 """Describes a vector in transit: which updates it is the mean of, and how it divides into blocks."""
 
 import math
+import statistics
 import sys
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -19,6 +20,8 @@ from hubfleet.transport.keyring import Signature
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
 MAX_METRIC_COUNT = 64
+MAX_METRIC_RATIO = 1e4
+"""A metric above this multiple of the median magnitude, and of 1, comes from a faulty peer."""
 NORM_TOLERANCE = 4.0  # Rounding to a denormal number, and to 8 bits, can each double a value.
 
 _Norm: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
@@ -95,17 +98,30 @@ def is_plausible_norm(norm: float, manifests: Sequence[Manifest]) -> bool:
 
 def merge_metrics(manifests: Sequence[Manifest]) -> dict[str, tuple[float, int]]:
     """Return the sample-weighted mean of each metric. Of too many names, the most widely reported are kept."""
+    limits = _compute_metric_limits(manifests)
     merged: dict[str, tuple[float, int]] = {}
     update_counts: Counter[str] = Counter()
     for manifest in manifests:
         for name, (value, sample_count) in manifest.metrics.items():
             mean, known_count = merged.get(name, (0.0, 0))
             share = sample_count / max(1, known_count + sample_count)
-            if math.isfinite(mean := mean * (1 - share) + value * share):
+            if abs(value) <= limits[name] and math.isfinite(mean := mean * (1 - share) + value * share):
                 merged[name] = mean, known_count + sample_count
                 update_counts[name] += len(manifest.updates)
     kept_names = dict(update_counts.most_common(MAX_METRIC_COUNT))
     return {name: item for name, item in merged.items() if name in kept_names}
+
+
+def _compute_metric_limits(manifests: Sequence[Manifest]) -> dict[str, float]:
+    """Of two values neither is the exception, so those are compared at the next level of the sum."""
+    magnitudes: dict[str, list[float]] = {}
+    for manifest in manifests:
+        for name, (value, _) in manifest.metrics.items():
+            magnitudes.setdefault(name, []).append(abs(value) if math.isfinite(value) else math.inf)
+    return {
+        name: MAX_METRIC_RATIO * max(1.0, statistics.median_high(values))
+        for name, values in magnitudes.items()
+    }
 
 
 def compute_update_digest(block_digests: Sequence[bytes], sample_count: int) -> bytes:

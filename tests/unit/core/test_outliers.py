@@ -215,3 +215,19 @@ def test_metrics_of_one_peer_do_not_displace_those_of_the_others():
     )
     assert len(merged) == MAX_METRIC_COUNT
     assert merged["loss"] == (2.0, 200)
+
+
+@pytest.mark.parametrize(
+    ("losses", "expected"),
+    [
+        ([1.0, 3.0, 1e30], 2.0),
+        ([-1e9, 1.0, 2.0, 3.0], 2.0),
+        ([0.0, 0.0, 9000.0], 3000.0),
+        ([1e12, 2e12, 6e12], 3e12),
+        ([0.0, 1e9], 5e8),
+    ],
+)
+def test_absurd_metric_of_a_minority_is_left_out_of_the_mean(losses, expected):
+    rounds = Rounds()
+    manifests = [rounds.create_manifest(peer, 1, metrics={"loss": loss}) for peer, loss in enumerate(losses)]
+    assert merge_metrics(manifests)["loss"][0] == pytest.approx(expected)
