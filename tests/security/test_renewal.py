@@ -132,7 +132,7 @@ def test_only_the_admin_key_renews_and_bad_arguments_are_named(tmp_path):
 
         copy_fixture(FIXTURE_DIRECTORY / "store-v1", tmp_path / "other")
         assert_error_line(
-            run_renewal(fleet.paths[0], admin_path=tmp_path / "other" / "admin"), "different fleets"
+            run_renewal(fleet.paths[0], admin_path=tmp_path / "other" / "admin"), "another fleet"
         )
         assert_error_line(run_renewal(fleet.paths[0], "nobody"), "no member is named 'nobody'")
         assert_error_line(run_renewal(fleet.paths[0], "--older-than", "nan"), "--older-than")

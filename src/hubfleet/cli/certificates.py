@@ -10,12 +10,16 @@ import typer
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.certificate_routes import CertificateClient
-from hubfleet.cli.changes import DEFAULT_TIMEOUT_SECONDS, AdminDirectoryOption, TimeoutOption, commit_change
+from hubfleet.cli.changes import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AdminDirectoryOption,
+    TimeoutOption,
+    commit_change,
+    open_admin_directory,
+)
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
 from hubfleet.errors import ConfigurationError, UnavailableError
-from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member, Roster
-from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.renewal import SECONDS_PER_DAY, Outcome, RenewCertificate, renew_members
 
 group = typer.Typer(no_args_is_help=True)
@@ -34,11 +38,8 @@ def renew_certificates(
     is_json: JsonOption = False,
 ) -> None:
     """Give members new keys while they train, and revoke the old ones. Run it again for those that were off."""
-    admin, client = AdminDirectory(admin_directory), AdminClient.from_peer_directory(peer_directory)
-    authority, genesis = admin.authority, client.get_genesis()
-    if admin.read_genesis().fleet_id != genesis.fleet_id:
-        raise ConfigurationError(f"{admin_directory} and {peer_directory} belong to different fleets")
-    roster = Ledger.from_genesis(genesis).roster
+    client = AdminClient.from_peer_directory(peer_directory)
+    admin, roster = open_admin_directory(admin_directory, peer_directory), client.get_ledger().roster
     members = _select_members(roster, names or [], older_than)
     relay_client, installed_count = CertificateClient.from_peer_directory(peer_directory), 0
 
@@ -52,7 +53,7 @@ def renew_certificates(
         return relay_client.send_renewal_requests(requests)
 
     accepted_generations = {member.id: roster.get_key_generation(member.id) for member in members}
-    result = renew_members(authority, accepted_generations, send_requests)
+    result = renew_members(admin.authority, accepted_generations, send_requests)
     ledger = client.get_ledger()  # The roster may have changed meanwhile.
     key_generations = {
         peer_id: generation

@@ -15,6 +15,7 @@ from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.peer_directory import PeerDirectory
 
 DEFAULT_TIMEOUT_SECONDS = 600.0
 POLL_SECONDS = 1.0
@@ -31,6 +32,15 @@ AdminDirectoryOption: TypeAlias = Annotated[
 TimeoutOption: TypeAlias = Annotated[
     float, typer.Option("--timeout", metavar="SECONDS", help="How long to wait for the commit.")
 ]
+
+
+def open_admin_directory(path: Path, peer_directory: Path) -> AdminDirectory:
+    """Raises ConfigurationError unless path has the admin key of the fleet of peer_directory."""
+    admin = AdminDirectory(path)
+    _ = admin.authority  # Its error names the expected directory.
+    if admin.read_genesis().fleet_id != PeerDirectory(peer_directory).read_genesis().fleet_id:
+        raise ConfigurationError(f"{path} belongs to another fleet than {peer_directory}")
+    return admin
 
 
 def commit_change(

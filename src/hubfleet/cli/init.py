@@ -1,5 +1,6 @@
 """The init command: provision a fleet from an inventory."""
 
+import ipaddress
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,6 +14,7 @@ from hubfleet.provisioning.fleet import build_roster, create_fleet
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.link_bound import compute_link_bound, find_slow_sites
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS, COMMIT_INTERVAL_SECONDS
+from hubfleet.transport.address import parse_address
 
 _DEFAULTS = Settings()
 
@@ -74,6 +76,9 @@ def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
             f"uplink_mbit or downlink_mbit is missing for {len(unrated_sites)} of {len(roster.by_site)} "
             f"sites; assuming {DEFAULT_LINK_MBIT:g} Mbit/s"
         )
+    local_names = [member.name for member in roster.members if _is_loopback(member.address)]
+    if 0 < len(local_names) < len(roster.members):
+        yield f"other machines cannot dial the loopback address of {local_names[0]}"
     if 0 < settings.round_period < compute_link_bound(roster, model_size):
         yield f"the link bound exceeds --round-period {settings.round_period:g}"
     if 0 < settings.round_period < settings.collect_timeout:
@@ -97,3 +102,11 @@ def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
                 f"site {slow.site} is too slow to catch up within {CATCH_UP_SECONDS:g} s (P4): "
                 f"{slow.download_seconds:.1f} s to download the model"
             )
+
+
+def _is_loopback(address: str) -> bool:
+    host, _ = parse_address(address)
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"

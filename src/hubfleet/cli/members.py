@@ -9,7 +9,13 @@ import msgspec
 import typer
 
 from hubfleet.api.admin_client import AdminClient, ChangeRefusedError, InvalidSignatureError
-from hubfleet.cli.changes import DEFAULT_TIMEOUT_SECONDS, AdminDirectoryOption, TimeoutOption, commit_change
+from hubfleet.cli.changes import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AdminDirectoryOption,
+    TimeoutOption,
+    commit_change,
+    open_admin_directory,
+)
 from hubfleet.cli.common import (
     PEER_DIRECTORY_VARIABLE,
     JsonOption,
@@ -59,12 +65,20 @@ def _list_by_default(
     peer_directory: Annotated[
         Path | None, typer.Option(envvar=PEER_DIRECTORY_VARIABLE, metavar="DIR", help="As for `list`.")
     ] = None,
+    site: SiteOption = None,
     is_json: JsonOption = False,
 ) -> None:
     if context.invoked_subcommand is None:
         if peer_directory is None:
             context.fail("Missing option '--peer-directory'.")
-        list_members(peer_directory, None, is_json)
+        list_members(peer_directory, site, is_json)
+    elif site is not None or is_json or _is_given(context, "peer_directory"):
+        context.fail(f"Options belong after the command '{context.invoked_subcommand}'.")
+
+
+def _is_given(context: typer.Context, parameter_name: str) -> bool:
+    source = context.get_parameter_source(parameter_name)
+    return source is not None and source.name == "COMMANDLINE"
 
 
 @group.command("list", short_help="List the members.")
@@ -247,11 +261,8 @@ class _Operation:
     def start(
         cls, peer_directory: Path, admin_directory: Path, timeout: float, is_json: bool
     ) -> "_Operation":
-        client, admin = AdminClient.from_peer_directory(peer_directory), AdminDirectory(admin_directory)
-        genesis = client.get_genesis()
-        if admin.authority and admin.read_genesis().fleet_id != genesis.fleet_id:
-            raise ConfigurationError(f"{admin_directory} belongs to another fleet than {peer_directory}")
-        ledger = Ledger.from_genesis(genesis)
+        client = AdminClient.from_peer_directory(peer_directory)
+        admin, ledger = open_admin_directory(admin_directory, peer_directory), client.get_ledger()
         return cls(client, admin, ledger, RosterEdit(ledger.roster), timeout, is_json)
 
     def commit(self, output_directory: Path | None = None, skips_hand_over: bool = False) -> None:

@@ -35,6 +35,7 @@ def run_in_foreground(
 def prepare_move(peer_directory: PeerDirectoryArgument) -> None:
     """Let a stopped peer's directory be moved to another disk once without being fenced."""
     directory = PeerDirectory(peer_directory)
+    name = directory.config.name  # Fails before LocalDisk creates data/ in a wrong directory.
     with directory.lock(), closing(LocalDisk(directory.data_path)) as disk:
         mark_portable(disk)
-    print(f"Move {peer_directory} now. Start it at the destination only, and keep no other copy.")
+    print(f"Move {peer_directory} now. Start {name} at the destination only, and keep no other copy.")

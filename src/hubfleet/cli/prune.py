@@ -5,11 +5,16 @@ from typing import Annotated
 import typer
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.cli.changes import DEFAULT_TIMEOUT_SECONDS, AdminDirectoryOption, TimeoutOption, commit_change
+from hubfleet.cli.changes import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AdminDirectoryOption,
+    TimeoutOption,
+    commit_change,
+    open_admin_directory,
+)
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.provisioning.admin import AdminDirectory
 
 
 def prune_rounds(
@@ -31,12 +36,11 @@ def prune_rounds(
     if (before_round is None) == (keep_count is None):
         raise ConfigurationError("give either --before or --keep")
     client = AdminClient.from_peer_directory(peer_directory)
-    ledger = client.get_ledger()
+    admin, ledger = open_admin_directory(admin_directory, peer_directory), client.get_ledger()
     first_round = ledger.roster.pruned_round_count
     oldest_round = choose_oldest_round(ledger, before_round, keep_count)
     round_count, committed_round = oldest_round - first_round, None
     if round_count and is_confirmed:
-        admin = AdminDirectory(admin_directory)
         committed_round = commit_change(
             client, admin, ledger, timeout=timeout, pruned_round_count=oldest_round
         )

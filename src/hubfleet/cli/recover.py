@@ -9,10 +9,9 @@ from typing import Annotated
 import typer
 
 from hubfleet.api.recovery_client import RecoveryClient
-from hubfleet.cli.changes import AdminDirectoryOption
+from hubfleet.cli.changes import AdminDirectoryOption, open_admin_directory
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json
 from hubfleet.cli.members import OutputOption
-from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import compute_quorum_size
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
@@ -39,13 +38,9 @@ def recover_fleet(
 ) -> None:
     """Continue with the running peers after a majority is lost for good, and lock out all others."""
     rows = read_inventory(inventory, is_partial=True) if inventory else []
-    admin = AdminDirectory(admin_directory)
     client = RecoveryClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
-    fleet_id = admin.read_genesis().fleet_id
-    survey = client.get_survey()
-    if survey.genesis.fleet_id != fleet_id:
-        raise ConfigurationError(f"{admin_directory} belongs to another fleet than {peer_directory}")
-    draft = RecoveryDraft(survey, rows)
+    admin = open_admin_directory(admin_directory, peer_directory)
+    draft = RecoveryDraft(client.get_survey(), rows)
     directories: list[Path] = []
     if is_confirmed:
         output_directory = output_directory or admin.path.resolve().parent / "peers"
