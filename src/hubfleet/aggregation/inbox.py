@@ -16,7 +16,7 @@ from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_dig
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
 from hubfleet.model.layout import Layout
-from hubfleet.overlay.plan import PlanBoard
+from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, PlanBoard
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.durable import TEMPORARY_SUFFIX, CorruptionError, is_damage, seal_value, unseal_value
@@ -28,7 +28,6 @@ ORIGINAL_DIRECTORY = "updates"
 SCRATCH_DIRECTORY = "scratch"
 SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
 SWEEP_HEARTBEATS = 10
-PHASE_ONE_HEARTBEATS = 0.5
 
 
 class Purpose(enum.IntEnum):

@@ -90,6 +90,8 @@ class Collection:
         """Call after open, and only while the ballot may choose its value."""
         assert self.open_time is not None
         if not self.plan_id:
+            if self._hub_plan.should_wait_for_answers():
+                return
             self.deadline = self.open_time + self._context.settings.collect_timeout
             self._start_plan(limit=math.inf)
         if self._hub_plan.replace_lost_hubs():
