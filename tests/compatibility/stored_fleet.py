@@ -1,6 +1,7 @@
 """Runs the small fleets under tests/fixtures, each of which was written by a released version."""
 
 import errno
+import hashlib
 import secrets
 import shutil
 import socket
@@ -101,13 +102,18 @@ def open_fleet(directory: Path) -> Iterator[StoredFleet]:
 def copy_fixture(fixture_directory: Path, output_directory: Path) -> None:
     """Copy a fixture, and add what git does not hold: private keys, tokens and file modes."""
     shutil.copytree(fixture_directory, output_directory)
-    authority_key = _generate_key(output_directory / "admin" / "ca.key")
-    _reissue_certificate(output_directory / "admin" / "ca.crt", authority_key, authority_key)
-    (output_directory / "admin").chmod(0o700)
-    for peer_directory in (output_directory / "peers").iterdir():
+    install_test_keys(output_directory)
+
+
+def install_test_keys(fleet_directory: Path) -> None:
+    """The keys follow from the directory names, so the signatures in a stored fleet stay valid."""
+    authority_key = _derive_key(fleet_directory / "admin" / "ca.key")
+    _reissue_certificate(fleet_directory / "admin" / "ca.crt", authority_key, authority_key)
+    (fleet_directory / "admin").chmod(0o700)
+    for peer_directory in (fleet_directory / "peers").iterdir():
         peer_directory.chmod(0o700)
-        shutil.copy(output_directory / "admin" / "ca.crt", peer_directory)
-        key = _generate_key(peer_directory / "peer.key")
+        shutil.copy(fleet_directory / "admin" / "ca.crt", peer_directory)
+        key = _derive_key(peer_directory / "peer.key")
         _reissue_certificate(peer_directory / "peer.crt", key, authority_key)
         _write_secret(peer_directory / "api.token", secrets.token_hex(32).encode())
 
@@ -117,8 +123,9 @@ def _write_secret(path: Path, data: bytes) -> None:
     path.write_bytes(data)
 
 
-def _generate_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    key = ec.generate_private_key(ec.SECP256R1())
+def _derive_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    scalar = int.from_bytes(hashlib.sha256(path.parent.name.encode()).digest()[:31])
+    key = ec.derive_private_key(scalar, ec.SECP256R1())
     encoding = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     _write_secret(path, key.private_bytes(*encoding))
     return key

@@ -23,7 +23,7 @@ from tests.compatibility.stored_fleet import (
     open_fleet,
 )
 
-FIXTURE_NAMES = ["store-v1"]
+FIXTURE_NAMES = ["store-v1", "store-v2"]
 
 
 def verify_stored_rounds(fleet: StoredFleet, expected_rounds: list[dict]) -> None:

@@ -2,7 +2,7 @@
 
     python -m tests.compatibility.write_fixture tests/fixtures/store-vN
 
-It uses only documented commands and the Client, so PYTHONPATH can name the src directory of any release.
+It uses only documented commands and the Client, so PYTHONPATH can name the src directory of a release.
 Never rewrite a fixture: its purpose is that later versions open the bytes of an earlier one.
 """
 
@@ -25,12 +25,14 @@ from tests.compatibility.stored_fleet import (
     StoredFleet,
     build_command,
     create_tensors,
+    install_test_keys,
     open_fleet,
 )
 
 ROUND_COUNT = 5
+CHANGE_BASE_ROUND = 2
 SETTLE_SECONDS = 3.0
-OMITTED_NAMES = ("*.key", "api.token", "scratch")
+OMITTED_NAMES = ("*.key", "api.token", "scratch", "*.tmp")
 
 
 def provision_fleet(directory: Path) -> Path:
@@ -46,17 +48,22 @@ def provision_fleet(directory: Path) -> Path:
         "--round-period 0 --collect-timeout 500 --heartbeat-interval 0.4 --max-staleness 3"
     )
     subprocess.run(build_command("init", *options.split()), cwd=directory, check=True)
+    install_test_keys(directory / "fleet")
     return directory / "fleet"
 
 
 def record_history(fleet: StoredFleet) -> dict[str, object]:
-    """Commit ROUND_COUNT rounds, leave one update unsettled, and return what the API reported."""
+    """Commit ROUND_COUNT rounds with one roster change, leave an update unsettled, and return the history."""
     fleet.start(*SITE_BY_PEER)
     fleet.wait_for_round(0)
     for base_round in range(ROUND_COUNT):
         time.sleep(SETTLE_SECONDS)  # Every peer answers the roll call, and the archive confirms.
-        for name in SITE_BY_PEER:
-            fleet.submit_update(name, base_round)
+        if base_round == CHANGE_BASE_ROUND:
+            options = "members update --max-staleness 4 --peer-directory peers/a --admin-directory admin"
+            subprocess.run(build_command(*options.split()), cwd=fleet.directory, check=True)
+        else:
+            for name in SITE_BY_PEER:
+                fleet.submit_update(name, base_round)
         fleet.wait_for_round(base_round + 1)
     client = fleet.clients["a"]
     rounds = [client.get_round(round_number) for round_number in range(ROUND_COUNT + 1)]

@@ -13,7 +13,9 @@ from hubfleet.storage.disk import Disk
 
 ValueT = TypeVar("ValueT")
 
-STORE_VERSION = 1
+STORE_VERSION = 2
+"""Version 2 adds roster changes and the freeze of a recovery, which a reader of version 1 would misread."""
+MIN_STORE_VERSION = 1
 TEMPORARY_SUFFIX = ".tmp"
 _DAMAGE_ERRORS = (errno.ENOENT, errno.EISDIR, errno.ENOTDIR, errno.EIO, errno.EBADMSG)
 
@@ -37,9 +39,10 @@ def unseal_value(data: bytes, value_type: type[ValueT]) -> ValueT:
     body = memoryview(data)[DIGEST_SIZE:]
     if not body or compute_digest(body) != data[:DIGEST_SIZE]:
         raise CorruptionError("checksum mismatch")
-    if body[0] != STORE_VERSION:
+    if not MIN_STORE_VERSION <= body[0] <= STORE_VERSION:
         raise ConfigurationError(
-            f"the store has version {body[0]}, and this release reads version {STORE_VERSION}"
+            f"the store has version {body[0]}, and this release reads versions "
+            f"{MIN_STORE_VERSION} to {STORE_VERSION}"
         )
     try:
         return msgspec.msgpack.decode(body[1:], type=value_type)
