@@ -42,6 +42,8 @@ class PeerContext:
         self.messenger = Messenger(
             peer_id, network, self.tasks, self._get_address, self.settings.request_timeout, keyring
         )
+        self.is_halted: Callable[[], bool] = lambda: False
+        """Whether a recovery has removed this peer, whose rounds may then belong to an abandoned history."""
         self.messenger.admission.get_access = self._get_access
         self.roster_changed.subscribe(self.messenger.admission.close_unauthorized)
 
@@ -98,6 +100,8 @@ class PeerContext:
 
     def _get_access(self, peer_id: int, key_generation: int) -> Access:
         roster = self.ledger.roster
+        if self.is_halted():
+            return Access.UNKNOWN  # A wiped member could not tell this peer's ledger from the fleet's.
         if peer_id in roster.by_id:
             return Access.MEMBER if key_generation >= roster.get_key_generation(peer_id) else Access.DENIED
         return Access.DENIED if peer_id < roster.id_count else Access.UNKNOWN

@@ -243,3 +243,24 @@ def test_recovery_at_a_random_instant_with_crashing_survivors(seed):
         simulation.run_until(
             lambda: all(host.get_status().fence_reason for host in returning), 120, "the halt"
         )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_wiped_member_does_not_adopt_the_rounds_of_a_halted_majority(seed):
+    with open_simulation(*[1] * 9, seed=seed) as simulation:
+        survivors, lost = simulation.hosts[:4], simulation.hosts[4:]
+        simulation.partition(survivors, lost)
+        wait_for_rounds(simulation, lost, simulation.history.latest_round + 8)
+        draft = recover_fleet(simulation, survivors[0])
+        simulation.heal_all()
+        simulation.run_until(lambda: all(host.get_status().fence_reason for host in lost), 120, "the halt")
+        wiped = survivors[-1]
+
+        wiped.wipe_disk()
+        simulation.partition([wiped], survivors[:-1])
+        wiped.start()
+        simulation.run_for(20.0)
+
+        assert wiped.ledger.round == 0
+        simulation.heal_all()
+        verify_history(simulation, survivors, draft)

@@ -65,7 +65,7 @@ class Links:
         context = self._context
         redraw_time = search_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
-        while not context.is_removed:
+        while not context.is_removed and not context.is_halted():
             self._check_links()
             for is_in_site, target_count in self._get_target_counts():
                 while len(self._list_dialled(is_in_site)) + self._count_dialling(is_in_site) < target_count:

@@ -62,6 +62,7 @@ class Freezer:
         self._state = parts.state
         self._permitted: Ledger | None = None
         context.may_adopt = self._may_adopt
+        context.is_halted = lambda: self._state.awaited_lineage_id == NO_LINEAGE_ID
         context.roster_changed.subscribe(self._end_freeze)
         context.messenger.serve(ReportStore, self._serve_report, slot_count=2)
         context.messenger.serve(GetParent, self._serve_parent, slot_count=2)
@@ -200,3 +201,4 @@ class Freezer:
                 f"the fleet was recovered without this peer in round {change.lineage.first_round}; "
                 "enrol the box again with `hubfleet members add`",
             )
+            context.messenger.admission.close_unauthorized()
