@@ -2,6 +2,7 @@
 
 import hashlib
 import mmap
+import time
 from contextlib import suppress
 
 from tests.cluster.workload import wait_until
@@ -54,4 +55,20 @@ def test_isolated_peer_publishes_the_round_that_it_holds(create_workload):
 
     fleet.start(name)
 
+    wait_for_model_file(workload, name, model_hash)
+
+
+def test_wiped_peer_publishes_no_model_until_it_has_caught_up(create_workload):
+    workload = create_workload()
+    fleet, name = workload.fleet, workload.fleet.names[0]
+    model_hash = fleet.clients[name].get_round(workload.run_rounds(2)).model_hash
+    fleet.kill(*fleet.names)
+    fleet.stores[name].wipe()
+
+    fleet.start(name)
+
+    wait_until(lambda: fleet.stores[name].has_candidate(0), "the wiped peer stores round 0")
+    time.sleep(1)
+    assert not get_model_path(workload, name).exists()
+    fleet.start(*fleet.names[1:])
     wait_for_model_file(workload, name, model_hash)

@@ -2,22 +2,26 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.round_store import RoundStore
-from hubfleet.distribution.spread import ModelSpread
+from hubfleet.ledger.record import Commit
+from hubfleet.runtime.tasks import Signal
 
 logger = logging.getLogger(__name__)
 
 LATEST_MODEL_PATH = "model.safetensors"
 
 
-async def publish_latest_model(context: PeerContext, store: RoundStore, spread: ModelSpread) -> None:
-    """Run until cancelled. It needs no quorum, so a cut-off peer publishes the round that it holds."""
+async def publish_latest_model(
+    context: PeerContext, store: RoundStore, get_commit: Callable[[], Commit | None], changed: Signal
+) -> None:
+    """Run until cancelled. get_commit returns the round to publish, and changed fires when that may differ."""
     published_round, has_failed = -1, False
     while True:
-        if (commit := spread.held) is None or commit.round == published_round:
-            await spread.held_changed.wait()
+        if (commit := get_commit()) is None or commit.round == published_round:
+            await changed.wait()
             continue
         try:
             await store.export_model(commit, LATEST_MODEL_PATH)

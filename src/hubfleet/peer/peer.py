@@ -87,7 +87,7 @@ class Peer:
             parts.follower, parts.recovery.poller, parts.voter, parts.courier, parts.relay, self.driver,
         ):  # fmt: skip
             context.tasks.spawn(part.run())
-        context.tasks.spawn(publish_latest_model(context, parts.store, parts.spread))
+        context.tasks.spawn(publish_latest_model(context, parts.store, self._get_published, self._changed))
         self._is_started = True
         self._changed.notify()
         recovery = parts.recovery
@@ -104,6 +104,10 @@ class Peer:
         if parts.recovery.is_caught_up or (self._has_given_up_polling and parts.state.fence is None):
             return parts.spread.held
         return None
+
+    def _get_published(self) -> Commit | None:
+        """An intact store needs no quorum. A fenced one may hold less than the box has published before."""
+        return self._get_reported() if self.parts.state.fence else self.parts.spread.held
 
     def _hears_quorum(self) -> bool:
         recovery = self.parts.recovery
