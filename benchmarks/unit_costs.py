@@ -1,31 +1,31 @@
-"""Measures the operations that a round consists of, with the production code, and prints JSON.
+"""Measures the operations that a round consists of, with the production code.
 
-Each figure is the minimum, median and maximum of the repeats. Both TLS ends run in this process.
+Both TLS ends run in the calling process. benchmarks/roofline.py adds the costs up.
 """
 
-import argparse
 import asyncio
-import hashlib
-import json
 import multiprocessing
-import os
 import socket
-import statistics
-import tempfile
 import time
-from pathlib import Path
 
-import uvloop
+import numpy as np
 
+from hubfleet.model.files import encode_weights
+from hubfleet.model.layout import Layout
 from hubfleet.provisioning.credentials import CertificateAuthority
 from hubfleet.runtime.buffers import compute_digest
+from hubfleet.storage.durable import replace_file
 from hubfleet.storage.local_disk import LocalDisk
+from hubfleet.storage.spare_files import SpareFiles
+from hubfleet.training.fitting import copy_model
 from hubfleet.transport.tls import TlsNetwork
 
-DATA_SIZE = 4 * 2**20
-PAYLOAD_SIZE = 256 * 2**10
+DATA_SIZE = 4_000_000
+PAYLOAD_SIZE = 2**20
 HEADER = b"h" * 50
-FILES_PER_PROCESS = 12
+SMALL_FILE_SIZE = 2000
+LARGE_FILE_COUNT = SMALL_FILE_COUNT = 3
+DISK_ROUND_COUNT = 3
 
 
 class FrameQueue:
@@ -89,41 +89,62 @@ async def measure_cpu_costs(directory, data):
     async def hash_blake3():
         compute_digest(data)
 
-    async def hash_sha256():
-        hashlib.sha256(data).digest()
+    weights = np.random.default_rng(0).random(DATA_SIZE // 4, np.float32)
+    model = encode_weights({"weights": weights})
+    layout = Layout(model[: len(model) - DATA_SIZE])
+
+    async def compute_delta():
+        trained = layout.decode_weights(copy_model(model))
+        trained["weights"] += weights
+        vector = layout.subtract_weights(trained, model)
+        check_result(layout.measure_norms(vector)[0] > 0, "a delta")
+
+    async def sum_vectors():
+        layout.sum_weighted(0, [(0.125, weights.data.cast("B"))] * 8)
 
     try:
         return {
-            "handshake_cpu_ms": await measure_cpu_ms(open_connection, 30),
-            "small_frame_cpu_ms": await measure_cpu_ms(send_small_frame, 5000),
-            "transfer_4mib_cpu_ms": await measure_cpu_ms(transfer_data, 20),
-            "blake3_4mib_cpu_ms": await measure_cpu_ms(hash_blake3, 20),
-            "sha256_4mib_cpu_ms": await measure_cpu_ms(hash_sha256, 20),
+            "handshake": await measure_cpu_ms(open_connection, 30),
+            "small_frame": await measure_cpu_ms(send_small_frame, 5000),
+            "transfer": await measure_cpu_ms(transfer_data, 30),
+            "hash": await measure_cpu_ms(hash_blake3, 100),
+            "delta": await measure_cpu_ms(compute_delta, 50),
+            "sum_term": await measure_cpu_ms(sum_vectors, 10) / 8,
         }
     finally:
         client.close()
         server.close()
 
 
-def write_durable_files(root, data, barrier):
+def write_round(disk, spare_files, data):
+    for index in range(LARGE_FILE_COUNT):
+        spare_files.remove(f"./{index}")
+        replace_file(disk, f"./{index}", lambda _: [data], spare_files.create)
+    for _ in range(SMALL_FILE_COUNT):
+        replace_file(disk, "state", lambda _: [data[:SMALL_FILE_SIZE]])
+
+
+def write_rounds(root, data, barrier, cpu_seconds):
     disk = LocalDisk(root)
+    spare_files = SpareFiles(disk, ".", 1, syncs_removal=False)
+    write_round(disk, spare_files, data)  # Allocates the files that the timed rounds overwrite.
     barrier.wait()
-    for index in range(FILES_PER_PROCESS):
-        disk.create("temporary")
-        disk.write("temporary", 0, [data])
-        disk.sync_file("temporary")
-        disk.rename("temporary", str(index))
-        disk.sync_directory(".")
-        disk.remove(str(index - 3))
+    start = time.process_time()
+    for _ in range(DISK_ROUND_COUNT):
+        write_round(disk, spare_files, data)
+    with cpu_seconds.get_lock():
+        cpu_seconds.value += time.process_time() - start
     barrier.wait()
 
 
 def measure_durable_writes(directory, data, process_count):
-    """Return the elapsed milliseconds per file, which equal seconds per 1,000 files."""
+    """Return the elapsed and the CPU milliseconds for the files that one peer writes in one round."""
     context = multiprocessing.get_context("fork")
-    barrier = context.Barrier(process_count + 1, timeout=300)
+    barrier, cpu_seconds = context.Barrier(process_count + 1, timeout=300), context.Value("d")
     roots = [directory / f"disk{index}" for index in range(process_count)]
-    processes = [context.Process(target=write_durable_files, args=(root, data, barrier)) for root in roots]
+    processes = [
+        context.Process(target=write_rounds, args=(root, data, barrier, cpu_seconds)) for root in roots
+    ]
     for process in processes:
         process.start()
     barrier.wait()
@@ -132,33 +153,6 @@ def measure_durable_writes(directory, data, process_count):
     seconds = time.monotonic() - start
     for process, root in zip(processes, roots, strict=True):
         process.join()
-        check_result((root / str(FILES_PER_PROCESS - 1)).read_bytes() == data, "a durable write")
-    return seconds / (process_count * FILES_PER_PROCESS) * 1e3
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--directory", help="a directory on the disk to measure (default: the temporary one)")
-    parser.add_argument("--processes", type=int, default=24, help="concurrent writers (default: 24)")
-    parser.add_argument("--repeats", type=int, default=3)
-    arguments = parser.parse_args()
-    if min(arguments.processes, arguments.repeats) < 1:
-        parser.error("--processes and --repeats must be at least 1")
-    data, runs = os.urandom(DATA_SIZE), []
-    for _ in range(arguments.repeats):
-        with tempfile.TemporaryDirectory(dir=arguments.directory) as name:
-            run = uvloop.run(measure_cpu_costs(Path(name), data))
-            run["durable_write_4mib_ms"] = measure_durable_writes(Path(name), data, arguments.processes)
-        runs.append(run)
-    summaries = {"min": min, "median": statistics.median, "max": max}
-    report = {
-        name: {
-            label: round(summarize([run[name] for run in runs]), 3) for label, summarize in summaries.items()
-        }
-        for name in runs[0]
-    }
-    print(json.dumps({"processes": arguments.processes, **report}, indent=2))
-
-
-if __name__ == "__main__":
-    main()
+        check_result((root / "0").read_bytes() == data, "a durable write")
+    round_count = process_count * DISK_ROUND_COUNT
+    return seconds / round_count * 1e3, cpu_seconds.value / round_count * 1e3
