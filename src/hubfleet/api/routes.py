@@ -9,7 +9,6 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
-from hubfleet.aggregation.inbox import ORIGINAL_DIRECTORY
 from hubfleet.api.parameters import (
     MAX_ROUND_NUMBER,
     parse_integer,
@@ -27,10 +26,9 @@ from hubfleet.api.schema import (
     Status,
 )
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
-from hubfleet.ledger.record import MAX_SAMPLE_COUNT, parse_update_key
+from hubfleet.ledger.record import MAX_SAMPLE_COUNT
 from hubfleet.model.arithmetic import allocate_small_pages
 from hubfleet.peer.peer import Peer
-from hubfleet.storage.disk import Disk
 
 PUBLIC_PATHS = frozenset({"/v1/status", "/metrics"})
 MAX_CONCURRENT_BODIES = 4
@@ -46,10 +44,9 @@ def create_json_response(body: msgspec.Struct, status: int = 200) -> web.Respons
 
 class Routes:
     def __init__(
-        self, peer: Peer, disk: Disk, get_trainer_error: Callable[[], str | None], registry: CollectorRegistry
+        self, peer: Peer, get_trainer_error: Callable[[], str | None], registry: CollectorRegistry
     ) -> None:
         self._peer = peer
-        self._disk = disk
         self._get_trainer_error = get_trainer_error
         self._registry = registry
         self._upload_slots = asyncio.Semaphore(MAX_CONCURRENT_BODIES)
@@ -124,20 +121,11 @@ class Routes:
         return create_json_response(Acknowledgement(update_id), status=202)
 
     async def skip_round(self, request: web.Request) -> web.Response:
-        base_round = _parse_base_round(read_query(request, ("base_round",)))
-        if base_round > (latest_round := self._peer.parts.context.ledger.round) + 1:
-            raise InvalidUpdateError(
-                f"base_round {base_round} is in the future: the latest is {latest_round}"
-            )
-        self._peer.skip_round(base_round)
+        await self._peer.submit_skip(_parse_base_round(read_query(request, ("base_round",))))
         return web.Response(status=204)
 
     async def list_held_updates(self, request: web.Request) -> web.Response:
-        try:
-            names = await self._disk.run(lambda: self._disk.list_directory(ORIGINAL_DIRECTORY))
-        except OSError as error:
-            raise UnavailableError(f"cannot list the held updates: {error}") from None
-        return create_json_response(HeldUpdateList(list(filter(parse_update_key, names))))
+        return create_json_response(HeldUpdateList(await self._peer.list_held_updates()))
 
     async def get_update(self, request: web.Request) -> web.Response:
         return create_json_response(await self._peer.get_update(request.match_info["update_id"]))

@@ -206,12 +206,13 @@ class Peer:
         return reported.round
 
     async def _fetch_commit(self, round_number: int) -> Commit:
-        self._check_committed(round_number)
+        await self._check_committed(round_number)
         return await self.parts.history.fetch_commit(round_number)
 
-    def _check_committed(self, round_number: int) -> None:
+    async def _check_committed(self, round_number: int) -> None:
+        await self.wait_for_start()
         latest_round = max(self._context.ledger.round, self.parts.spread.held_round)
-        if not self._is_started or not 0 <= round_number <= latest_round:
+        if not 0 <= round_number <= latest_round:
             raise NotFoundError(f"this peer does not know round {round_number} to be committed")
 
     async def get_round(self, round_number: int) -> RoundView:
@@ -248,8 +249,8 @@ class Peer:
         return await self.parts.history.fetch_model(await self._fetch_commit(round_number))
 
     async def get_holders(self, round_number: int) -> list[str]:
-        """Raises NotFoundError."""
-        self._check_committed(round_number)
+        """Raises NotFoundError or UnavailableError."""
+        await self._check_committed(round_number)
         return self._get_names(await self.parts.history.find_holders(round_number))
 
     async def _wait_for_ledger(self) -> None:
@@ -281,11 +282,15 @@ class Peer:
         self._check_ownership(base_round)
         await self._wait_for_ledger()
         self._check_ownership(base_round)
-        if base_round > self._context.ledger.round and not self._hears_quorum():
-            raise UnavailableError(f"the peer hears no quorum, and does not know round {base_round}")
+        self._check_known_round(base_round)
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {}, syncs_first)
         self.on_acknowledged(update_id, submit_time)
         return update_id
+
+    def _check_known_round(self, base_round: int) -> None:
+        """Without a quorum, a round that this peer does not know of may still be committed."""
+        if base_round > self._context.ledger.round and not self._hears_quorum():
+            raise UnavailableError(f"the peer hears no quorum, and does not know round {base_round}")
 
     def _check_ownership(self, base_round: int) -> None:
         """A replacement has a new id but the same name, and a name has one update for each base round."""
@@ -313,6 +318,12 @@ class Peer:
         await self._wait_for_ledger()
         return await self._updates.get_state(update_id)
 
+    async def list_held_updates(self) -> list[str]:
+        """Return the ids of the unsettled updates on this peer's disk. Raises UnavailableError."""
+        await self.wait_for_start()
+        entries = self.parts.inbox.list_complete(Purpose.ORIGINAL)
+        return sorted(entry.manifest.updates[0].id for entry in entries)
+
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on: above after_round, once no own update is unsettled."""
         while True:
@@ -327,6 +338,15 @@ class Peer:
             ):
                 return base_round
             await self._changed.wait()
+
+    async def submit_skip(self, base_round: int) -> None:
+        """Check a client's base_round, and skip it. Raises InvalidUpdateError or UnavailableError."""
+        if base_round > (latest_round := (await self.get_ledger()).round) + 1:
+            self._check_known_round(base_round)
+            raise InvalidUpdateError(
+                f"base_round {base_round} is in the future: the latest is {latest_round}"
+            )
+        self.skip_round(base_round)
 
     def skip_round(self, base_round: int) -> None:
         """Tell the fleet not to wait for an update of this peer for base_round."""

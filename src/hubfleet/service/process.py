@@ -107,7 +107,7 @@ async def _serve_peer(
             return runner.error if runner else None
 
         monitoring = PeerMonitoring(peer, get_trainer_error)
-        routes = Routes(peer, disk, get_trainer_error, monitoring.registry).list_definitions()
+        routes = Routes(peer, get_trainer_error, monitoring.registry).list_definitions()
         routes += monitoring.routes
         routes += CertificateRoutes(context).list_definitions()
         routes += MemberRoutes(peer).list_definitions()
