@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hubfleet.api.client import Client
+from hubfleet.api.client import Client, ResultT
 from hubfleet.errors import HubfleetError
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
@@ -19,10 +19,7 @@ class AdminClient(Client):
 
     def get_genesis(self) -> Genesis:
         """Return the fleet's genesis, with the peer's current ledger as its checkpoint."""
-        try:
-            return msgspec.msgpack.decode(self._send_request("GET", "/v1/ledger"), type=Genesis)
-        except ValueError as error:
-            raise HubfleetError(f"the peer at {self.address} sent an invalid ledger: {error}") from None
+        return self._exchange_msgpack("/v1/ledger", None, Genesis)
 
     def get_ledger(self) -> Ledger:
         return Ledger.from_genesis(self.get_genesis())
@@ -38,3 +35,11 @@ class AdminClient(Client):
         return self._decode_response(
             self._send_request("POST", target, msgspec.msgpack.encode(change)), ChangeView
         )
+
+    def _exchange_msgpack(self, target: str, body: object, response_type: type[ResultT]) -> ResultT:
+        """POST body, or GET if it is None."""
+        method, data = ("GET", None) if body is None else ("POST", msgspec.msgpack.encode(body))
+        try:
+            return msgspec.msgpack.decode(self._send_request(method, target, data), type=response_type)
+        except (ValueError, msgspec.DecodeError) as error:
+            raise HubfleetError(f"the peer at {self.address} sent an invalid answer: {error}") from None

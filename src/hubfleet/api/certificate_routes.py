@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from hubfleet.api.bodies import create_json_response
 from hubfleet.api.client import Client
 from hubfleet.api.schema import BadRequestError
 from hubfleet.context import PeerContext
@@ -37,7 +38,7 @@ class CertificateRoutes:
         if not self._context.messenger.is_started:
             raise UnavailableError("the peer is starting")
         outcomes = await run_concurrently(map(self._call_member, requests))
-        return web.Response(body=msgspec.json.encode(outcomes), content_type="application/json")
+        return create_json_response(outcomes)
 
     async def _call_member(self, request: RenewCertificate) -> Outcome:
         """A member of the latest roll call gets a detour and retries: a renewal itself closes connections."""

@@ -1,22 +1,14 @@
 """The routes that show the roster and take changes of it. docs/operations.md describes them."""
 
-import asyncio
-from typing import TypeVar
-
-import msgspec
 from aiohttp import web
 
+from hubfleet.api.bodies import create_json_response, create_msgpack_response, read_msgpack_body
 from hubfleet.api.parameters import parse_integer, parse_wait_seconds, read_query
-from hubfleet.api.routes import STALL_TIMEOUT_SECONDS, create_json_response
-from hubfleet.api.schema import BadRequestError, BodyTooLargeError, RequestTimeoutError
+from hubfleet.api.schema import BadRequestError
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.ledger.change import MAX_CHANGE_BYTES, SignedChange
+from hubfleet.ledger.change import SignedChange
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import MemberView, RosterView
-
-MAX_BODY_BYTES = MAX_CHANGE_BYTES + 1024
-
-BodyT = TypeVar("BodyT")
 
 
 class MemberRoutes:
@@ -51,8 +43,7 @@ class MemberRoutes:
         )
 
     async def get_ledger(self, request: web.Request) -> web.Response:
-        body = msgspec.msgpack.encode(await self._peer.get_genesis())
-        return web.Response(body=body, content_type="application/msgpack")
+        return create_msgpack_response(await self._peer.get_genesis())
 
     async def submit_change(self, request: web.Request) -> web.Response:
         query = read_query(request, ("wait", "skip_hand_over"))
@@ -64,19 +55,3 @@ class MemberRoutes:
             await read_msgpack_body(request, SignedChange), timeout, bool(skips_hand_over)
         )
         return create_json_response(view, 200 if view.state == "committed" else 202)
-
-
-async def read_msgpack_body(request: web.Request, body_type: type[BodyT]) -> BodyT:
-    size = request.content_length
-    if size is None:
-        raise BadRequestError("the request needs a Content-Length header")
-    if size > MAX_BODY_BYTES:
-        raise BodyTooLargeError(f"the body can have at most {MAX_BODY_BYTES} bytes, not {size}")
-    try:
-        async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
-            body = await request.content.readexactly(size)
-        return msgspec.msgpack.decode(body, type=body_type)
-    except TimeoutError:
-        raise RequestTimeoutError(f"the body did not arrive within {STALL_TIMEOUT_SECONDS:g} s") from None
-    except (ValueError, EOFError, ConnectionError, RecursionError) as error:
-        raise BadRequestError(f"the body is not a valid {body_type.__name__}: {error}") from None

@@ -1,9 +1,8 @@
 """The routes behind `hubfleet recover`. Their bodies are MessagePack."""
 
-import msgspec
 from aiohttp import web
 
-from hubfleet.api.member_routes import read_msgpack_body
+from hubfleet.api.bodies import create_msgpack_response, read_msgpack_body
 from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.recovery_plan import FreezeOrder
@@ -23,20 +22,16 @@ class RecoveryRoutes:
 
     async def get_survey(self, request: web.Request) -> web.Response:
         await self._peer.wait_for_start()
-        return _create_response(await survey_fleet(self._peer.parts, self._peer.genesis, None))
+        return create_msgpack_response(await survey_fleet(self._peer.parts, self._peer.genesis, None))
 
     async def freeze_survivors(self, request: web.Request) -> web.Response:
         order = await read_msgpack_body(request, FreezeOrder)
         if not order.is_signed(self._peer.parts.context.keyring):
             raise InvalidSignatureError("the freeze order is not signed with this fleet's admin key")
         await self._peer.wait_for_start()
-        return _create_response(await survey_fleet(self._peer.parts, self._peer.genesis, order))
+        return create_msgpack_response(await survey_fleet(self._peer.parts, self._peer.genesis, order))
 
     async def install_recovery(self, request: web.Request) -> web.Response:
         installation = await read_msgpack_body(request, Installation)
         await self._peer.wait_for_start()
-        return _create_response(await install_recovery(self._peer.parts, installation))
-
-
-def _create_response(body: object) -> web.Response:
-    return web.Response(body=msgspec.msgpack.encode(body), content_type="application/msgpack")
+        return create_msgpack_response(await install_recovery(self._peer.parts, installation))

@@ -4,11 +4,11 @@ import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 
-import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
+from hubfleet.api.bodies import STALL_TIMEOUT_SECONDS, create_json_response
 from hubfleet.api.parameters import (
     MAX_ROUND_NUMBER,
     parse_integer,
@@ -34,12 +34,7 @@ PUBLIC_PATHS = frozenset({"/v1/status", "/metrics"})
 MAX_CONCURRENT_BODIES = 4
 """Of updates being received, and separately of models being sent."""
 QUEUE_TIMEOUT_SECONDS = 30.0
-STALL_TIMEOUT_SECONDS = 30.0
 _WRITE_CHUNK_BYTES = 2**20
-
-
-def create_json_response(body: msgspec.Struct, status: int = 200) -> web.Response:
-    return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
 
 
 class Routes:
@@ -77,8 +72,7 @@ class Routes:
             with suppress(TimeoutError):
                 async with asyncio.timeout(parse_wait_seconds(query.get("wait", "30"))):
                     await self._peer.wait_for_round(min_round)
-        fields = msgspec.structs.asdict(self._peer.get_status())
-        return create_json_response(Status(**fields, trainer_error=self._get_trainer_error()))
+        return create_json_response(Status.from_view(self._peer.get_status(), self._get_trainer_error()))
 
     async def get_overlay(self, request: web.Request) -> web.Response:
         return create_json_response(self._peer.get_overlay())

@@ -1,5 +1,7 @@
 """What the server and the client of the HTTP API share, beyond the peer's views."""
 
+from typing import Self
+
 import msgspec
 
 from hubfleet.errors import HubfleetError
@@ -12,6 +14,10 @@ MAX_WAIT_SECONDS = 60.0
 class Status(StatusView, frozen=True, kw_only=True):
     trainer_error: str | None
     """Why the trainer last failed, until it succeeds."""
+
+    @classmethod
+    def from_view(cls, view: StatusView, trainer_error: str | None) -> Self:
+        return cls(**msgspec.structs.asdict(view), trainer_error=trainer_error)
 
 
 class HolderList(msgspec.Struct, frozen=True):

@@ -11,8 +11,9 @@ from http import HTTPStatus
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from hubfleet.api.bodies import create_json_response
 from hubfleet.api.monitoring.access import OVERVIEW_PATH, STATIC_PATHS, derive_dashboard_token
-from hubfleet.api.routes import PUBLIC_PATHS, create_json_response
+from hubfleet.api.routes import PUBLIC_PATHS
 from hubfleet.api.schema import ErrorBody, UnauthorizedError
 from hubfleet.errors import HubfleetError
 from hubfleet.runtime.rate_limit import RateLimiter

@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 
-import msgspec
-
 from hubfleet.aggregation.inbox import Purpose
 from hubfleet.api.monitoring.census import CensusExchange
 from hubfleet.api.monitoring.diagnosis import Observation, diagnose_fleet
@@ -37,9 +35,8 @@ class FleetMonitor:
 
     async def _observe_fleet(self) -> Observation:
         census, parts = await self._census_exchange.fetch_census(), self._peer.parts
-        fields = msgspec.structs.asdict(self._peer.get_status())
         return Observation(
-            status=Status(**fields, trainer_error=self._get_trainer_error()),
+            status=Status.from_view(self._peer.get_status(), self._get_trainer_error()),
             ledger=parts.context.ledger,
             census=census,
             pulse=parts.follower.pulse if parts.follower.is_live else None,
