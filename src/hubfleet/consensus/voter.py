@@ -28,10 +28,11 @@ class Voter:
         store: RoundStore,
         spread: ModelSpread,
         archive: Archive,
+        *,
+        is_site_slow: Callable[[], bool],
+        list_owners: Callable[[int], tuple[int, ...]],
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
-        self.is_site_slow: Callable[[], bool] = lambda: False
-        self.list_owners: Callable[[int], tuple[int, ...]] = lambda base_round: ()
         self.list_notices: Callable[[], tuple[Notice, ...]] = lambda: ()
         self._context = context
         self._follower = follower
@@ -41,6 +42,8 @@ class Voter:
         self._store = store
         self._spread = spread
         self._archive = archive
+        self._is_site_slow = is_site_slow
+        self._list_owners = list_owners
         self._released = Acceptor(0)
         """The only acceptor state that reports may show: durable, and past the delay of rule S8."""
         self._last_report: Report | None = None
@@ -159,8 +162,8 @@ class Voter:
             higher_ballot=None if acceptor.can_accept(pulse.ballot) else acceptor.promised,
             open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
             archived_rounds=tuple(self._archive.confirmed_rounds),
-            slow_peers=(self._context.peer_id,) if self.is_site_slow() else (),
-            expiring_owners=self.list_owners(pulse.round - 1 - self._context.settings.max_staleness),
+            slow_peers=(self._context.peer_id,) if self._is_site_slow() else (),
+            expiring_owners=self._list_owners(pulse.round - 1 - self._context.settings.max_staleness),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == pulse.round,
             notices=self.list_notices(),
         )

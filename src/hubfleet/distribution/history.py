@@ -50,7 +50,6 @@ class History:
         self._cached_bytes = 0
         context.messenger.serve(GetCommit, self._serve_commit)
         context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
-        context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
 
     @property
     def lineage_id(self) -> bytes:

@@ -17,10 +17,17 @@ EVIDENCE_REFRESH_COUNT = 6  # A beat travels one hop per refresh.
 
 
 class Elevator:
-    def __init__(self, context: PeerContext, links: Links) -> None:
+    def __init__(
+        self,
+        context: PeerContext,
+        links: Links,
+        *,
+        can_lead: Callable[[], bool],
+        has_slow_link: Callable[[], bool],
+    ) -> None:
         self.changed = Signal()
-        self.can_lead: Callable[[], bool] = lambda: True
-        self.has_slow_link: Callable[[], bool] = lambda: False
+        self._can_lead = can_lead
+        self._has_slow_link = has_slow_link
         self._context = context
         self._links = links
         self._elections: dict[int, Election] = {}
@@ -42,7 +49,7 @@ class Elevator:
 
     def is_site_slow(self) -> bool:
         """Return whether this peer, or a neighbour in its site, has measured a link too slow for a hub."""
-        return self.has_slow_link() or any(
+        return self._has_slow_link() or any(
             caches and caches[max(caches)].has_slow_link and self._context.is_in_site(channel.peer_id)
             for channel, caches in self._caches.items()
         )
@@ -50,8 +57,8 @@ class Elevator:
     def _update_withdrawal(self, election: Election) -> bool:
         """Return whether anything changed."""
         known = election.has_slow_link, election.is_withdrawn
-        election.has_slow_link = self.has_slow_link()
-        election.is_withdrawn = self.is_site_slow() or not self.can_lead()
+        election.has_slow_link = self._has_slow_link()
+        election.is_withdrawn = self.is_site_slow() or not self._can_lead()
         return known != (election.has_slow_link, election.is_withdrawn)
 
     def elect_next(self, current_hubs: Collection[int]) -> None:

@@ -31,24 +31,8 @@ class Parts:
         self.layout = layout
         self.store = store = RoundStore(context.disk)
         self.state = state = DurableState(context, store, fleet_id)
-        store.report_error = state.report_error
         self.links = links = Links(context)
         self.board = board = PlanBoard()
-
-        # A commit is announced first, so that neighbours have it before anything about the next round.
-        self.records = RecordExchange(context, links, store)
-        self.elevator = Elevator(context, links)
-        self.spread = spread = ModelSpread(context, links, board, store, state.report_error)
-        placement = Placement(context.roster)
-        self.history = History(context, links, store, spread, placement)
-        self.archive = Archive(context, store, spread, self.history, placement)
-
-        self.follower = Follower(context, links, self.records)
-        self.recovery = Recovery(context, links, state, spread)
-        self.voter = Voter(
-            context, self.follower, state, self.recovery, self.records, store, spread, self.archive
-        )
-        links.hears_quorum = self.follower.hears_quorum
 
         self.inbox = inbox = Inbox(context, layout, board, state.report_error)
         self.routes = routes = Routes(context, links, board)
@@ -57,8 +41,37 @@ class Parts:
         self.courier = Courier(context, board, routes, inbox, transfers)
         self.site_wait = SiteWait(context, board, routes, uploader)
         self.relay = Relay(context, board, routes, inbox, transfers, uploader, self.site_wait)
-        self.elevator.can_lead = lambda: state.fence is None and state.storage_error is None
-        self.elevator.has_slow_link = uploader.is_too_slow_for_hub
-        self.voter.is_site_slow = self.elevator.is_site_slow
-        self.voter.list_owners = inbox.list_owners
         self.reduction = Reduction(context, inbox)
+
+        # A commit is announced first, so that neighbours have it before anything about the next round.
+        self.records = records = RecordExchange(context, links, store)
+        self.elevator = elevator = Elevator(
+            context,
+            links,
+            can_lead=lambda: state.fence is None and state.storage_error is None,
+            has_slow_link=uploader.is_too_slow_for_hub,
+        )
+        self.spread = spread = ModelSpread(context, links, board, store, state.report_error)
+        placement = Placement(context.roster)
+        context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
+        self.history = History(context, links, store, spread, placement)
+        self.archive = archive = Archive(context, store, spread, self.history, placement)
+
+        self.follower = follower = Follower(context, links, records)
+        self.recovery = recovery = Recovery(context, links, state, spread)
+        self.voter = Voter(
+            context,
+            follower,
+            state,
+            recovery,
+            records,
+            store,
+            spread,
+            archive,
+            is_site_slow=elevator.is_site_slow,
+            list_owners=inbox.list_owners,
+        )
+
+        # Each of these calls a part that is constructed from it.
+        store.report_error = state.report_error
+        links.hears_quorum = follower.hears_quorum
