@@ -105,6 +105,22 @@ def test_minority_that_boots_alone_counts_the_answers_to_its_poll():
         assert {host.get_status().heard_peer_count for host in booted} == {15}
 
 
+def test_answers_to_a_poll_are_counted_after_the_heartbeat_interval_was_raised():
+    with run_fleet(4, 4, 4, heartbeat_interval=0.25) as fleet:
+        settings = Settings(round_period=10.0, collect_timeout=8.0, heartbeat_interval=2.0)
+        commit_change(fleet.simulation, fleet.hosts[0], settings=settings)
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        for host in fleet.hosts:
+            host.kill()
+        booted = fleet.list_site_hosts("s1")
+        for host in booted:
+            host.start()
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        assert fleet.sample_summaries(booted) == {
+            "stalled: hears 4 of 12 peers, needs 7; unreachable sites: s0, s2"
+        }
+
+
 @pytest.mark.parametrize("is_everyone_restarted", [False, True])
 def test_fenced_majority_is_named(is_everyone_restarted):
     with run_fleet(4, 3) as fleet:

@@ -105,10 +105,8 @@ class Poller:
         """get_answer returns None while this peer is fenced."""
         self.result: PollResult | None = None
         self.changed = Signal()
-        self.heard = FreshSet(context.settings.failure_timeout)
-        """At the origin, the peers that echo the poll. It is shown to operators, and never counted."""
-        self.fenced = FreshSet(context.settings.failure_timeout)
         self._context = context
+        self._reset_heard()
         self._links = links
         self._get_answer = get_answer
         self._nonce = context.rng.getrandbits(63)
@@ -122,6 +120,12 @@ class Poller:
         self._echo_path = EchoPath(merge_echoes, self._tally)
         context.messenger.subscribe(Poll, self._on_poll)
         context.messenger.subscribe(PollEcho, self._on_echo)
+        context.roster_changed.subscribe(self._reset_heard)  # A change may set another heartbeat_interval.
+
+    def _reset_heard(self) -> None:
+        self.heard = FreshSet(self._context.settings.failure_timeout)
+        """At the origin, the peers that echo the poll. It is shown to operators, and never counted."""
+        self.fenced = FreshSet(self._context.settings.failure_timeout)
 
     def ask_again(self) -> None:
         """Discard the result, and wait for a poll that begins after this call."""
