@@ -72,9 +72,8 @@ class SiteWait:
                     board.deadline - now - UPLOAD_MARGIN * upload_seconds - min(collect_timeout / 10, 10.0)
                 )
                 if spare_seconds <= 0:
-                    spare_seconds = (
-                        upload_seconds / 4
-                    )  # This round is out of reach, so fill the batch a little.
+                    # This round is out of reach, so fill the batch a little.
+                    spare_seconds = upload_seconds / 4
                 elif upload_seconds < collect_timeout / 10:
                     spare_seconds /= 2  # A further batch is cheap on this link.
                 seal_time = min(seal_time, now + spare_seconds * LEVEL_SHARE**level)

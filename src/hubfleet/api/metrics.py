@@ -43,10 +43,9 @@ class PeerMetrics(Collector):
             ["reason"],
             registry=self.registry,
         )
+        # A series must exist at 0 for increase() to see its first step.
         for reason in ("expired", "other"):
-            self.rejected_updates.labels(
-                reason
-            )  # A series must exist at 0 for increase() to see its first step.
+            self.rejected_updates.labels(reason)
 
     def collect(self) -> Iterator[Metric]:
         status, traffic = self._peer.get_status(), self._peer.get_traffic()

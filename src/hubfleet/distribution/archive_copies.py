@@ -166,10 +166,8 @@ class ArchiveCopies:
 
     def _delay_fetch(self, round_number: int, source: int) -> None:
         """Back off, since each search for a lost round asks the whole fleet."""
-        failures, heartbeat_interval = (
-            self._failed_fetches.setdefault(round_number, {}),
-            self._context.heartbeat_interval,
-        )
+        failures = self._failed_fetches.setdefault(round_number, {})
+        heartbeat_interval = self._context.heartbeat_interval
         _, delay = failures.get(source, (0.0, heartbeat_interval / 4))
         delay = min(2 * delay, MAX_RETRY_HEARTBEATS * heartbeat_interval)
         failures[source] = get_time() + delay, delay

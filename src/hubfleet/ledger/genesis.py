@@ -9,6 +9,7 @@ from hubfleet.ledger.record import EncodedRecord, ModelManifest, Record
 from hubfleet.ledger.roster import Member, Roster
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.snapshot import Snapshot
+from hubfleet.model.header import extract_header
 from hubfleet.runtime.buffers import Buffer
 
 UNUSED_MARKER = "unused"
@@ -42,5 +43,4 @@ class Genesis(msgspec.Struct, frozen=True, omit_defaults=True):
             roster_digest=roster.digest,
             settled_digest=SettledKeys().digest,
         )
-        header_size = 8 + int.from_bytes(model[:8], "little")
-        return cls(fleet_id, roster, EncodedRecord.encode(record).data, bytes(model[:header_size]))
+        return cls(fleet_id, roster, EncodedRecord.encode(record).data, extract_header(model))

@@ -126,10 +126,6 @@ class Ledger:
         )
         return EncodedRecord.encode(body)
 
-    def validate(self, record: EncodedRecord) -> SettledKeys:
-        """Return the settled keys after record. Raises ValueError if it cannot be the next record."""
-        return self.advance(Commit(record, 0)).settled
-
     def advance(self, commit: Commit) -> Self:
         """Return the ledger after commit. Raises ValueError if its record cannot be the next record."""
         body = commit.record.body

@@ -85,7 +85,7 @@ def test_record_cannot_name_a_roster_that_its_change_does_not_give():
     body = build_next_record(ledger, change=sign(ledger, removed=(0,))).body
     for change in (None, sign(ledger, removed=(1,))):
         with pytest.raises(ValueError, match="changes the roster"):
-            ledger.validate(EncodedRecord.encode(msgspec.structs.replace(body, change=change)))
+            ledger.advance(Commit(EncodedRecord.encode(msgspec.structs.replace(body, change=change)), 0))
 
 
 def test_change_with_an_unknown_field_is_refused():

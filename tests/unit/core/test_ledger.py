@@ -2,7 +2,7 @@ import msgspec
 import pytest
 
 from hubfleet.ledger.ledger import Ledger, Snapshot
-from hubfleet.ledger.record import EncodedRecord, ModelManifest, Rejection
+from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest, Rejection
 from hubfleet.ledger.settled import SettledKeys
 from tests.unit.core.builders import (
     build_next_record,
@@ -64,7 +64,7 @@ def test_valid_record_settles_its_included_and_rejected_keys(ledger):
     record = build_next_record(
         ledger, create_manifest(1, 2), rejections=[Rejection(create_update(3), "invalid")]
     )
-    settled = ledger.validate(record)
+    settled = ledger.advance(Commit(record, 0)).settled
     assert [peer_id for peer_id in range(5) if settled.is_open((peer_id, 0))] == [4]
 
 
@@ -87,7 +87,7 @@ def test_valid_record_settles_its_included_and_rejected_keys(ledger):
 def test_record_with_one_wrong_field_is_invalid(ledger, field, value, expected_message):
     body = build_next_record(ledger, create_manifest(1)).body
     with pytest.raises(ValueError, match=expected_message):
-        ledger.validate(EncodedRecord.encode(msgspec.structs.replace(body, **{field: value})))
+        ledger.advance(Commit(EncodedRecord.encode(msgspec.structs.replace(body, **{field: value})), 0))
 
 
 def test_snapshot_must_match_its_record(ledger):

@@ -1,4 +1,3 @@
-import dataclasses
 import random
 
 import msgspec
@@ -32,9 +31,7 @@ class Rounds:
         record = build_next_record(
             self.ledger, *collector.list_included(), rejections=verdict.rejections, scales=verdict.scales
         )
-        self.ledger = dataclasses.replace(
-            self.ledger, commit=Commit(record, 0), settled=self.ledger.validate(record)
-        )
+        self.ledger = self.ledger.advance(Commit(record, 0))
         reasons = {item.update.peer: item.reason for item in verdict.rejections}
         return {peer: reasons.get(peer, "deferred") for peer, _ in verdict.excluded}
 
