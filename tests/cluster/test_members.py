@@ -10,7 +10,7 @@ import pytest
 from typer.testing import CliRunner
 
 from hubfleet.api.admin_client import AdminClient, ChangeRefusedError, InvalidSignatureError
-from hubfleet.api.member_routes import MAX_BODY_BYTES
+from hubfleet.api.bodies import MAX_MSGPACK_BYTES
 from hubfleet.api.schema import BadRequestError, BodyTooLargeError, UnauthorizedError
 from hubfleet.cli.main import create_application
 from hubfleet.errors import HubfleetError, InvalidUpdateError, UnavailableError
@@ -163,7 +163,7 @@ def test_malformed_expired_and_recovery_changes_are_refused(fleet):
             client.submit_change(SignedChange(data, admin.sign(SIGNATURE_PURPOSE, data)))
     with pytest.raises(BadRequestError, match="not a valid SignedChange"):
         client._send_request("POST", "/v1/changes", b"\xc1")
-    client._headers["Content-Length"] = str(MAX_BODY_BYTES + 1)
+    client._headers["Content-Length"] = str(MAX_MSGPACK_BYTES + 1)
     try:
         with pytest.raises(BodyTooLargeError):
             client._send_request("POST", "/v1/changes")
