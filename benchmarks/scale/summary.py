@@ -75,12 +75,14 @@ def _summarize_costs(results: Sequence[RunResult], seconds: float) -> dict[str, 
     wan = DAYS_PER_MONTH * (daily.wan_sent_bytes + daily.wan_received_bytes)
     _, site_indexes, site_sizes = np.unique(results[0].sites, return_inverse=True, return_counts=True)
     site_wan = np.bincount(site_indexes, wan)
+    written = daily.vector_written_bytes + daily.metadata_written_bytes
     return {
         "wan_gb_per_box_per_month": _describe(wan),
         "wan_gb_per_site_per_month": _describe(site_wan),
         "wan_gb_of_site_per_box_per_month": _describe(site_wan / site_sizes),
         "wan_messages_per_box_per_second": _describe(daily.wan_message_count * GIGABYTE / SECONDS_PER_DAY),
-        "written_gb_per_box_per_day": _describe(daily.vector_written_bytes + daily.metadata_written_bytes),
+        "written_gb_per_box_per_day": _describe(written),
+        "written_gb_of_site_per_box_per_day": _describe(np.bincount(site_indexes, written) / site_sizes),
         "metadata_gb_per_box_per_day": _describe(daily.metadata_written_bytes),
     }
 
