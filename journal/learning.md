@@ -9,8 +9,8 @@
   within 0.5 points in either direction, or 1 point with faults.
 - Every run is reported.
 
-The protocol did not change. docs/learning.md has the results, which are the first and only runs of those seeds. The
-debugging run with seed 0 and faults ended at -0.04 / -0.04 points.
+The protocol did not change. docs/learning.md has every finished run of those seeds: the runs with faults were
+repeated once, after the fix described below. The debugging run with seed 0 and faults ended at -0.04 / -0.04 points.
 
 ## Choices
 - **The testbed with a load of its own**, not a second harness. The faults, the partition and the five promise checks came
@@ -18,7 +18,7 @@ debugging run with seed 0 and faults ended at -0.04 / -0.04 points.
   BLAS thread. Relative errors were 1e-6 to 4e-6 against a limit of 1e-4.
 - **A test set of 10,000 images.** On the trainer's own 500, one image is 0.2 points, too coarse for a tolerance of 0.5.
 - **The last round, not the best or a mean.** The largest difference of any round is reported beside it. That one exceeded
-  1 point in 2 of 3 seeds, during F2 and F3. No protocol can avoid it while 30 to 40% of the data is unreachable.
+  1 point in 2 of the first 3 runs, during F2 and F3. No protocol can avoid it while 30 to 40% of the data is unreachable.
 - **50,000 parameters.** A round costs about 13 CPU seconds on 200 peers, so six runs fit in half an hour.
 - **A delay in the trainers makes the returning site's updates stale.** A round of 20 peers takes 0.2 s, so a partition
   at a phase could come before the site trained or after its batch had left.
@@ -26,8 +26,8 @@ debugging run with seed 0 and faults ended at -0.04 / -0.04 points.
 ## What the runs found
 - **A peer that was late once stayed one round stale for ever.** Seed 1 without faults had 59 stale updates, one in every
   round after the first, and the runs with faults had 2,293, 1,605 and 263, where about 140 are expected. The
-  cause was found independently and fixed ("Train on the latest model after a late update"). The published 50,000-parameter
-  runs predate the fix. Seed 1 with faults, which had most of them, has the largest difference: -0.19 points. After the fix, the
+  cause was found independently and fixed ("Train on the latest model after a late update"). The runs without faults and the
+  unplotted ones with faults predate the fix; the repeated ones had 158, 154 and 84 stale updates. Seed 1 with faults, which had most of them, has the largest difference: -0.19 points. After the fix, the
   run with 1M parameters and faults had 161 stale updates. A first attempt at that run, which I stopped in round 15, took
   24 s per round on the overloaded machine.
 - **Honest updates were rejected as outliers, but only after convergence.** No real run of up to 320 rounds had a
