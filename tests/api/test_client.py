@@ -70,7 +70,7 @@ def test_errors_keep_their_type_and_proxy_variables_are_ignored(fleet, monkeypat
         assert error_info.value.code == "unauthorized"
         with pytest.raises(TimeoutError):
             fleet.clients[0].wait_for_model(10**9, timeout=0.2)
-        with pytest.raises(UnavailableError):
+        with pytest.raises(UnavailableError, match="connection refused; start the peer"):
             Client(f"127.0.0.1:{closed_port}").submit_update(b"", base_round=0, sample_count=1, timeout=0.2)
 
 

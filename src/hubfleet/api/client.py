@@ -197,6 +197,11 @@ class Client:
                 if response.status >= 300:
                     raise _create_error(response.status, self._decode_response(response.read(), ErrorBody))
                 yield response, is_local
+        except ConnectionRefusedError:
+            raise UnavailableError(
+                f"cannot reach the peer's API at {self.address}: connection refused; "
+                "start the peer, or forward its API port if it runs on another machine"
+            ) from None
         except (OSError, http.client.HTTPException) as error:
             raise UnavailableError(f"cannot reach the peer's API at {self.address}: {error}") from None
         finally:
