@@ -9,7 +9,7 @@ import yaml
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.launcher.support import run_fleet
-from tests.monitoring.programs import find_program
+from tests.programs import find_program
 
 ROOT = Path(__file__).parents[2]
 RULES_PATH = ROOT / "deploy" / "alerts.yml"

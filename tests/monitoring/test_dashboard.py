@@ -15,7 +15,7 @@ from hubfleet.cluster.local_fleet import compute_site_sizes
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from tests.api.support import send_request
 from tests.launcher.support import parse_json_lines, run_command, run_fleet, start_command, wait_until
-from tests.monitoring.programs import find_program
+from tests.programs import find_program
 
 MARKUP = '<img src=x onerror="window.injected=1">&amp;'
 

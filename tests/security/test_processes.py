@@ -3,7 +3,6 @@
 import json
 import os
 import shlex
-import shutil
 import signal
 import socket
 import subprocess
@@ -28,13 +27,9 @@ from tests.launcher.support import (
     run_command,
     wait_until,
 )
+from tests.programs import find_program
 
 UNIT_PATH = Path(__file__).parents[2] / "deploy" / "hubfleet.service"
-
-
-def require_program(name):
-    if not shutil.which(name) and not os.environ.get("CI"):
-        pytest.skip(f"{name} is not installed")
 
 
 class Operator:
@@ -117,7 +112,7 @@ def test_spreadsheet_with_host_names_ipv6_and_listen_addresses_trains(operator):
 
 @pytest.mark.parametrize("date", ["1970-01-01 00:00:05", "2100-01-01 00:00:00"])
 def test_peer_that_boots_with_a_wrong_clock_rejoins_and_survives_its_correction(operator, date):
-    require_program("faketime")
+    find_program("faketime")
     operator.init_three_peers()
     processes = [operator.start_peer(name) for name in "abc"]
     operator.wait_for_full_round("c", 2)
@@ -161,7 +156,7 @@ def test_store_of_a_later_release_is_named_and_left_unchanged(operator):
 
 
 def test_systemd_accepts_the_unit():
-    require_program("systemd-analyze")
+    find_program("systemd-analyze")
     result = subprocess.run(["systemd-analyze", "verify", UNIT_PATH], capture_output=True, text=True)
     # An unknown key or an invalid value is only a message, with exit status 0.
     assert result.returncode == 0 and UNIT_PATH.name not in result.stdout + result.stderr, result

@@ -1,6 +1,5 @@
 """Checks spec/commit.pml with spin. `pytest -rP` prints the state count of each search."""
 
-import os
 import re
 import shutil
 import subprocess
@@ -9,6 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+
+from tests.programs import find_program
 
 SPEC_DIRECTORY = Path(__file__).resolve().parents[2] / "spec"
 MEMORY_LIMIT_MB = 4000
@@ -62,11 +63,8 @@ class SearchResult:
 
 @pytest.fixture(autouse=True)
 def require_tools() -> None:
-    if missing_tools := [tool for tool in ("spin", "gcc") if shutil.which(tool) is None]:
-        message = f"the model check needs these programs on PATH: {', '.join(missing_tools)}"
-        if os.environ.get("CI") == "true":
-            pytest.fail(message)
-        pytest.skip(message)
+    find_program("spin")
+    find_program("gcc")
 
 
 def run_command(arguments: list[str], working_directory: Path) -> str:
