@@ -4,7 +4,6 @@ Each peer is forked from the calling process, so the imported modules are in sha
 kills every peer when the calling process ends, even by SIGKILL.
 """
 
-import ctypes
 import gc
 import os
 import signal
@@ -18,12 +17,12 @@ from pathlib import Path
 from typing import NoReturn, Self, TypeAlias
 
 from hubfleet.errors import HubfleetError
+from hubfleet.runtime.parent_exit import request_kill_on_parent_exit
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit
 from hubfleet.service.process import run_peer
 from hubfleet.service.signals import STOP_SIGNALS
 
 STOP_TIMEOUT_SECONDS = 10.0
-_PR_SET_PDEATHSIG = 1
 _LOG_TAIL_BYTES = 4096
 
 PeerTarget: TypeAlias = Callable[[Path, str | None], None]
@@ -179,7 +178,7 @@ class ProcessGroup:
         try:
             # The garbage collector would otherwise write to every inherited object, and so copy its page.
             gc.freeze()
-            _request_kill_on_parent_exit(parent_pid)
+            request_kill_on_parent_exit(parent_pid)
             _redirect_output(self.get_log_path(name))
             signal.set_wakeup_fd(-1)
             for signal_number in STOP_SIGNALS:
@@ -193,13 +192,6 @@ class ProcessGroup:
             traceback.print_exc()
         finally:
             os._exit(exit_code)
-
-
-def _request_kill_on_parent_exit(parent_pid: int) -> None:
-    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)) != 0:
-        raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
-    if os.getppid() != parent_pid:
-        os._exit(1)
 
 
 def _redirect_output(log_path: Path | None) -> None:

@@ -1,11 +1,9 @@
 """The process that runs a user's trainer. Arguments: PARENT_PID SOCKET_FD MODEL_FD VECTOR_FD."""
 
 import contextlib
-import ctypes
 import faulthandler
 import mmap
 import os
-import signal
 import socket
 import sys
 import tomllib
@@ -15,19 +13,14 @@ from pathlib import Path
 import msgspec
 
 from hubfleet.model.layout import Layout
+from hubfleet.runtime.parent_exit import request_kill_on_parent_exit
 from hubfleet.training.fitting import compute_update, copy_model, describe_error
 from hubfleet.training.loader import load_trainer
 from hubfleet.training.worker_messages import LENGTH_SIZE, Failed, Fit, Fitted, Ready, Start, encode_message
 
-_PR_SET_PDEATHSIG = 1
-
 
 def run_worker(parent_pid: int, socket_fd: int, model_fd: int, vector_fd: int) -> None:
-    # The kernel delivers this signal even while the trainer holds the GIL.
-    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)):
-        raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
-    if os.getppid() != parent_pid:
-        return
+    request_kill_on_parent_exit(parent_pid)  # The kernel delivers it even while the trainer holds the GIL.
     # Makes the kernel's OOM killer choose the trainer before the peer. /proc may be read-only.
     with contextlib.suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text("1000")
