@@ -44,7 +44,7 @@ class Fleet:
             raise ConfigurationError(f"source directory {source_directory} has no hubfleet package")
         self.directory, self.network, self.settings = directory, network, settings
         self.model_size = len(model)
-        rows = [self._build_row(site, index) for site in sites for index in range(site.peer_count)]
+        rows = [self._build_row(site, name) for site in sites for name in site.list_peer_names()]
         self.site_by_peer: dict[str, str] = {row["name"]: row["site"] for row in rows}
         self.names = list(self.site_by_peer)
         model_path = directory / "initial.safetensors"
@@ -79,10 +79,10 @@ class Fleet:
             self.close()
             raise
 
-    def _build_row(self, site: Site, index: int) -> dict[str, Any]:
+    def _build_row(self, site: Site, name: str) -> dict[str, Any]:
         address, api_address = self.network.allocate_addresses(site.name)
         return {
-            "name": f"{site.name}-{index:03d}",
+            "name": name,
             "site": site.name,
             "address": address,
             "api_address": api_address,

@@ -54,7 +54,7 @@ class Task:
     def from_scenario(cls, scenario: Scenario) -> Self:
         """The peers have the names that the testbed gives them, which select their data."""
         sites = build_sites(scenario.fleet)
-        site_by_peer = {f"{s.name}-{index:03d}": s.name for s in sites for index in range(s.peer_count)}
+        site_by_peer = {name: site.name for site in sites for name in site.list_peer_names()}
         return cls(site_by_peer, scenario.fleet.parameter_count, scenario.seed)
 
     def split_vector(self, vector: Vector) -> dict[str, NDArray[np.float32]]:

@@ -29,9 +29,8 @@ def build_inventory(scenario: Scenario, hosts: Sequence[str], first_port: int) -
     for site in sorted(sites, key=lambda site: -site.peer_count):
         host = min(hosts, key=peer_counts.__getitem__)
         peer_counts[host] += site.peer_count
-        for index in range(site.peer_count):
+        for name in site.list_peer_names():
             addresses = f"{host}:{next(ports)}", f"{LOOPBACK_HOST}:{next(ports)}"
-            name = f"{site.name}-{index:03d}"
             rows.append(InventoryRow(name, site.name, *addresses, site.uplink_mbit, site.downlink_mbit))
     return rows
 

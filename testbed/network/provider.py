@@ -18,6 +18,9 @@ class Site(msgspec.Struct, frozen=True):
     uplink_mbit: float | None = None
     downlink_mbit: float | None = None
 
+    def list_peer_names(self) -> list[str]:
+        return [f"{self.name}-{index:03d}" for index in range(self.peer_count)]
+
 
 class ByteCount(msgspec.Struct, frozen=True):
     up: int
