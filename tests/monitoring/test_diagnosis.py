@@ -35,6 +35,16 @@ class MonitoredFleet:
     def list_site_hosts(self, *sites):
         return [host for host in self.hosts if host.site in sites]
 
+    def boot_site_alone(self, site):
+        """Kill every host, and return those of site once they have restarted and settled."""
+        for host in self.hosts:
+            host.kill()
+        booted = self.list_site_hosts(site)
+        for host in booted:
+            host.start()
+        self.simulation.run_for(SETTLE_SECONDS)
+        return booted
+
     def sample_summaries(self, hosts):
         """Return the distinct summaries of hosts over a minute, in which coordinators come and go."""
         summaries = set()
@@ -93,12 +103,7 @@ def test_no_side_has_a_quorum():
 
 def test_minority_that_boots_alone_counts_the_answers_to_its_poll():
     with run_fleet(16, 15, 14) as fleet:
-        for host in fleet.hosts:
-            host.kill()
-        booted = fleet.list_site_hosts("s1")
-        for host in booted:
-            host.start()
-        fleet.simulation.run_for(SETTLE_SECONDS)
+        booted = fleet.boot_site_alone("s1")
         assert fleet.sample_summaries(booted) == {
             "stalled: hears 15 of 45 peers, needs 23; unreachable sites: s0, s2"
         }
@@ -110,12 +115,7 @@ def test_answers_to_a_poll_are_counted_after_the_heartbeat_interval_was_raised()
         settings = Settings(round_period=10.0, collect_timeout=8.0, heartbeat_interval=2.0)
         commit_change(fleet.simulation, fleet.hosts[0], settings=settings)
         fleet.simulation.run_for(SETTLE_SECONDS)
-        for host in fleet.hosts:
-            host.kill()
-        booted = fleet.list_site_hosts("s1")
-        for host in booted:
-            host.start()
-        fleet.simulation.run_for(SETTLE_SECONDS)
+        booted = fleet.boot_site_alone("s1")
         assert fleet.sample_summaries(booted) == {
             "stalled: hears 4 of 12 peers, needs 7; unreachable sites: s0, s2"
         }
