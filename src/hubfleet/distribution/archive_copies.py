@@ -163,6 +163,9 @@ class ArchiveCopies:
             await self._store.save_commit(commit)
             await self._store.save_model(round_number, commit.record.body.model.sha256, model)
             await self._store.move_to_archive(commit)
+        if round_number < self._spread.held_round:
+            # A prune that committed during the writes has not listed this round for deletion.
+            await self.remove_round(round_number, self._history.is_pruned)
 
     def _delay_fetch(self, round_number: int, source: int) -> None:
         """Back off, since each search for a lost round asks the whole fleet."""

@@ -13,7 +13,7 @@ from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Commit, compute_weight
+from hubfleet.ledger.record import Commit, compute_weight, parse_update_key
 from hubfleet.model.layout import Layout
 from hubfleet.peer.changes import Changes
 from hubfleet.peer.freezer import Freezer
@@ -316,6 +316,9 @@ class Peer:
     async def get_update(self, update_id: str) -> UpdateView:
         """Raises NotFoundError or UnavailableError."""
         await self._wait_for_ledger()
+        key = parse_update_key(update_id)
+        if key and key[0] >= self._context.roster.id_count and not self._hears_quorum():
+            raise UnavailableError(f"the peer hears no quorum, and does not know the peer id {key[0]}")
         return await self._updates.get_state(update_id)
 
     async def list_held_updates(self) -> list[str]:
