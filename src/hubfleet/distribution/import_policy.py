@@ -71,6 +71,12 @@ class ImportPolicy:
         self._is_stalled = False
         self._local_progress_time = self._progress_time = -math.inf
 
+    def continue_delays(self, abandoned: "ImportPolicy") -> None:
+        """Count the delays from an abandoned download, since rounds may be shorter than they are (promise P4)."""
+        self._offer_time = abandoned._offer_time
+        self._local_progress_time = abandoned._local_progress_time
+        self._progress_time = abandoned._progress_time
+
     def note_progress(self, source: int, now: float) -> None:
         self._progress_time = now
         if source in self._site_peers:

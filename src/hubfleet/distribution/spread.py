@@ -158,11 +158,14 @@ class ModelSpread:
         return is_cached or self._store.has_model(self.held_round, sha256)
 
     async def _start_download(self, record: EncodedRecord) -> Download:
+        abandoned_policy = self._download.policy if self._download else None
         self._download = None  # Frees the buffer of an abandoned download first.
         manifest = record.body.model
         model = await self.read_model(self.held_round, manifest) if self._has_local_copy(record) else None
         is_catch_up = self.held_round < record.round - 1 and record.round <= self._context.ledger.round
         download = Download(self._context, record, ModelBuffer(manifest, model), is_catch_up, self._changed)
+        if abandoned_policy and is_catch_up:
+            download.policy.continue_delays(abandoned_policy)
         if model is None and download.policy.is_importer and not is_catch_up:
             upstream = find_upstream(self._context.roster, self._context.member, record)
             if upstream is not None:
