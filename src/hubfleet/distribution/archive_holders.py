@@ -66,6 +66,10 @@ class ArchiveHolders:
         answering = placement.select_holders(
             round_number, lambda peer_id: self._is_present(peer_id) and peer_id not in self._failing_since
         )
+        if len(answering) < placement.copy_count:  # Peers may have returned since the latest roll call.
+            answering += placement.select_holders(
+                round_number, lambda peer_id: peer_id not in self._failing_since
+            )
         return list(dict.fromkeys(self.select_holders(round_number, True, placement) + answering))
 
     def _is_present(self, peer_id: int) -> bool:
