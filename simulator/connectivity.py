@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Sequence
 
 from simulator.host import Host
-from simulator.membership import Membership
+from simulator.membership import Membership, RosterVersion
 from simulator.network import VirtualNetwork
 
 
@@ -27,6 +27,10 @@ class Connectivity:
     def _quorum_size(self) -> int:
         return self._membership.versions[-1].quorum_size
 
+    def _is_intact_quorum(self, peer_ids: set[int], roster: RosterVersion) -> bool:
+        """Such peers can decide the round of a change again, although none has seen its commit."""
+        return sum(host.id in peer_ids and host.is_intact for host in roster.hosts) >= roster.quorum_size
+
     def update(self) -> None:
         now, blocked = self._network.scheduler.now, self._network.blocked
         majority = self._find_majority(
@@ -41,7 +45,11 @@ class Connectivity:
             math.inf if is_quorum_possible else min(self.quorum_impossible_since, now)
         )
         version = len(self._membership.versions) - 1
-        if version and all(self._hosts[peer_id].ledger.roster.version < version for peer_id in majority):
+        if (
+            version
+            and all(self._hosts[peer_id].ledger.roster.version < version for peer_id in majority)
+            and not self._is_intact_quorum(majority, self._membership.versions[-2])
+        ):
             majority = set()  # A majority of a new roster can act only if one of its peers knows of it.
         for host in self._hosts:
             is_connected = host.id in majority
