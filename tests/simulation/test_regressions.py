@@ -9,6 +9,7 @@ from hubfleet.aggregation.site_wait import IsContributing
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Settings
+from hubfleet.overlay.election import Election
 from simulator import FleetConfig, Simulation, Site, create_sites, store
 from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS
 from simulator.traffic import record_frames
@@ -238,3 +239,15 @@ def test_one_late_update_does_not_make_the_following_ones_late():
         simulation.heal_partition(cut_id)
         simulation.wait_for_round(14, simulation.hosts)
         assert [update.base_round for update in simulation.history.views[13].updates] == [12] * 9
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_slow_peer_that_elects_itself_leaves_the_round_to_a_fast_one(seed, monkeypatch):
+    """In a start of thousands of peers, a few have an election result before they have any neighbour's cache."""
+    run_cycle = Election.run_cycle
+    monkeypatch.setattr(Election, "run_cycle", lambda election, caches, now: run_cycle(election, [], now))
+    sites = (Site(1, 500.0, 500.0),) * 2 + (Site(2, 15.0, 100.0),) * 6
+    with Simulation(FleetConfig(sites), seed) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        assert simulation.history.views[1].hubs[0] in ("p0", "p1")

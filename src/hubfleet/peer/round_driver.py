@@ -18,6 +18,7 @@ from hubfleet.transport.messenger import Reply
 logger = logging.getLogger(__name__)
 
 STAGGER_HEARTBEATS = 0.25  # Each hub waits this much longer than the one ranked before it.
+SLOW_SITE_RANK_OFFSET = 4  # Every model starts from the coordinator's uplink, so fast sites go first.
 SUCCESSOR_COUNT = 3  # Hubs of a lost coordinator's plan that may take over before a new election counts.
 
 
@@ -93,7 +94,8 @@ class RoundDriver:
         if own_id not in election.hubs:
             return None
         # A new attempt needs a few cycles before its top rank means anything.
-        return max(len(successors), election.attempt > 0) + list(election.hubs).index(own_id)
+        rank = max(len(successors), election.attempt > 0) + list(election.hubs).index(own_id)
+        return rank + SLOW_SITE_RANK_OFFSET * (own_id not in self._context.roster.well_connected)
 
     async def _lead(self, rank: int) -> None:
         parts, context = self._parts, self._context
