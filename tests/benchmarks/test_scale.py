@@ -11,7 +11,7 @@ import pytest
 from benchmarks.scale.results import Parameters, read_result
 from benchmarks.scale.run import Run, read_sites
 from benchmarks.scale.summary import summarize_results
-from hubfleet.aggregation import transfer
+from hubfleet.aggregation import manifest
 from hubfleet.transport import pacer
 from simulator import FleetConfig, create_sites
 from simulator.large_fleet import LargeSimulation, scale_flow_control
@@ -83,11 +83,11 @@ def test_sites_are_repeated_or_cut_off(peer_count, expected_count):
 
 def test_flow_control_is_scaled_and_restored():
     piece_bytes = pacer.Pacer().piece_bytes
-    max_piece_bytes = transfer.MAX_PIECE_BYTES
+    max_piece_bytes = manifest.MAX_PIECE_BYTES
     with scale_flow_control(1024):
         assert pacer.Pacer().piece_bytes == piece_bytes // 1024
-        assert max_piece_bytes // 1024 == transfer.MAX_PIECE_BYTES
-    assert (pacer.Pacer().piece_bytes, transfer.MAX_PIECE_BYTES) == (piece_bytes, max_piece_bytes)
+        assert max_piece_bytes // 1024 == manifest.MAX_PIECE_BYTES
+    assert (pacer.Pacer().piece_bytes, manifest.MAX_PIECE_BYTES) == (piece_bytes, max_piece_bytes)
 
 
 def test_sharing_values_leaves_the_trace_unchanged(monkeypatch):

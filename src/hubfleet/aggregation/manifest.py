@@ -16,6 +16,7 @@ from hubfleet.ledger.record import Batch, Update, UpdateKey
 from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import compute_digest
 from hubfleet.transport.keyring import Signature
+from hubfleet.transport.pacer import MAX_PIECE_BYTES
 
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
@@ -155,6 +156,20 @@ class Geometry:
         ]
         slices = zip(plan.hubs, pairwise(bounds), strict=True)
         return [(hub, range(start, stop)) for hub, (start, stop) in slices if start < stop]
+
+    def pop_piece(self, missing: list[int], piece_bytes: int) -> range:
+        """Remove and return the first consecutive blocks of missing: as many as fit piece_bytes, or one."""
+        count, max_count = 1, min(len(missing), piece_bytes // self.block_size)
+        while count < max_count and missing[count] == missing[0] + count:
+            count += 1
+        piece = range(missing[0], missing[0] + count)
+        del missing[:count]
+        return piece
+
+    def is_valid_piece(self, piece: range, blocks: range) -> bool:
+        """Return whether another peer may send or request piece as a part of blocks."""
+        is_inside = blocks.start <= piece.start < piece.stop <= blocks.stop
+        return is_inside and self.get_size(piece) <= MAX_PIECE_BYTES
 
     def split_blocks(self, blocks: range, piece_bytes: int) -> list[range]:
         step = max(1, piece_bytes // self.block_size)

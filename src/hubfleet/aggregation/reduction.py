@@ -13,7 +13,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import MAX_PIECE_BYTES, Pacer
+from hubfleet.transport.pacer import Pacer
 
 WORKER_COUNT = 3
 
@@ -48,16 +48,12 @@ class Reduction:
         delta = np.empty(geometry.vector_size, np.uint8).data
 
         async def gather_slice(hub: int, hub_blocks: range) -> None:
-            pacer, remaining = (
-                Pacer(),
-                hub_blocks,
-            )  # One pacer per hub, since any of them may have a slow link.
+            pacer = Pacer()  # One per hub, since any of them may have a slow link.
+            missing = list(hub_blocks)
 
             async def gather_pieces() -> None:
-                nonlocal remaining
-                while remaining:
-                    count = max(1, pacer.piece_bytes // geometry.block_size)
-                    blocks, remaining = remaining[:count], remaining[count:]
+                while missing:
+                    blocks = geometry.pop_piece(missing, pacer.piece_bytes)
                     offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
                     request = Reduce(terms, hub_blocks.start, hub_blocks.stop, blocks.start, len(blocks))
                     async with pacer.reserve(size):
@@ -74,14 +70,13 @@ class Reduction:
         return delta
 
     async def _serve_reduce(self, sender: int, request: Reduce, payload: Buffer) -> Reply:
-        geometry = self._inbox.geometry
+        hub_blocks = range(request.start, request.stop)
         blocks = range(request.first_block, request.first_block + request.block_count)
-        is_inside = request.start <= blocks.start < blocks.stop <= request.stop
-        if not is_inside or geometry.get_size(blocks) > MAX_PIECE_BYTES:
+        if not self._inbox.geometry.is_valid_piece(blocks, hub_blocks):
             raise RefusedError("the blocks to sum are out of range")
         terms = []
         for coefficient, manifest_id in request.terms:
-            entry = self._inbox.entries.get((manifest_id, Purpose.SLICE, range(request.start, request.stop)))
+            entry = self._inbox.entries.get((manifest_id, Purpose.SLICE, hub_blocks))
             if entry is None or not entry.is_complete:
                 raise RefusedError("a vector to sum is not here")
             terms.append((coefficient, entry))

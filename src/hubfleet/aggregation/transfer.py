@@ -16,7 +16,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import MAX_PIECE_BYTES, MAX_WINDOW_BYTES, Pacer
+from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
 
 WORKER_COUNT = 2
 
@@ -88,19 +88,14 @@ class Transfers:
         async def send_pieces() -> bool:
             is_complete = False
             while missing:
-                count = 1
-                max_count = min(len(missing), pacer.piece_bytes // geometry.block_size)
-                while count < max_count and missing[count] == missing[0] + count:
-                    count += 1
-                piece_blocks = range(missing[0], missing[0] + count)
-                del missing[:count]
+                piece_blocks = geometry.pop_piece(missing, pacer.piece_bytes)
                 piece = Piece(
                     entry.manifest.id,
                     purpose,
                     blocks.start,
                     blocks.stop,
                     piece_blocks.start,
-                    count,
+                    len(piece_blocks),
                     is_quantized,
                 )
                 async with pacer.reserve(geometry.get_size(piece_blocks) // (4 if is_quantized else 1)):
@@ -155,9 +150,8 @@ class Transfers:
         if entry is None:
             raise RefusedError("the vector was not offered")
         blocks = range(piece.first_block, piece.first_block + piece.block_count)
-        is_inside = piece.start <= blocks.start < blocks.stop <= piece.stop
         geometry = self._inbox.geometry
-        if not is_inside or geometry.get_size(blocks) > MAX_PIECE_BYTES:
+        if not geometry.is_valid_piece(blocks, entry.blocks):
             raise RefusedError("the piece does not fit the offered blocks")
         if piece.is_quantized:
             try:
