@@ -1,6 +1,6 @@
 """Measure the least time that this machine's disk and cores need for a round of 1M floats, and print JSON.
 
-    python -m benchmarks.roofline
+    python -m benchmarks.roofline --peers 1000
 
 The unit costs are measured with every core busy, as in a round. The roofline is the larger of the two totals, so
 it assumes that disk and cores overlap perfectly. Milliseconds per peer equal seconds per 1,000 peers.
@@ -35,12 +35,12 @@ def measure_on_core(directory):
     return uvloop.run(measure_cpu_costs(directory, os.urandom(DATA_SIZE)))
 
 
-def measure_roofline(directory, writer_count):
+def measure_roofline(directory, peer_count):
     core_count = len(os.sched_getaffinity(0))
     with multiprocessing.get_context("fork").Pool(core_count) as pool:
         results = pool.map(measure_on_core, [directory / f"core{index}" for index in range(core_count)], 1)
     costs = {name: statistics.fmean(result[name] for result in results) for name in OPERATION_COUNTS}
-    disk_ms, write_cpu_ms = measure_durable_writes(directory, os.urandom(DATA_SIZE), writer_count)
+    disk_ms, write_cpu_ms = measure_durable_writes(directory, os.urandom(DATA_SIZE), peer_count)
     cpu_ms = write_cpu_ms + sum(count * costs[name] for name, count in OPERATION_COUNTS.items())
     return {
         **{f"{name}_cpu_ms": cost for name, cost in costs.items()},
@@ -55,17 +55,17 @@ def measure_roofline(directory, writer_count):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--directory", help="a directory on the disk to measure (default: the temporary one)")
-    parser.add_argument("--writers", type=int, default=100, help="concurrent writers (%(default)s)")
+    parser.add_argument("--peers", type=int, default=100, help="processes that write at once (%(default)s)")
     parser.add_argument("--repeats", type=int, default=3, help="(%(default)s)")
     arguments = parser.parse_args()
-    if min(arguments.writers, arguments.repeats) < 1:
-        parser.error("--writers and --repeats must be at least 1")
+    if min(arguments.peers, arguments.repeats) < 1:
+        parser.error("--peers and --repeats must be at least 1")
     limit_blas_threads()
     tune_allocator()
     runs = []
     for _ in range(arguments.repeats):
         with tempfile.TemporaryDirectory(dir=arguments.directory) as name:
-            runs.append(measure_roofline(Path(name), arguments.writers))
+            runs.append(measure_roofline(Path(name), arguments.peers))
     print(json.dumps({name: sorted(round(run[name], 3) for run in runs) for name in runs[0]}))
 
 

@@ -4,6 +4,7 @@ Both TLS ends run in the calling process. benchmarks/roofline.py adds the costs 
 """
 
 import asyncio
+import itertools
 import multiprocessing
 import socket
 import time
@@ -25,7 +26,8 @@ PAYLOAD_SIZE = 2**20
 HEADER = b"h" * 50
 SMALL_FILE_SIZE = 2000
 LARGE_FILE_COUNT = SMALL_FILE_COUNT = 3
-DISK_ROUND_COUNT = 3
+DISK_ROUND_COUNT = 4
+KEPT_FILE_COUNT = 6  # Four models and two updates. Sustained speed falls with the number of distinct blocks.
 
 
 class FrameQueue:
@@ -116,10 +118,10 @@ async def measure_cpu_costs(directory, data):
         server.close()
 
 
-def write_round(disk, spare_files, data):
-    for index in range(LARGE_FILE_COUNT):
-        spare_files.remove(f"./{index}")
-        replace_file(disk, f"./{index}", lambda _: [data], spare_files.create)
+def write_round(disk, spare_files, data, paths):
+    for path in itertools.islice(paths, LARGE_FILE_COUNT):
+        spare_files.remove(path)
+        replace_file(disk, path, lambda _: [data], spare_files.create)
     for _ in range(SMALL_FILE_COUNT):
         replace_file(disk, "state", lambda _: [data[:SMALL_FILE_SIZE]])
 
@@ -127,11 +129,13 @@ def write_round(disk, spare_files, data):
 def write_rounds(root, data, barrier, cpu_seconds):
     disk = LocalDisk(root)
     spare_files = SpareFiles(disk, ".", 1, syncs_removal=False)
-    write_round(disk, spare_files, data)  # Allocates the files that the timed rounds overwrite.
+    paths = itertools.cycle(f"./{index}" for index in range(KEPT_FILE_COUNT))
+    for _ in range(KEPT_FILE_COUNT // LARGE_FILE_COUNT):
+        write_round(disk, spare_files, data, paths)  # Allocates the files that the timed rounds overwrite.
     barrier.wait()
     start = time.process_time()
     for _ in range(DISK_ROUND_COUNT):
-        write_round(disk, spare_files, data)
+        write_round(disk, spare_files, data, paths)
     with cpu_seconds.get_lock():
         cpu_seconds.value += time.process_time() - start
     barrier.wait()

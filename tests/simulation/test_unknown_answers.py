@@ -1,4 +1,4 @@
-"""A peer that cannot know yet whether something exists answers 503, which clients retry, and not 404."""
+"""A peer that cannot know yet whether something exists waits or answers 503, and never 404."""
 
 import pytest
 
@@ -15,8 +15,7 @@ def test_restarted_peer_does_not_deny_the_round_that_it_reported():
         host.kill()
         host.start()
 
-        with pytest.raises(UnavailableError):
-            simulation.call_peer(host, lambda peer: peer.get_model(round_number))
+        assert simulation.call_peer(host, lambda peer: peer.get_round(round_number)).round == round_number
         simulation.finish()
 
 

@@ -5,7 +5,6 @@ import logging
 import math
 from dataclasses import dataclass
 
-from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.collector import Collector, Submit
 from hubfleet.aggregation.manifest import Manifest, is_plausible_norm, merge_metrics
 from hubfleet.consensus.messages import Report
@@ -66,12 +65,12 @@ class Collection:
             self.open_time = min(self.open_time or math.inf, now - report.open_milliseconds / 1000)
 
     def on_submit(self, request: Submit) -> list[UpdateKey]:
+        """The caller has verified the signatures."""
         if not self.plan_id or request.plan_id != self.plan_id or self._combining:
             raise RefusedError("the plan is not collecting updates")
         manifest, collector = request.manifest, self._collector
         if not manifest.norms:
             raise RefusedError("the batch has no norms")
-        verify_signatures(self._context.keyring, manifest.updates, manifest.signatures)
         self._context.messenger.prepare_calls(self._hub_plan.hubs)
         self._changed.notify()
         if not request.is_announcement:

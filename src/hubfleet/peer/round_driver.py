@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 
+from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.collector import Submit
 from hubfleet.consensus.messages import Pulse, Report
 from hubfleet.overlay.plan import Plan
@@ -139,6 +140,12 @@ class RoundDriver:
             self._coordinator.on_report(report)
 
     async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
+        self._require_coordinator()
+        context, manifest = self._context, request.manifest
+        # The coordinator's event loop is also a hub's, and 4,000 signatures take 0.7 s.
+        await context.disk.run(
+            lambda: verify_signatures(context.keyring, manifest.updates, manifest.signatures)
+        )
         return self._require_coordinator().on_submit(request), b""
 
     async def _serve_change(self, sender: int, request: ProposeChange, payload: Buffer) -> Reply:

@@ -1,4 +1,6 @@
-from hubfleet.distribution.import_policy import ImportPolicy
+from collections import Counter
+
+from hubfleet.distribution.import_policy import IMPORT_FAN_OUT, ImportPolicy, find_upstream, get_site_rank
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ranking import shuffle_peers
 from tests.unit.core.builders import build_next_record, create_ledger, create_roster
@@ -66,3 +68,24 @@ def test_slow_and_avoided_sources_are_used_only_after_a_stall():
     policy.note_progress(REMOTE, 2.0)
     assert list_remote_sources(4.9) == [REMOTE]
     assert list_remote_sources(5.1) == [REMOTE, OTHER_REMOTE, SLOW_REMOTE]
+
+
+def test_importers_form_a_tree_below_the_first_hub_with_slow_sites_as_leaves():
+    roster = create_roster(*[3] * 20, site_mbit={4: 1.0, 9: 1.0})
+    present = roster.bitmap & ~make_bitmap(roster.by_site["s7"])
+    record = build_next_record(create_ledger(roster), hubs=[0, 3], present=present)
+    importers = [
+        member
+        for member in roster.members
+        if get_site_rank(roster, member, 1, present) == 0 and member.site not in ("s0", "s7")
+    ]
+
+    upstreams = {member.id: find_upstream(roster, member, record) for member in importers}
+
+    assert find_upstream(roster, roster.by_id[1], record) is None
+    assert max(Counter(upstreams.values()).values()) == IMPORT_FAN_OUT
+    assert not {roster.by_id[peer_id].site for peer_id in upstreams.values()} & {"s4", "s9"}
+    for peer_id in upstreams:
+        for _ in range(3):
+            peer_id = upstreams.get(peer_id, peer_id)
+        assert peer_id == 0
