@@ -373,3 +373,23 @@ def test_roster_is_neither_saved_nor_sent_with_each_round():
         assert not any(
             address in data for data in itertools.chain(headers, via.disk.files.copy_files().values())
         )
+
+
+def test_cut_off_peer_is_found_by_a_new_member_that_it_does_not_know():
+    with run_fleet(*[4] * 10, spares=(0,)) as simulation:
+        absent = simulation.hosts[20]
+        simulation.partition([absent], simulation.list_other_hosts([absent]))
+        simulation.wait_for_round(simulation.history.latest_round + 2)
+        round_number = commit_change(simulation, simulation.hosts[0], added_count=1)
+        simulation.run_until(lambda: absent.get_status().round >= round_number, 60, "the catch-up")
+
+
+def test_change_that_lost_its_live_majority_is_refused_without_waiting_for_the_round_period():
+    with run_fleet(*[1] * 5, spares=(0,) * 4, settings=Settings()) as simulation:
+        simulation.run_for(10.0)
+        coordinator = simulation.find_hosts_with_role("coordinator")[0]
+        request = submit_change(simulation, simulation.list_other_hosts([coordinator])[0], added_count=4)
+        simulation.run_for(0.5)
+        coordinator.kill()
+        simulation.run_until(lambda: request.error, 60, "the refusal")
+        assert "no live majority" in str(request.error)

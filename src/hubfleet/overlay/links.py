@@ -19,6 +19,7 @@ REDRAW_HEARTBEATS = 60
 RANDOM_DRAW_ATTEMPTS = 16
 SEARCH_HEARTBEATS = 8
 SEARCH_WIDTH = 3
+NEWEST_COUNT = 8
 
 
 class Link(Message, frozen=True):
@@ -87,7 +88,8 @@ class Links:
     def _dial_absent_peers(self) -> None:
         """A peer that missed roster changes may know no live address, so it must be found (promise P4).
 
-        Each peer of the last roll call looks for the absent peers that follow it in the roster.
+        Each peer of the last roll call looks for the absent peers that follow it in the roster. The newest
+        members look for any, since a cut-off peer cannot dial a member that it does not know.
         """
         context, present = self._context, self._context.ledger.record.present
         if not has_bit(present, context.peer_id):
@@ -98,6 +100,8 @@ class Links:
         excluded = {*self._dialling, *self.get_peer_ids()}
         absent = itertools.takewhile(lambda peer_id: not has_bit(present, peer_id), following)
         candidates = [peer_id for peer_id in absent if peer_id not in excluded]
+        if context.peer_id >= max(context.roster.id_count - NEWEST_COUNT, context.roster.epochs[0].id_count):
+            candidates = [item for item in following if not has_bit(present, item) and item not in excluded]
         for peer_id in context.rng.sample(candidates, min(SEARCH_WIDTH, len(candidates))):
             self._dialling[peer_id] = False
             context.tasks.spawn(self._dial(peer_id))

@@ -165,7 +165,7 @@ class Changes:
             return True
         if not is_probe:
             attempt.offered_round = pulse.round
-        request = ProposeChange(pulse.round, attempt.signed, is_probe)
+        request = ProposeChange(pulse.round, attempt.signed, is_probe, earlier_round >= pulse.round)
         try:
             live_count, _ = await context.messenger.call(pulse.coordinator, request, int, may_detour=True)
         except OSError as error:

@@ -129,16 +129,21 @@ class Coordinator:
         if live_count < roster.quorum_size:
             if not self._has_all_promises():
                 raise RefusedError("the roll call is not over")
+            if request.was_offered and self._change_deadline == math.inf:
+                self._close_early()
         elif self._staging and self._staging.change != request.change:
             raise RefusedError("another change is being committed")
         elif not self._staging and not request.is_probe:
             if self._proposal or not self._is_running:
                 raise RefusedError(f"round {request.round} is already being decided")
             self._staging = staging
-            self._change_deadline = get_time() + CHANGE_DELAY_HEARTBEATS * context.heartbeat_interval
-            self._pulse_time = -math.inf  # The next pulse tells the relays of the earlier deadline.
-            self._changed.notify()
+            self._close_early()
         return live_count
+
+    def _close_early(self) -> None:
+        self._change_deadline = get_time() + CHANGE_DELAY_HEARTBEATS * self._context.heartbeat_interval
+        self._pulse_time = -math.inf  # The next pulse tells the relays of the earlier deadline.
+        self._changed.notify()
 
     def _has_all_promises(self) -> bool:
         """Return whether a peer without a promise can be taken as down. A promise waits for an fsync."""

@@ -21,6 +21,8 @@ class ProposeChange(Message, frozen=True):
     change: SignedChange
     is_probe: bool = False
     """Only count, and accept nothing."""
+    was_offered: bool = False
+    """An earlier ballot of this round may have the change, so only the round's commit can show its outcome."""
 
 
 class Staging:
