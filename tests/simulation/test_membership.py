@@ -18,10 +18,11 @@ from simulator import FleetConfig, Host, Simulation, Violation, create_sites, st
 
 SETTINGS = Settings(round_period=0.0, collect_timeout=15.0)
 PERIODIC = Settings(round_period=60.0, collect_timeout=15.0)
+STAGING_SEEDS = range(4)
 
 
 @contextlib.contextmanager
-def run_fleet(*site_sizes, spares=(), settings=SETTINGS, is_audited=True, **options):
+def run_fleet(*site_sizes, spares=(), settings=SETTINGS, is_audited=True, seed=0, **options):
     """Yield a fleet at round 2, and require afterwards that it heals and passes the audit."""
     config = FleetConfig(
         create_sites(*site_sizes),
@@ -30,7 +31,7 @@ def run_fleet(*site_sizes, spares=(), settings=SETTINGS, is_audited=True, **opti
         spare_site_indexes=spares,
         **options,
     )
-    with Simulation(config) as simulation:
+    with Simulation(config, seed) as simulation:
         simulation.start_all()
         simulation.wait_for_round(2, simulation.hosts)
         yield simulation
@@ -246,13 +247,9 @@ def test_removing_all_holders_of_a_round_loses_it_only_without_the_hand_over(ski
         retire_hosts(holders)
 
 
-@pytest.mark.parametrize("is_staged", [True, False])
-def test_old_majority_waits_until_the_new_roster_has_the_model(monkeypatch, is_staged):
+def remove_old_majority(seed):
     """The five peers that leave are a quorum by themselves, and the four that stay have slow disks."""
-    if not is_staged:
-        monkeypatch.setattr(Staging, "is_staged", lambda self, now: True)
-    outcome = contextlib.nullcontext() if is_staged else pytest.raises(Violation, match="rule S1")
-    with outcome, run_fleet(5, 4, settings=PERIODIC) as simulation:
+    with run_fleet(5, 4, settings=PERIODIC, seed=seed) as simulation:
         leaving = simulation.find_hosts_with_role("hub")
         leaving += simulation.list_other_hosts(leaving)[: 5 - len(leaving)]
         staying = simulation.list_other_hosts(leaving)
@@ -262,6 +259,19 @@ def test_old_majority_waits_until_the_new_roster_has_the_model(monkeypatch, is_s
         for host in staying:
             host.set_extra_disk_latency(1.0)
         simulation.run_until(lambda: request.round, 120, "the commit")
+
+
+@pytest.mark.parametrize("seed", STAGING_SEEDS)
+def test_old_majority_waits_until_the_new_roster_has_the_model(seed):
+    remove_old_majority(seed)
+
+
+def test_removing_the_old_majority_without_staging_violates_rule_s1(monkeypatch):
+    """Disk latencies are random, and in about one run of eight the slow peers store the model in time anyway."""
+    monkeypatch.setattr(Staging, "is_staged", lambda self, now: True)
+    with pytest.raises(Violation, match="rule S1"):
+        for seed in STAGING_SEEDS:
+            remove_old_majority(seed)
 
 
 def test_round_commits_without_the_change_if_the_new_roster_loses_its_majority():
