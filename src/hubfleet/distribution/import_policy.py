@@ -14,6 +14,7 @@ from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Member, Roster
 
 IMPORT_FAN_OUT = 3
+STARVATION_STEP_COUNT = 4
 CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may come up last.
 
 
@@ -76,6 +77,11 @@ class ImportPolicy:
         self._offer_time = abandoned._offer_time
         self._local_progress_time = abandoned._local_progress_time
         self._progress_time = abandoned._progress_time
+
+    def is_starved(self, now: float) -> bool:
+        """Return whether no chunk has arrived for much longer than the site's link needs for one."""
+        timeout = self._roster.settings.failure_timeout + STARVATION_STEP_COUNT * self._step_seconds
+        return now - self._progress_time > timeout
 
     def note_progress(self, source: int, now: float) -> None:
         self._progress_time = now

@@ -148,7 +148,9 @@ class ModelSpread:
             if not missing or self._has_local_copy(record):
                 return record
             sources = self._list_sources(record).values()
-            if any(sources) and (chunks or any(available & missing for available in sources)):
+            # Neighbours with the same chunks may be about to get more, but may also all wait for each other.
+            is_advancing = download and chunks and not download.policy.is_starved(get_time())
+            if any(sources) and (is_advancing or any(available & missing for available in sources)):
                 return record
         return records[0] if records else None
 
