@@ -74,3 +74,5 @@ A relay's copies of its children's updates are still mostly new files, since the
 
 The first version synced only the directory that the file left. In 8 or more of 10,000 simulator seeds a power loss undid the rename
 and brought the old name back with new content, so both directories are synced. A file with a second hard link is never reused.
+
+Later changes to the number of spare files, the renames and the order of the syncs are in [round-speed.md](round-speed.md).

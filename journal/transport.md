@@ -86,7 +86,7 @@ every peer's certificates. Not built.
   connection, 128 KiB unsent in the kernel. TCP keepalive closes the connections of a box that lost power.
 
 ## Resulting unit costs
-`python benchmarks/unit_costs.py`, both ends in one process (so without cross-process wake-ups), median
+`python benchmarks/unit_costs.py` at `7ee76b8` (now part of `benchmarks.roofline`), both ends in one process (so without cross-process wake-ups), median
 (minimum to maximum) of 3: handshake 7.2 ms (6.3 to 7.3), small frame 21 µs (20 to 24), 4 MiB 6.7 ms
 (6.4 to 8.8).
 

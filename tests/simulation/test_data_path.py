@@ -78,10 +78,10 @@ def wait_for_held_keys(simulation, frames, relay, base_round):
 def delay_next_update(host, seconds):
     """Keep the round open, so that late batches still reach the coordinator."""
 
-    async def submit_late(*arguments):
+    async def submit_late(*arguments, **options):
         del host.peer.submit_update
         await asyncio.sleep(seconds)
-        return await host.peer.submit_update(*arguments)
+        return await host.peer.submit_update(*arguments, **options)
 
     host.peer.submit_update = submit_late
 

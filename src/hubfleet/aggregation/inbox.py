@@ -223,7 +223,7 @@ class Inbox:
         return None
 
     async def _wait_for_phase_one(self) -> None:
-        """Leave the disk to the small syncs that follow a commit, which large ones delay (journal/disk.md)."""
+        """Leave the disk to the small syncs that follow a commit, which large ones delay (journal/round-speed.md)."""
         deadline = self._commit_time + PHASE_ONE_HEARTBEATS * self._context.heartbeat_interval
         await self._board.changed.wait_until(lambda: self._board.plan, deadline - get_time())
 
