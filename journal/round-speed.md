@@ -1,0 +1,66 @@
+# Round speed on one machine
+
+## Problem
+With 1M floats on one 32-core VM, release 0.1.0 took 0.94 s per round at 100 peers and 3.65 s at 500, against targets of about
+0.6 and 2.3 s. Six of 66 rounds were 2.5 to 4.7 s slow, for no known reason. docs/performance.md has the roofline and the final figures.
+
+All figures here are from real processes, with `python -m benchmarks.rounds`. The timelines come from a throwaway wrapper that logged
+when each peer began and ended each step, and sampled `/proc/stat` and the disk's counters. Variants were timed alternately, three times
+each. The VMs' disks are virtual and shared: one commit took 3.2 to 3.8 s at 500 peers on one VM, and its successor 5.5 to 6.5 s on
+another. Only figures within one comparison can be set against each other.
+
+## What the first timeline showed
+At 300 peers, disk and cores were each about 53% used, and mostly not at the same time. Fair sharing keeps the peers in lockstep: all
+train, then all fsync, then all send, then all fsync again. In the last third of the round, from the hubs' sums to the end of the
+spread, the disk was idle.
+
+CPU time had no hot spot: 35% kernel, 29% interpreter, 16% OpenSSL, 5% BLAKE3, 3% NumPy. The 155 small messages per peer and round,
+mostly election caches, adverts and pulses, cost about as much as the bulk transfers, since each wakes a process.
+
+## Changes
+
+| change | by itself | kept |
+| --- | --- | --- |
+| A relay sums a copy while the copy's fsync runs | Not timed alone. The timeline showed no gain until the owners' own fsyncs left the path too. | yes |
+| Spare files for all of a relay's copies: 10 instead of 2 | 400 peers: 2.58, 2.70, 2.59 s against 2.91, 2.98, 3.02 s | yes |
+| A site tree with fan-in 4 instead of 8, which needs fewer spare files | 300 peers: 2.26, 2.26, 2.07 s against 2.02, 2.25, 2.26 s | no |
+| Renames only within one directory, and `fdatasync` | 500 peers: an update could leave its peer 40 ms after the trainer, not 750 ms. The round got **slower**: 3.9 to 4.6 s against 3.6, 3.7 and 5.1 s. | yes |
+| A trainer's update leaves during its own fsync, with fsyncs waiting for the plan | 500 peers: 3.55, 3.84, 3.21 s against 3.63, 3.59, 3.78 s | yes |
+| That, and the plan waiting for the whole roll call, against neither | 100 peers: 0.85, 0.76, 0.78 s against 0.92, 0.95, 0.86 s. 1,000 peers: 14.9, 14.7, 17.1 s against 12.6, 17.3, 14.5 s. 500 peers, on a VM whose disk was throttled: 6.2, 5.5, 6.5 s against 4.9, 5.6, 3.9 s. | yes |
+| Importers linked in a tree, and hubs dialled ahead of the upload | Not separated from the noise in the median. See below. | yes |
+| Signatures verified in a thread | Not timed alone. At 4,000 peers they took 0.74 s of the coordinator's event loop. | yes |
+
+### One lock for all renames
+Updates took 750 ms to reach the page cache, before any fsync. Kernel stacks of blocked threads showed why: 2,885 of 4,700 samples
+waited in `__start_renaming`. Linux takes one mutex per file system for a rename between directories, and its holder was waiting for the
+disk. Spare and temporary files now stay in the directory of their final name. On a box with one peer this lock is never contended.
+
+### Small syncs starve behind large ones
+Without that lock, all update fsyncs started at once, and the median promise took 1.8 to 2.3 s instead of 0.9 s. Replacing a small file
+is about 8 dependent requests, and each waits its turn in the kernel's writeback throttle behind a thousand large writers. The plan needs
+a quorum of promises, so the round waited.
+
+Holding the update fsyncs until the plan arrived fixed the median promise (0.35 to 0.49 s), but the last tenth still took 2 s, and those
+peers trained late. So the first plan now waits for the whole roll call. Both waits end after half a heartbeat. With a round period they
+cost nothing, since the plan precedes the updates by minutes. Where the disk is saturated throughout, they leave it idle for up to
+a second, which may explain the loss at 500 peers on the throttled VM.
+
+### The slow rounds
+One peer per site imports the model, from its random overlay neighbours. A site of 4 peers has about 24 remote links, and each ends at an
+importer with a probability of 1 in 12. So for a coordinator in such a site, no importer is a neighbour in about 12% of the rounds, and
+the whole fleet waits 2 s for the second rank. This is a calculation that fits the observed rate; no slow round was traced. With the
+tree, the slowest of 30 rounds at 100 peers took 1.16 s. One round at 500 peers still waited 3 s for two late batches, with the machine
+idle. The cause was not found.
+
+## The limit at 1,000 peers
+The virtual disk takes about 3 GB/s for a few GB, and then 0.5 to 0.8 GB/s. A round of 1,000 peers writes 12 GB. In the timelines, the
+1,000 model files alone took 4.5 to 6 s, with the cores idle. Slow promises then made a coordinator resign in about one round of four.
+
+## Not built
+- **No fsync for an update that commits within a heartbeat.** The acknowledgement rule allows it, and it would remove two thirds of the
+  bytes from these benchmarks. It gains nothing with 5-minute rounds, and the figures would no longer include the durability that a
+  real fleet pays for.
+- **Vectors in memory instead of scratch files.** Estimated at under 3% of the CPU time, at the price of page faults on each new relay.
+- **The state in one sector, overwritten in place.** It would halve the small requests, but a torn write would have to fence the peer,
+  and a fleet-wide power loss could then fence a majority.
+- **Writing the model while it downloads.** Estimated at 7% from the timeline. It is the next thing to try.
