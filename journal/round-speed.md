@@ -31,7 +31,7 @@ mostly election caches, adverts and pulses, cost about as much as the bulk trans
 | Signatures verified in a thread | Not timed alone. At 4,000 peers they took 0.74 s of the coordinator's event loop. | yes |
 
 ### One lock for all renames
-Updates took 750 ms to reach the page cache, before any fsync. Kernel stacks of blocked threads showed why: 2,885 of 4,700 samples
+Updates took 750 ms to reach the page cache, before any fsync. Kernel stacks of blocked threads showed why: 2,885 of 5,200 samples
 waited in `__start_renaming`. Linux takes one mutex per file system for a rename between directories, and its holder was waiting for the
 disk. Spare and temporary files now stay in the directory of their final name. On a box with one peer this lock is never contended.
 
@@ -54,7 +54,7 @@ idle. The cause was not found.
 
 ## The limit at 1,000 peers
 The virtual disk takes about 3 GB/s for a few GB, and then 0.5 to 0.8 GB/s. A round of 1,000 peers writes 12 GB. In the timelines, the
-1,000 model files alone took 4.5 to 6 s, with the cores idle. Slow promises then made a coordinator resign in about one round of four.
+1,000 model files alone took 4.5 to 6 s, with the cores idle. Slow promises then made a coordinator resign 1 to 4 times in 6 rounds.
 
 ## Not built
 - **No fsync for an update that commits within a heartbeat.** The acknowledgement rule allows it, and it would remove two thirds of the

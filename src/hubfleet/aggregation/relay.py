@@ -71,7 +71,9 @@ class Relay:
         self._batching: dict[Group, asyncio.Task[None]] = {}
         self._changed = Signal(inbox.changed)
         self._admitted_changed = Signal()
+        self._roster = context.roster
         board.changed.subscribe(self._forget_taken)
+        context.roster_changed.subscribe(self._reroute_after_move)
         transfers.find_conflicts = self._find_conflicts
 
     @property
@@ -81,6 +83,17 @@ class Relay:
     def _forget_taken(self) -> None:
         if self._taken:
             self._taken.clear()
+            self._changed.notify()
+
+    def _reroute_after_move(self) -> None:
+        """Routes that were chosen before and after a peer changed its site can form a cycle."""
+        previous, self._roster = self._roster.by_id, self._context.roster
+        if any(previous.get(member.id, member).site != member.site for member in self._roster.members):
+            for task in (*self._batching.values(), *(output.task for output in self._outputs)):
+                assert task is not None
+                task.cancel()
+            self._batching.clear()
+            self._outputs.clear()
             self._changed.notify()
 
     def _find_conflicts(self, manifest: Manifest) -> list[UpdateKey]:
