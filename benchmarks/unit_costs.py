@@ -4,8 +4,10 @@ Both TLS ends run in the calling process. benchmarks/roofline.py adds the costs 
 """
 
 import asyncio
+import ipaddress
 import itertools
 import multiprocessing
+import os
 import socket
 import time
 
@@ -52,8 +54,10 @@ async def start_network(directory, authority, peer_id, handler):
     contents = (authority.encode_certificate(), credentials.encode_certificate(), credentials.encode_key())
     for path, content in zip(paths, contents, strict=True):
         path.write_bytes(content)
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    # An address per process, so that no other process takes the port between the probe and the bind.
+    host = str(ipaddress.IPv4Address("127.128.0.0") + os.getpid())
+    with socket.create_server((host, 0)) as probe:
+        address = f"{host}:{probe.getsockname()[1]}"
     network = TlsNetwork(address, *paths)
     await network.listen(handler)
     return network, address

@@ -68,4 +68,4 @@ Two guesses, each timed from one runner's log without the checker, did not help.
 | No dialling of the hubs ahead of the upload | 9.3 and 10.8, from 7 rounds each | Within the noise |
 | A first send window of up to 1 MiB from the inventory's rate, in place of 256 KiB, for fewer pieces per slice | 11.5, from 5 rounds | No gain, and a simulator test with overstated rates fails |
 
-Not tried: verifying signatures off the event loop, a smaller slice for the coordinator, and TLS session resumption.
+Not tried: a smaller slice for the coordinator, and TLS session resumption.
