@@ -128,3 +128,111 @@ All 17 scenarios passed on the source of a7a29e1 with a fresh seed. Two runs jus
   started the check exited; peers paused at other times recovered, as did 18 paused coordinators in a separate trial. So the orphaned process
   group is the likely cause, and the check now runs detached. The mechanism was not confirmed.
 - One run pinned about 50 peers to a single core by mistake, and they did not answer within 60 s of starting.
+
+## Second check: roster changes, recovery and 1,000 peers
+
+The checker was rewritten for a roster that changes and for large fleets. It still imports nothing from the repository. It also
+uses the operator's commands, and nftables in a private network namespace for partitions. Each model is recomputed in float64 while
+the fleet runs, and each round's electorate comes from what the commands printed, not from the records.
+
+### What was checked in addition
+
+| promise | check |
+| --- | --- |
+| P1 in a partition | No peer on a side without a quorum reports a round with an update that was sent after the cut |
+| Roster changes | The voters are a quorum of the roster of their round. No command times out once its faults have healed |
+| Lock-out | A removed box keeps running and submitting: it reports no later round, and no later update is included. A superseded certificate gets no round |
+| Hand-over | All 5 holders of a round are removed and then killed, while the coordinator dies |
+| Renewal | With peers off and cut off, and with the fleet killed while certificates are installed |
+| Prune | 410 and `oldest_round` on every peer, no file left, 5 holders for the rest, no fence on a peer that was off |
+| Recover | 1 to 4 survivors, among them wiped and outdated ones; twice in a row; the old side commits, returns and must halt |
+| Outliers | A delta times 1e4 to 3e38, or a count of 2^40, is never included, and no ordinary update is rejected |
+| Stable path | Always a committed model, never an earlier one, unchanged under an open descriptor, and intact after a power loss |
+| Fencing | No intact store is ever fenced |
+| 0.1.0 | A fleet of that release is killed with unsettled updates, and its stores are continued under faults |
+
+Five of the 14 small scenarios are random: they overlap one command with two faults at a time, and then require P4
+and P5. An acknowledged update may be missing only if both copies were on destroyed or removed disks, or if it expired in a
+scenario with a window of at most 12 rounds. Not checked from outside: low disks, the dashboard, metrics, 8-bit batches, and
+peers that run a trainer.
+
+### Findings
+
+| | found by | finding | cause | fix |
+| --- | --- | --- | --- | --- |
+| 1 | real processes | After a recovery, a wiped member adopted round 25 of the abandoned history, published its model, and never rejoined (P1, P4) | A halted peer was fenced, but still served its ledger. A wiped member has the first roster, which lists it | 024b748 |
+| 2 | real processes | A wiped box published the untrained round 0 at the stable path (P4) | The path followed the held round, and ignored the fence | ab37f86 |
+| 3 | real processes | With rounds of 0.5 s, a restarted peer reported no round for 74 s (P4) | The delay before a catch-up download began again with each round. The first check had suspected this | 2c546d4 |
+| 4 | real processes, reading | 404 for a reported round during a start, and for the update of a member that a cut-off peer does not know | "Unknown" was answered as "does not exist" | 1e64665 |
+| 5 | real processes | A pruned round stayed on one disk | A repair was writing it when the prune listed the rounds | 1e64665 |
+| 6 | seed 800170 with `--changes 1` | A removal waited for its hand-over for over 90 s | Successors came only from the last roll call | c9f32a9 |
+| 7 | seeds 901766, 905430 | A cut-off peer never caught up through a member that was added during the cut (P4) | It does not know that member, and only its predecessor in the roster searched for it | 50c0698 |
+| 8 | seeds 905518, 906460, 907375, 908648 | A change that lost its live majority had no outcome for a whole round period | Only the round's commit can show that no earlier ballot has the change | 50c0698 |
+| 9 | seed 909948 | A site that was cut off during a download never caught up (P4) | Its peers had the same chunks of an old round, and each waited because the others advertised that round | 35b12a9 |
+| 10 | seed 911630 | An update with two live copies expired (P3) | After a peer changed its site, routes from before and after the change formed a cycle of three relays | 8ce9735 |
+
+Findings 7 to 10 occurred in 8 of about 20,000 seeds, and none of them on real processes. A few hundred seeds had shown none.
+
+Left as they are:
+
+- A recovery's round can be reported with fewer than 3 copies. It was seen with 2 survivors, and with 4 of which 2 lacked the model.
+- The search of finding 7 covers the 8 newest members. A peer that is reachable only through an older member that it does not know
+  depends on a random link.
+- Archive repair is not paced, and after one timeout asks 8 peers for the same piece. In a simulation with scaled sizes, where a piece
+  is a whole 8 MB model, 3 repairing peers starved a catch-up on a 20 Mbit/s downlink for 56 s. Real pieces have 1 MiB.
+- `certificates renew` took 121 s to fail after the machine of its peer had lost power.
+
+### Runs
+
+1,000 real processes in 75 sites on one 32-core VM, with 1M floats, one HTTP client per peer, and one faulty box. In order: a hub is
+killed with at least 200 updates (F1); 40% of the peers are cut off with half of the hubs or more, while 4 peers are removed and 12 added
+(F2); 299 peers restart, 4 of them wiped (F3); all certificates are renewed while the coordinator is killed.
+
+| commit | seed | rounds | acknowledged | held by the hub | longest gap | longest catch-up | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 31ceee5 | 51 | 21 | 19,686 | 272 | 25 s | 11.6 s | 0 |
+| 8ce9735 | 52 | 19 | 18,009 | 427 | 24 s | 12.8 s | 0 |
+
+Separate machines: 9 VMs of 8 cores in 3 groups with round trips of 30 to 50 ms, and the clients on a tenth. Two fleets ran side by
+side. Each run had 4 power losses of all 9 machines, 2 of 3 machines (one inside a partition) and 2 partitions, at times that were
+not aligned with the rounds, and a command every 3 to 30 s. A power loss drops unsynced writes. The stable paths were read after each
+one, before the restart.
+
+| commit | seed | peers | floats | rounds | acknowledged | changes | longest gap | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b78a7d8 | 41 | 1,000 | 25,000 | 55 | 49,498 | 7 | 35 s | 0 |
+| b78a7d8 | 41 | 9 | 500,000 | 193 | 1,456 | 22 | 10 s | 0 |
+| 1eff53b | 42 | 1,000 | 25,000 | 73 | 67,471 | 9 | 24 s | 0 |
+| 1eff53b | 42 | 9 | 500,000 | 147 | 1,079 | 10 | 10 s | 0 |
+
+The last fix came after these runs. It acts only when a peer changes its site, which they did not include.
+
+Simulated:
+
+| source | seeds | failed |
+| --- | --- | --- |
+| b78a7d8 | 10,008 from 900000 | 7 (findings 7 to 9) |
+| b78a7d8 with the fixes of 7 to 9 | 10,120 from 911000 | 1 (finding 10) |
+| 8ce9735, with `--changes 1` | 8,340 from 922000 | 0. Two further batches of 834 were stopped unfinished, and had printed no failure |
+
+No weight of any real run differed from the formula by more than 5.7e-8 x (1 + its magnitude).
+
+### Review of changed checkers and fault tests
+
+| change | verdict |
+| --- | --- |
+| P4 and P5 were suspended whenever no peer of the majority had adopted the newest roster | Weaker than the promise, since a quorum of the old roster can decide that round again. Tightened in c3aebab |
+| The link shaper's lower bound, from 9 to 5 of 10 Mbit/s | Weaker. The upper bound, which protects the published latencies, is unchanged |
+| `hubfleet audit` counts former members as voters, and trusts `peer_count` and `is_recovered` | Weaker. The simulator and this check derive the electorate themselves |
+| The weight tolerance of 1e-6 of the terms | 10 times stricter than before, unless the terms cancel by over 90% |
+| The checkers of P1, P2 and P3 | As strict or stricter, apart from the documented excuse for copies on removed peers |
+| The staging test on four seeds | Stricter. Its control must fail on one of the same four |
+
+The simulator copies the stable path instead of linking it, so only real processes test that link.
+
+### Wrong guesses
+
+- That a peer whose latest round was pruned while it was off would fence itself. It keeps that round.
+- That a kill between the writes of `peer.key` and `peer.crt` would lock a box out. Four kills during each renewal scenario did not.
+- The first sign of finding 2 came from a race in the checker, which counted a wipe before the files were gone.
+- One run again pinned all peers to one core by mistake, and was discarded.
