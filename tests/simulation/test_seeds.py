@@ -57,3 +57,15 @@ def test_run_command_refuses_a_malformed_range():
     process = run_simulator("run", "--seeds", "ten")
     assert process.returncode == 2
     assert "expected two integers" in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("seed", "change_probability"),
+    [
+        pytest.param(800170, 1.0, id="hand-over to peers outside the last roll call"),
+        pytest.param(911630, 0.5, id="relay cycle after a change of site"),
+    ],
+)
+def test_seed_that_found_a_defect_has_no_violation(seed, change_probability):
+    """A seed reaches its defect only while the simulator and the protocol draw the same random numbers."""
+    assert run_seed(seed, change_probability=change_probability).violation is None
