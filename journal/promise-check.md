@@ -215,6 +215,19 @@ Simulated:
 | b78a7d8 with the fixes of 7 to 9 | 10,120 from 911000 | 1 (finding 10) |
 | 8ce9735, with `--changes 1` | 8,340 from 922000 | 0. Two further batches of 834 were stopped unfinished, and had printed no failure |
 
+Small fleets of 3 to 16 real processes on 8ce9735, beside other work that kept the load average between 200 and 500:
+
+| scenarios | seed | passed | failures |
+| --- | --- | --- | --- |
+| The 14 new ones | 7719 | 12 | Two errors of the scenarios: one killed the peer that its command used, and one ran `recover` before a peer had started |
+| The 17 of the first check | 7720 | 14 | Twice the checker ended its history one round before updates that were correctly committed. Once the round spacing |
+| The 14 new ones, corrected | 8821 | 14 | |
+| The 17, corrected | 8822 | 16 | The round spacing |
+
+The spacing check requires commits to be the period minus 1 s apart, while the promise concerns openings, which cannot be seen from
+outside. With a period of 5 s it saw 1.8 s and 3.8 s, each after a late commit; five intervals took 24.7 s and 25.2 s. The check was
+not changed, and passed when it ran alone (seed 8823).
+
 No weight of any real run differed from the formula by more than 5.7e-8 x (1 + its magnitude).
 
 ### Review of changed checkers and fault tests
