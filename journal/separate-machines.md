@@ -30,6 +30,10 @@ median of rounds 4 to 11, with the seeded trainer.
 | `5f88792`, before signed updates, outlier checks and early dialling of hubs | 6.71 s | 8.41 s | 1.25 |
 | `e607f1b`, with them | not run | 10.88 s | |
 | `6c286af` | 5.83, 6.28 and 6.52 s | 9.69 s | **1.54, against a target of 1.5** |
+| `8ce9735`, with signatures verified in a thread, and the changes of [round-speed.md](round-speed.md) | 6.17 and 7.06 s | 11.23 s | **1.70** |
+| `6c286af` again, on the same machines as the last row, with F1 only | 6.98 and 6.09 s | 10.15 s | 1.55 |
+
+The thread shows no gain. Runs of equal code differ by 14%, so the last two rows do not establish a loss either.
 
 The two other runs had 1,000 peers and the synthetic trainer: 7.50 s on the first commit and 8.21 s on the last.
 
