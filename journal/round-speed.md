@@ -30,6 +30,8 @@ mostly election caches, adverts and pulses, cost about as much as the bulk trans
 | Importers linked in a tree, and hubs dialled ahead of the upload | Not separated from the noise in the median. See below. | yes |
 | Signatures verified in a thread | Not timed alone. At 4,000 peers they took 0.74 s of the coordinator's event loop. | yes |
 
+Together, against 0.1.0: 0.82 s against 1.00 s at 100 peers, and 3.21 s against 3.90 s at 500. No gain is shown at 1,000.
+
 ### One lock for all renames
 Updates took 750 ms to reach the page cache, before any fsync. Kernel stacks of blocked threads showed why: 2,885 of 5,200 samples
 waited in `__start_renaming`. Linux takes one mutex per file system for a rename between directories, and its holder was waiting for the
