@@ -13,7 +13,7 @@ import os
 import statistics
 import sys
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -184,18 +184,25 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def main() -> None:
-    arguments = parse_arguments()
+def run_on_local_fleet(
+    arguments: argparse.Namespace, benchmark: Callable[[argparse.Namespace, LocalFleet], dict[str, Any]]
+) -> dict[str, Any]:
+    """Run benchmark on a fleet with the seeded trainer, and print and return its result. Exits if it fails."""
     raise_interrupt_on_signal()
     register_trainer()
     option_names = ("peers", "sites", "parameters", "seed", "hub_count", "heartbeat_interval")
-    options = {name: value for name in option_names if (value := getattr(arguments, name)) is not None}
+    options = {name: value for name in option_names if (value := vars(arguments).get(name)) is not None}
     try:
         with open_local_fleet(arguments.directory, {**options, "trainer": TRAINER_SPEC}) as fleet:
-            result = run_benchmark(arguments, fleet)
+            result = benchmark(arguments, fleet)
     except (HubfleetError, TimeoutError, VerificationError) as error:
         sys.exit(f"the benchmark failed: {error}")
     print(json.dumps(result))
+    return result
+
+
+def main() -> None:
+    run_on_local_fleet(parse_arguments(), run_benchmark)
 
 
 if __name__ == "__main__":

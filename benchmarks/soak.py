@@ -10,7 +10,6 @@ is wrong or a measure grows. docs/soak.md describes the measures.
 import argparse
 import asyncio
 import itertools
-import json
 import os
 import statistics
 import sys
@@ -25,18 +24,16 @@ import msgspec
 import psutil
 
 from benchmarks.recording import EventRecorder, read_timelines
-from benchmarks.rounds import check_running, wait_for_round
-from benchmarks.verification import VerificationError, verify_agreement, verify_rounds
-from benchmarks.workload import TRAINER_SPEC, register_trainer
+from benchmarks.rounds import check_running, run_on_local_fleet, wait_for_round
+from benchmarks.verification import verify_agreement, verify_rounds
+from benchmarks.workload import TRAINER_SPEC
 from hubfleet.api.client import Client
-from hubfleet.cluster.local_fleet import LocalFleet, open_local_fleet
+from hubfleet.cluster.local_fleet import LocalFleet
 from hubfleet.cluster.processes import ProcessGroup
-from hubfleet.errors import HubfleetError
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.process import run_peer
-from hubfleet.service.signals import raise_interrupt_on_signal
 
 SAMPLE_COUNT = 100
 """Samples of each measure per run, and restarts."""
@@ -228,19 +225,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def main() -> None:
-    arguments = parse_arguments()
-    raise_interrupt_on_signal()
-    register_trainer()
-    options = {
-        name: getattr(arguments, name)
-        for name in ("peers", "sites", "parameters", "seed", "heartbeat_interval")
-    }
-    try:
-        with open_local_fleet(arguments.directory, {**options, "trainer": TRAINER_SPEC}) as fleet:
-            result = run_benchmark(arguments, fleet)
-    except (HubfleetError, TimeoutError, VerificationError) as error:
-        sys.exit(f"the benchmark failed: {error}")
-    print(json.dumps(result))
+    result = run_on_local_fleet(parse_arguments(), run_benchmark)
     sys.exit(1 if result["growing_measures"] else 0)
 
 
