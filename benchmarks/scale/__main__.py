@@ -36,6 +36,7 @@ def run_fleet(
     training_time: Annotated[float, typer.Option(min=0)] = DEFAULTS.training_time,
     fault: Annotated[list[str] | None, typer.Option(help="F1, F2 or F3. May be repeated.")] = None,
     daily_outages: Annotated[bool, typer.Option(help="Random power losses and link drops.")] = False,
+    dense_outages: Annotated[bool, typer.Option(help="Constant outages of the slowest sites.")] = False,
     message_types: Annotated[bool, typer.Option(help="Count the messages of each type.")] = False,
 ) -> None:
     """Simulate one run and print its summary. Exits with 1 after a violation."""
@@ -56,6 +57,7 @@ def run_fleet(
         training_time=training_time,
         faults=tuple(fault or ()),
         has_daily_outages=daily_outages,
+        has_dense_outages=dense_outages,
         counts_message_types=message_types,
     )
     output.parent.mkdir(parents=True, exist_ok=True)

@@ -23,6 +23,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     """The median. Peers take from 0.2 to 2.2 times as long."""
     faults: tuple[str, ...] = ()
     has_daily_outages: bool = False
+    has_dense_outages: bool = False
     counts_message_types: bool = False
 
 

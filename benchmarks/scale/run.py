@@ -105,6 +105,8 @@ class Run:
                 self._outages.start_faults(parameters.faults, faulty_round_count)
                 if parameters.has_daily_outages:
                     self._outages.start_daily_outages()
+                if parameters.has_dense_outages:
+                    self._outages.start_dense_outages()
                 simulation.wait_for_round(1 + faulty_round_count)
                 self._outages.is_active = False
                 simulation.finish()
