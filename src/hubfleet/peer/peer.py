@@ -276,7 +276,8 @@ class Peer:
         Without syncs_first, the update travels while it is being synced here. After a power loss in that
         moment, it can supersede a second update for base_round, so a caller that keeps ids must not choose that.
 
-        Raises InvalidUpdateError, ConflictError or UnavailableError.
+        Raises InvalidUpdateError, ConflictError or UnavailableError, or PrunedError if the records that would
+        show whether the update was included are gone.
         """
         submit_time = get_time()
         self._check_ownership(base_round)
@@ -296,7 +297,9 @@ class Peer:
         """A replacement has a new id but the same name, and a name has one update for each base round."""
         context = self._context
         if context.is_removed:
-            raise InvalidUpdateError("this peer was removed from the roster")
+            raise InvalidUpdateError(
+                "this peer was removed from the roster; ask a member for the state of an update that it took before"
+            )
         for former in context.roster.former_members:
             if base_round < former.last_round and former.member.name == context.member.name:
                 raise InvalidUpdateError(

@@ -80,10 +80,7 @@ class Updates:
             del vector
             if await self._wait_for_replica(entry):
                 return update.id
-        try:
-            outcome = await self._find_outcome(update.id, update.key)
-        except PrunedError:
-            raise InvalidUpdateError(f"base_round {base_round} has expired") from None
+        outcome = await self._find_outcome(update.id, update.key)
         if outcome.reason == "superseded":
             raise ConflictError(f"another update for base round {base_round} is already settled")
         if outcome.reason == "expired":

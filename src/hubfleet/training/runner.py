@@ -93,7 +93,7 @@ class TrainingRunner:
         except (ConflictError, InvalidUpdateError) as error:
             self._report_error(f"the update for base round {base_round} was refused: {error}")
         except (NotFoundError, PrunedError, UnavailableError) as error:
-            self._report_error(f"the model of round {base_round} cannot be read: {error}")
+            self._report_error(f"base round {base_round} is not available: {error}")
         else:
             self.error = None
             return update is not None
