@@ -10,6 +10,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
+from hubfleet import Client
 from hubfleet.cluster.ports import reclaim_ports
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.transport.address import parse_address
@@ -173,3 +174,24 @@ def test_rounds_are_reported_after_a_running_member_is_removed(tmp_path):
             pass
         launcher.terminate()
         assert "peer peer4 is locked out" in launcher.communicate(timeout=TIMEOUT_SECONDS)[1]
+
+
+def test_round_that_is_pruned_before_it_is_reported_is_left_out(tmp_path):
+    with start_command(*SMALL_FLEET, "--json", "--directory", tmp_path) as launcher:
+        wait_for_peers(launcher)
+        peer_directory = tmp_path / "peers" / "peer0"
+        directories = "--peer-directory", peer_directory, "--admin-directory", tmp_path / "admin"
+        launcher.send_signal(signal.SIGSTOP)
+        client = Client.from_peer_directory(peer_directory)
+        oldest_round = client.wait_for_round(0, TIMEOUT_SECONDS).round + 4
+        parse_json_lines(run_command("members", "update", "--max-staleness", 1, "--json", *directories))
+        client.wait_for_round(oldest_round + 2, TIMEOUT_SECONDS)
+        (change,) = parse_json_lines(
+            run_command("prune", "--before", oldest_round, "--yes", "--json", *directories)
+        )
+        launcher.send_signal(signal.SIGCONT)
+        while json.loads(launcher.stdout.readline())["round"] < change["round"]:
+            pass
+        launcher.terminate()
+        warnings = launcher.communicate(timeout=TIMEOUT_SECONDS)[1]
+        assert f"round {oldest_round - 1} was pruned before" in warnings and launcher.returncode == 0

@@ -69,6 +69,7 @@ class TextReporter(JsonReporter):
         self._last_view: RoundView | None = None
         self._last_round_time = self._start_time
         self._durations: deque[float] = deque(maxlen=_MAX_DURATION_SAMPLES)
+        self._round_count = 0
         self._update_count = 0
         self._hubs: set[str] = set()
         options, verb = fleet.options, "Resuming" if fleet.is_resumed else "Starting"
@@ -98,6 +99,7 @@ class TextReporter(JsonReporter):
         else:
             self._durations.append(duration)
         self._last_view = view
+        self._round_count += 1
         self._update_count += len(view.updates)
         self._hubs.update(view.hubs)
         hubs = " ".join(view.hubs[:_MAX_LISTED_HUBS]) or "-"
@@ -117,13 +119,12 @@ class TextReporter(JsonReporter):
         if first_view is None or last_view is None:
             self._console.print("No round was committed.")
             return
-        round_count = last_view.round - first_view.round + 1
         timing = f"{self._last_round_time - self._start_time:.1f} s"
         if self._durations:
             timing += f", median {statistics.median(self._durations):.2f} s per round after the first"
         rows = [
             ("rounds", f"{first_view.round} to {last_view.round} in {timing}"),
-            ("updates", f"{self._update_count} of {round_count * self._fleet.options.peers} included"),
+            ("updates", f"{self._update_count} of {self._round_count * self._fleet.options.peers} included"),
             ("hubs", f"{len(self._hubs)} different peers"),
             *(
                 (escape_text(name), f"{first_view.metrics[name]:.4f} -> {last_view.metrics[name]:.4f}")

@@ -11,7 +11,7 @@ from hubfleet.api.client import Client
 from hubfleet.api.monitoring.diagnosis import is_locked_out
 from hubfleet.api.schema import Status
 from hubfleet.cluster.processes import ProcessGroup
-from hubfleet.errors import HubfleetError, NotFoundError, UnavailableError
+from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.tasks import Signal, run_concurrently
@@ -27,7 +27,7 @@ class FleetListener(Protocol):
         """holder_count of running_count peers hold round_number, the next round to be reported."""
 
     def on_round(self, view: RoundView) -> None:
-        """Every running peer holds this round. Rounds are reported in order, without gaps."""
+        """Every running peer holds this round. Rounds are reported in order, and only a pruned one is left out."""
 
     def on_warning(self, message: str) -> None: ...
 
@@ -84,10 +84,16 @@ class FleetMonitor:
             if holder_count < running_count:
                 await self._changed.wait()
                 continue
-            view = await self._fetch_round(round_number)
-            for rejection in view.rejected:
-                self._listener.on_warning(f"update {rejection.update_id} was rejected: {rejection.reason}")
-            self._listener.on_round(view)
+            try:
+                view = await self._fetch_round(round_number)
+            except PrunedError:
+                self._listener.on_warning(f"round {round_number} was pruned before it could be reported")
+            else:
+                for rejection in view.rejected:
+                    self._listener.on_warning(
+                        f"update {rejection.update_id} was rejected: {rejection.reason}"
+                    )
+                self._listener.on_round(view)
             self._model_hashes.pop(round_number - 1, None)
             round_number += 1
 
