@@ -7,8 +7,8 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.bodies import create_json_response
-from hubfleet.api.client import Client
 from hubfleet.api.schema import BadRequestError
 from hubfleet.context import PeerContext
 from hubfleet.errors import UnavailableError
@@ -59,7 +59,7 @@ class CertificateRoutes:
         return reason
 
 
-class CertificateClient(Client):
+class CertificateClient(AdminClient):
     def send_renewal_requests(self, requests: Sequence[RenewCertificate]) -> list[Outcome]:
         response = self._send_request("POST", PATH, msgspec.json.encode(requests))
         return self._decode_response(response, list[Outcome])

@@ -26,6 +26,7 @@ from hubfleet.peer.views import OverlayView, RoundView, UpdateView
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.buffers import Buffer
 
+REQUEST_TIMEOUT_SECONDS = 120.0
 _LONG_POLL_SECONDS = 30.0
 _MIN_RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 2.0
@@ -49,13 +50,17 @@ class Client:
     silent for request_timeout seconds, raises UnavailableError.
     """
 
-    def __init__(self, address: str, token: str | None = None, request_timeout: float = 120.0) -> None:
+    def __init__(
+        self, address: str, token: str | None = None, request_timeout: float = REQUEST_TIMEOUT_SECONDS
+    ) -> None:
         self.address = address.removeprefix("http://").removesuffix("/")
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._request_timeout = request_timeout
 
     @classmethod
-    def from_peer_directory(cls, path: str | os.PathLike[str], request_timeout: float = 120.0) -> Self:
+    def from_peer_directory(
+        cls, path: str | os.PathLike[str], request_timeout: float = REQUEST_TIMEOUT_SECONDS
+    ) -> Self:
         directory = PeerDirectory(Path(path))
         return cls(directory.config.api_address, directory.read_token(), request_timeout)
 
@@ -180,20 +185,26 @@ class Client:
         with self._open_response(method, target, parts) as (response, _):
             return response.read()
 
+    def _create_connection(self) -> http.client.HTTPConnection:
+        try:
+            return http.client.HTTPConnection(self.address, timeout=self._request_timeout)
+        except http.client.InvalidURL:
+            raise ConfigurationError(f"address must be host:port, got {self.address!r}") from None
+
+    def _get_response(self, connection: http.client.HTTPConnection) -> http.client.HTTPResponse:
+        return connection.getresponse()
+
     @contextmanager
     def _open_response(
         self, method: str, target: str, parts: Sequence[Buffer] | None = None
     ) -> Iterator[tuple[http.client.HTTPResponse, bool]]:
         """Send parts as the body. Yield a successful response, and whether it comes over loopback."""
-        try:
-            connection = http.client.HTTPConnection(self.address, timeout=self._request_timeout)
-        except http.client.InvalidURL:
-            raise ConfigurationError(f"address must be host:port, got {self.address!r}") from None
+        connection = self._create_connection()
         length_header = {"Content-Length": str(sum(map(len, parts)))} if parts else {}
         try:
             connection.request(method, target, parts, self._headers | length_header)
             is_local = ipaddress.ip_address(connection.sock.getpeername()[0]).is_loopback
-            with connection.getresponse() as response:
+            with self._get_response(connection) as response:
                 if response.status >= 300:
                     raise _create_error(response.status, self._decode_response(response.read(), ErrorBody))
                 yield response, is_local

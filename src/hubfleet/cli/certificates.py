@@ -8,7 +8,6 @@ from typing import Annotated
 
 import typer
 
-from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.certificate_routes import CertificateClient
 from hubfleet.cli.changes import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -38,10 +37,10 @@ def renew_certificates(
     is_json: JsonOption = False,
 ) -> None:
     """Give members new keys while they train, and revoke the old ones. Run it again for those that were off."""
-    client = AdminClient.from_peer_directory(peer_directory)
+    client = CertificateClient.from_peer_directory(peer_directory)
     admin, roster = open_admin_directory(admin_directory, peer_directory), client.get_ledger().roster
     members = _select_members(roster, names or [], older_than)
-    relay_client, installed_count = CertificateClient.from_peer_directory(peer_directory), 0
+    installed_count = 0
 
     def send_requests(requests: Sequence[RenewCertificate]) -> list[Outcome]:
         nonlocal installed_count
@@ -50,7 +49,7 @@ def renew_certificates(
             print(
                 f"Installing certificates: {installed_count} of {len(members)}", file=sys.stderr, flush=True
             )
-        return relay_client.send_renewal_requests(requests)
+        return client.send_renewal_requests(requests)
 
     accepted_generations = {member.id: roster.get_key_generation(member.id) for member in members}
     result = renew_members(admin.authority, accepted_generations, send_requests)

@@ -49,7 +49,7 @@ def list_rounds(
     as_json: JsonOption = False,
 ) -> None:
     """List committed rounds with their hubs and metrics."""
-    views = _fetch_rounds(Client.from_peer_directory(peer_directory), first_round, last_round)
+    views = _fetch_rounds(AdminClient.from_peer_directory(peer_directory), first_round, last_round)
     if as_json:
         for view in views:
             print_json(view)
@@ -124,7 +124,7 @@ def export_model(
     as_json: JsonOption = False,
 ) -> None:
     """Write a round's verified model as a safetensors file."""
-    client = Client.from_peer_directory(peer_directory)
+    client = AdminClient.from_peer_directory(peer_directory)
     view = client.get_round(_get_latest_round(client) if round_number is None else round_number)
     output = output or Path(f"round-{view.round}.safetensors")
     if (output.exists() and not output.is_file()) or not output.parent.is_dir():
