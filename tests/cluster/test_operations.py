@@ -149,7 +149,7 @@ def test_guide_under_load(tmp_path):
         history.end_time = time.monotonic()
         read_ledger(state)
         save_models(state, tmp_path / "models")
-        report = run_audit(fleet.clients, history.site_by_peer, SETTINGS.max_staleness)
+        report = run_audit(fleet.clients)
 
     # The load does not know that a removed box refuses updates, and that its replacement refuses the old one's.
     history.violations = [

@@ -11,6 +11,7 @@ from typing import TypeAlias, TypeVar
 import numpy as np
 import safetensors.numpy
 
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.schema import Status
 from hubfleet.audit.live import run_audit
 from hubfleet.errors import UnavailableError
@@ -118,8 +119,10 @@ class Workload:
         self.run_rounds_until(are_all_committed, "every acknowledged update is committed")
         last_round = self.wait_for_round(0, *names)
         self.wait_for_round(last_round, *names)
-        clients = {name: self.fleet.clients[name] for name in names}
-        report = run_audit(clients, self.fleet.names, self.fleet.settings.max_staleness)
+        clients = {
+            name: AdminClient.from_peer_directory(self.fleet.get_peer_directory(name)) for name in names
+        }
+        report = run_audit(clients)
         assert (report.violations, report.skipped_peers) == ([], {})
 
         rounds = [client.get_round(round_number) for round_number in range(last_round + 1)]

@@ -8,10 +8,12 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from hubfleet.api.client import Client
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.audit.checks import check_ledger
 from hubfleet.audit.live import run_audit
 from hubfleet.errors import HubfleetError, PrunedError, UnavailableError
+from hubfleet.ledger.change import CommittedChange, apply_changes, sign_change
+from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.peer.views import IncludedUpdate, RejectedUpdate, RoundView
 
 MEMBERS = ["a", "b", "c", "d", "e", "f"]
@@ -64,7 +66,7 @@ def test_ledger_checks(changes: dict[str, object], expected_checks: list[str]) -
     assert [violation.check for violation in check_ledger(rounds, MEMBERS, MAX_STALENESS)] == expected_checks
 
 
-class FakeClient(Client):
+class FakeClient(AdminClient):
     """Answers from lists. Models pass through the real client's hash check."""
 
     def __init__(self) -> None:
@@ -73,7 +75,18 @@ class FakeClient(Client):
         self.models: list[bytes | HubfleetError] = [bytes([view.round]) for view in self.rounds]
         self.holders = MEMBERS[:3]
         self.is_reachable = True
-        self.oldest_round = 0
+        members = tuple(Member(index, name, "site", "unused:1") for index, name in enumerate(MEMBERS))
+        self.ledger = SimpleNamespace(
+            roster=Roster(members, Settings(max_staleness=MAX_STALENESS)), changes=[]
+        )
+
+    def commit_change(self, round_number: int, **fields: object) -> None:
+        signed = sign_change(self.ledger.roster, round_number - 1, lambda purpose, data: b"", **fields)
+        self.ledger.changes.append(CommittedChange(round_number, signed))
+        self.ledger.roster = apply_changes(self.ledger.roster, self.ledger.changes[-1:])
+
+    def get_ledger(self) -> SimpleNamespace:
+        return self.ledger
 
     def get_status(self) -> SimpleNamespace:
         if not self.is_reachable:
@@ -84,7 +97,6 @@ class FakeClient(Client):
             denial_reason=None,
             round=view.round,
             model_hash=view.model_hash,
-            oldest_round=self.oldest_round,
         )
 
     def get_round(self, round_number: int) -> RoundView:
@@ -101,7 +113,7 @@ class FakeClient(Client):
 
 
 def list_failed_checks(*clients: FakeClient, **options: int) -> set[str]:
-    report = run_audit(dict(zip(MEMBERS, clients, strict=False)), MEMBERS, MAX_STALENESS, **options)
+    report = run_audit(dict(zip(MEMBERS, clients, strict=False)), **options)
     return {violation.check for violation in report.violations}
 
 
@@ -141,9 +153,10 @@ def test_pruned_model_passes() -> None:
 
 def test_pruned_rounds_are_not_requested() -> None:
     client = FakeClient()
-    client.models[2], client.oldest_round = b"damaged", 3
+    client.models[2] = b"damaged"
+    client.commit_change(4, pruned_round_count=3)
 
-    report = run_audit({"a": client}, MEMBERS, MAX_STALENESS)
+    report = run_audit({"a": client})
 
     assert (report.first_round, report.record_count, report.violations) == (3, 3, [])
 
@@ -152,9 +165,34 @@ def test_peer_that_is_catching_up_from_a_pruned_round_is_skipped(monkeypatch: py
     behind = FakeClient()
     monkeypatch.setattr(behind, "get_round", Mock(side_effect=PrunedError("pruned")))
 
-    report = run_audit({"a": FakeClient(), "b": behind}, MEMBERS, MAX_STALENESS)
+    report = run_audit({"a": FakeClient(), "b": behind})
 
     assert (report.skipped_peers, report.violations) == ({"b": "pruned"}, [])
+
+
+@pytest.mark.parametrize(("removal_round", "expected_checks"), [(4, {"quorum"}), (5, set())])
+def test_vote_of_a_former_member_does_not_count(removal_round: int, expected_checks: set[str]) -> None:
+    client = FakeClient()
+    client.commit_change(removal_round, removed=(0, 1))  # Of round 5's voters, c and d remain.
+
+    assert list_failed_checks(client) == expected_checks
+
+
+@pytest.mark.parametrize(("addition_round", "expected_checks"), [(4, set()), (5, {"quorum"})])
+def test_vote_of_a_later_member_does_not_count(addition_round: int, expected_checks: set[str]) -> None:
+    client = FakeClient()
+    client.commit_change(addition_round, members=(Member(6, "g", "site", "unused:1"),))
+    client.rounds[5] = replace(client.rounds[5], voters=["a", "b", "c", "g"])
+
+    assert list_failed_checks(client) == expected_checks
+
+
+@pytest.mark.parametrize("claim", [{"peer_count": 5}, {"is_recovered": True}])
+def test_view_cannot_lower_its_own_quorum(claim: dict[str, object]) -> None:
+    client = FakeClient()
+    client.rounds[5] = replace(client.rounds[5], voters=MEMBERS[:3], **claim)
+
+    assert list_failed_checks(client) == {"quorum"}
 
 
 def test_two_holders_fail() -> None:

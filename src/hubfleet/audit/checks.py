@@ -1,7 +1,7 @@
 """Pure checks of what peers report. They restate the public rules, and share no logic with the protocol."""
 
 import math
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Literal, TypeAlias
 
 import msgspec
@@ -70,7 +70,7 @@ def check_chain(rounds: Iterable[RoundView]) -> Iterator[Violation]:
 def check_voters(view: RoundView, members: Collection[str]) -> Iterator[Violation]:
     """A quorum of distinct, enrolled peers voted. Round 0 is provisioned, and a recovery takes no votes.
 
-    members has the names of present and former members.
+    members has the names that may vote. Without view.peer_count, the quorum is a majority of them.
     """
     voter_count = len(set(view.voters).intersection(members))
     quorum_size = compute_quorum_size(view.peer_count or len(members))
@@ -112,13 +112,15 @@ def check_settled_once(rounds: Iterable[RoundView]) -> Iterator[Violation]:
 
 
 def check_ledger(
-    rounds: Collection[RoundView], members: Collection[str], max_staleness: int
+    rounds: Collection[RoundView],
+    members: Collection[str] | Callable[[int], Collection[str]],
+    max_staleness: int,
 ) -> Iterator[Violation]:
-    """Run every check that needs only the records."""
+    """Run every check that needs only the records. A function as members returns the electorate of a round."""
     yield from check_chain(rounds)
     yield from check_settled_once(rounds)
     for view in rounds:
-        yield from check_voters(view, members)
+        yield from check_voters(view, members(view.round) if callable(members) else members)
         yield from check_listed_weights(view, max_staleness)
 
 

@@ -6,6 +6,7 @@ from http import HTTPStatus
 
 import msgspec
 
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client import Client
 from hubfleet.audit.checks import (
     RoundClaim,
@@ -15,6 +16,8 @@ from hubfleet.audit.checks import (
     check_ledger,
 )
 from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
+from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.peer.views import RoundView
 
 MAX_CONCURRENT_REQUESTS = 16
@@ -86,10 +89,29 @@ def fetch_claims(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[
     return sorted(claims, key=lambda claim: claim.peer), skipped_peers
 
 
+def check_against_roster(rounds: Collection[RoundView], ledger: Ledger) -> Iterator[Violation]:
+    """Run check_ledger with what the roster log says of each round, instead of what the round's view says."""
+    roster = ledger.roster
+    recovery_rounds = {entry.round for entry in ledger.changes if entry.signed.decode().lineage}
+
+    def list_electorate(round_number: int) -> list[str]:
+        return list(map(roster.get_name, list_bits(roster.get_electorate(round_number))))
+
+    views = [
+        msgspec.structs.replace(
+            view,
+            peer_count=None,
+            max_staleness=roster.get_epoch(view.round).max_staleness,
+            # A recovery adopts its own record, and may adopt that record's parent.
+            is_recovered=view.is_recovered and not recovery_rounds.isdisjoint((view.round, view.round + 1)),
+        )
+        for view in rounds
+    ]
+    return check_ledger(views, list_electorate, roster.settings.max_staleness)
+
+
 def run_audit(
-    clients: Mapping[str, Client],
-    members: Collection[str],
-    max_staleness: int,
+    clients: Mapping[str, AdminClient],
     record_count: int | None = None,
     model_count: int | None = None,
 ) -> AuditReport:
@@ -103,7 +125,8 @@ def run_audit(
         raise UnavailableError(f"no peer reports a round; {name}: {reason}")
     source = max(claims, key=lambda claim: claim.round)
     client = clients[source.peer]
-    first_round = client.get_status().oldest_round
+    ledger = client.get_ledger()  # After the claims, so that it has the roster of each of their rounds.
+    first_round = ledger.roster.pruned_round_count
     if record_count is not None:
         first_round = max(first_round, source.round + 1 - record_count)
     # A peer that is behind the window is still compared, at its own round.
@@ -111,7 +134,7 @@ def run_audit(
     rounds, violations = fetch_rounds(client, sorted(round_numbers))
     claims += [RoundClaim(source.peer, view.round, view.model_hash, view.record_hash) for view in rounds]
     violations += check_agreement(claims)
-    violations += check_ledger(rounds, members, max_staleness)
+    violations += check_against_roster(rounds, ledger)
     model_views = rounds[::-1][:model_count]
     for view in model_views:
         violations += fetch_model(client, view)[1]

@@ -1,19 +1,17 @@
 """The audit command: check the promises of a live fleet without changing it."""
 
 import os
-from collections.abc import Mapping
-from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
-from hubfleet.api.admin_client import AdminClient
+from hubfleet.api.admin_client import SILENCE_TIMEOUT_SECONDS, AdminClient
+from hubfleet.api.client import REQUEST_TIMEOUT_SECONDS
 from hubfleet.audit.live import AuditReport, run_audit
 from hubfleet.cli.common import PEER_DIRECTORY_VARIABLE
-from hubfleet.errors import ConfigurationError, UnavailableError
-from hubfleet.ledger.roster import Roster
+from hubfleet.errors import ConfigurationError
 from hubfleet.provisioning.peer_directory import PeerDirectory
 
 _MAX_LISTED_PEERS = 10
@@ -31,36 +29,27 @@ def audit_fleet(
         int, typer.Option(min=0, help="For how many of these to download the model and count its holders.")
     ] = 3,
     check_all: Annotated[bool, typer.Option("--all", help="Check every record and every model.")] = False,
-    timeout: Annotated[float, typer.Option(min=0.1, help="Seconds that a peer may be silent.")] = 120.0,
+    timeout: Annotated[
+        float, typer.Option(min=0.1, help="Seconds that a peer may be silent.")
+    ] = SILENCE_TIMEOUT_SECONDS,
     as_json: Annotated[bool, typer.Option("--json", help="Print the report as JSON.")] = False,
 ) -> None:
     """Check the hash chain, models, quorums, updates and holders. Exits with 1 on a violation."""
     directories = _list_peer_directories(peer_directory or [], fleet_directory)
-    clients = {d.config.name: AdminClient.from_peer_directory(d.path, timeout) for d in directories}
-    roster = _fetch_roster(clients, directories[0])
+    clients = {
+        d.config.name: AdminClient.from_peer_directory(d.path, max(timeout, REQUEST_TIMEOUT_SECONDS))
+        for d in directories
+    }
+    for client in clients.values():
+        client.silence_timeout = timeout
     report = run_audit(
         clients,
-        {member.name for member in roster.all_by_id.values()},
-        roster.settings.max_staleness,
         None if check_all else record_count,
         None if check_all else model_count,
     )
     typer.echo(msgspec.json.encode(report).decode() if as_json else _format_report(report))
     if report.violations:
         raise typer.Exit(1)
-
-
-def _fetch_roster(clients: Mapping[str, AdminClient], directory: PeerDirectory) -> Roster:
-    """Return the roster of the first active peer, or else the newest one that any peer or directory has."""
-    rosters = [directory.read_genesis().roster]
-    for client in clients.values():
-        with suppress(UnavailableError):
-            status = client.get_status()
-            if status.roster_version > rosters[-1].version:
-                rosters.append(client.get_ledger().roster)
-            if status.state == "active":
-                break
-    return rosters[-1]
 
 
 def _list_peer_directories(paths: list[Path], fleet_directory: Path | None) -> list[PeerDirectory]:
