@@ -47,3 +47,17 @@ A mean cannot have a larger norm than its largest term. A relay checks its own s
 delta, at about 0.1 ms per million floats each. A relay that fails the check sends its inputs on one by one. The
 coordinator bisects the batches with the ordinary reduce request, and commits the intact ones. One case remains: if a
 relay's sum is wrong every time and its own check passes every time, that site's updates of that base round expire.
+
+## An outlier inside a batch
+If the fleet's norms fall sharply in the round of an outlier, the relay still expects the old scale and sums it with the
+others. The coordinator drops that batch, and the next round includes the rest. In their last allowed round they expired
+instead: in a simulation with `max-staleness` 0, all 11 other updates of the site.
+
+| option | why not |
+| --- | --- |
+| Relays do not sum updates in their last round | With a small window every site uploads every update, and a batch may be older than its last round. |
+| Refuse the batch when it is submitted | The verdict is not known then. The first batch of a round has nothing to be compared with. |
+| Refuse it at the close of every round | The whole fleet waits for a slow site's second upload, which the next round gets for free. |
+
+Chosen: only for a batch in its last round, the coordinator makes the verdict on its outliers final and starts a new plan that
+names them as conflicts. Relays already batch again without a conflicting key, so the wire protocol is unchanged.

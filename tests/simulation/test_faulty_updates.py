@@ -7,7 +7,13 @@ from hubfleet.aggregation.inbox import Purpose
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, create_sites
 from simulator.traffic import record_frames
-from tests.simulation.test_data_path import create_config, list_pieces, list_site_tree, run_to_round
+from tests.simulation.test_data_path import (
+    create_config,
+    list_offers,
+    list_pieces,
+    list_site_tree,
+    run_to_round,
+)
 
 
 def list_included_names(view):
@@ -91,4 +97,26 @@ def test_peer_that_computes_wrong_sums_never_reaches_the_model(role, value, monk
             host = next(hub for hub in hubs if (hub is coordinator) == (role == "coordinator"))
         corrupt_sums(host, monkeypatch, value)
         assert len(run_to_round(simulation, 2).updates) == (15 if role == "relay" else 0)
+        simulation.finish()
+
+
+@pytest.mark.parametrize("faulty_id", [0, 5, 12], ids=["large site", "large site", "pair"])
+def test_updates_summed_with_an_outlier_in_their_last_round_are_included(faulty_id):
+    settings = Settings(round_period=100.0, collect_timeout=180.0, max_staleness=0)
+    with Simulation(create_config(create_sites(12, 2, 3), settings=settings), faulty_id) as simulation:
+        simulation.workload.scale = 2.0**20
+        run_to_round(simulation, 1)
+        simulation.workload.scale = 1.0  # The relays still expect the old scale, and separate nothing.
+        faulty = simulation.workload.faulty_host = simulation.hosts[faulty_id]
+        frames = record_frames(simulation)
+
+        view = run_to_round(simulation, 2)
+
+        manifests = [frame.request.manifest for frame in list_offers(frames, Purpose.SLICE)]
+        assert any((faulty_id, 1) in item.keys and len(item.keys) > 1 for item in manifests)
+        assert list_rejected_ids(view) == [faulty_id]
+        assert list_included_names(view) == sorted(
+            host.name for host in simulation.list_other_hosts([faulty])
+        )
+        assert simulation.now < 180, "the round waited for the collect timeout"
         simulation.finish()

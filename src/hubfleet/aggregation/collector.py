@@ -1,10 +1,13 @@
 """The coordinator's choice of what a round includes. No I/O."""
 
+from collections.abc import Mapping
+from dataclasses import replace
+
 from hubfleet.aggregation.manifest import Manifest, Measures
 from hubfleet.aggregation.outliers import Verdict, judge_updates
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Update, UpdateKey
+from hubfleet.ledger.record import Rejection, Update, UpdateKey
 from hubfleet.transport.channel import Message
 
 
@@ -20,14 +23,22 @@ class Submit(Message, frozen=True):
 class Collector:
     """Accepts each open key at most once, however often and in whichever batches it is submitted."""
 
-    def __init__(self, ledger: Ledger, value_count: int = 1) -> None:
-        """value_count is the number of values in a delta."""
+    def __init__(
+        self,
+        ledger: Ledger,
+        value_count: int = 1,
+        rejected: Mapping[UpdateKey, tuple[Rejection, Measures]] | None = None,
+    ) -> None:
+        """value_count is the number of values in a delta. rejected has outliers whose verdict is final."""
+        self.rejected = rejected = rejected or {}
         self.accepted: list[Manifest] = []
         self._ledger = ledger
         self._value_count = value_count
         self._accepted_peers = 0
         self._owners: dict[UpdateKey, bytes] = {}
-        self._announced: dict[UpdateKey, tuple[Update, Measures]] = {}
+        self._announced: dict[UpdateKey, tuple[Update, Measures]] = {
+            key: (rejection.update, measures) for key, (rejection, measures) in rejected.items()
+        }
         self._verdict: Verdict | None = None
 
     @property
@@ -63,13 +74,29 @@ class Collector:
         if self._verdict is None:
             updates = [item for manifest in self.accepted for item in manifest.list_measured_updates()]
             updates += self._announced.values()
-            self._verdict = judge_updates(self._ledger, updates, self._value_count)
+            verdict = judge_updates(self._ledger, updates, self._value_count)
+            rejections = {item.update.key: item for item in verdict.rejections}
+            rejections.update((key, rejection) for key, (rejection, _) in self.rejected.items())
+            self._verdict = replace(
+                verdict, excluded=verdict.excluded.union(rejections), rejections=tuple(rejections.values())
+            )
         return self._verdict
 
     def list_included(self) -> list[Manifest]:
         """Return the accepted batches without an outlier. The other updates of such a batch stay deferred."""
         excluded = self.judge_updates().excluded
         return [manifest for manifest in self.accepted if excluded.isdisjoint(manifest.keys)]
+
+    def find_blocking_outliers(self, base_round: int) -> dict[UpdateKey, tuple[Rejection, Measures]]:
+        """Return the outliers of base_round that keep a valid update out, by being in its batch."""
+        rejections = {item.update.key: item for item in self.judge_updates().rejections}
+        return {
+            update.key: (rejections[update.key], measures)
+            for manifest in self.accepted
+            if manifest.base_round == base_round and not manifest.keys <= rejections.keys()
+            for update, measures in manifest.list_measured_updates()
+            if update.key in rejections
+        }
 
     def _find_conflicts(self, manifest: Manifest) -> list[UpdateKey]:
         ledger = self._ledger
@@ -79,5 +106,6 @@ class Collector:
             if not ledger.settled.is_open(update.key)
             or not ledger.roster.is_owner(update.peer, update.base_round)
             or update.base_round > ledger.round
+            or update.key in self.rejected
             or self._owners.get(update.key, manifest.id) != manifest.id
         ]

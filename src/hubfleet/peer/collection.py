@@ -51,7 +51,9 @@ class Collection:
         self._roll_call = roll_call
         self._hub_plan = hub_plan
         self._changed = changed
+        self._expiring_base_round = self._ledger.round - context.settings.max_staleness
         self._expiring_owners: set[int] = set()
+        self._rebatch_limit = math.inf
         self._on_time = self._ledger.record.present or context.roster.bitmap
         self._collector = Collector(self._ledger, parts.layout.value_count)
         self._combining: asyncio.Task[None] | None = None
@@ -95,7 +97,7 @@ class Collection:
             self._start_plan(limit=math.inf)
         if self._hub_plan.replace_lost_hubs():
             self._start_plan()
-        if self._combining is None and self._should_close():
+        if self._combining is None and self._should_close() and not self._request_new_batches():
             self._combining = self._context.tasks.spawn(self._combine())
 
     def get_progress(self) -> tuple[int, int, bool]:
@@ -123,8 +125,27 @@ class Collection:
         repair_seconds = min(settings.collect_timeout, settings.request_timeout + 1.5 * slice_seconds)
         self.deadline = max(self.deadline, min(get_time() + repair_seconds, limit))
         self.plan_id = 1 + self._context.rng.getrandbits(31)
-        self._collector = Collector(self._ledger, self._parts.layout.value_count)
+        self._collector = Collector(self._ledger, self._parts.layout.value_count, self._collector.rejected)
         self.cancel()
+
+    def _request_new_batches(self) -> bool:
+        """Start a plan that refuses the outliers whose batches would take valid updates to expiry (promise P3).
+
+        Return whether there are any. In an earlier round, the next one includes such updates at no delay to others.
+        """
+        collector, now = self._collector, get_time()
+        outliers = collector.find_blocking_outliers(self._expiring_base_round)
+        if not outliers or now >= self._rebatch_limit:
+            return False
+        ledger = self._ledger
+        upload_seconds = 1.5 * ledger.record.body.model.size / ledger.roster.slowest_uplink_bytes_per_second
+        self._rebatch_limit = min(self._rebatch_limit, now + upload_seconds + MAX_EXTENSION_SECONDS)
+        keys = (key for manifest in collector.accepted for key in manifest.keys)
+        self._expiring_owners.update(owner for owner, base in keys if base == self._expiring_base_round)
+        collector.rejected = {**collector.rejected, **outliers}
+        self.deadline = max(self.deadline, min(now + upload_seconds, self._rebatch_limit))
+        self._start_plan(self._rebatch_limit)
+        return True
 
     def _list_awaited(self) -> int:
         """A peer that returns in mid-round may contribute, but the others do not wait for it."""
@@ -138,8 +159,8 @@ class Collection:
     def _should_close(self) -> bool:
         assert self.open_time is not None
         now, contributors = get_time(), self._collector.contributors
-        last_base_round = self._ledger.round - self._context.settings.max_staleness
-        if not all(self._collector.has_key((owner, last_base_round)) for owner in self._expiring_owners):
+        expiring_keys = ((owner, self._expiring_base_round) for owner in self._expiring_owners)
+        if not all(map(self._collector.has_key, expiring_keys)):
             # Closing now would reject an update of which a copy is alive (promise P3).
             return now >= self.deadline + EXPIRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
         is_complete = not self._list_awaited() & ~contributors and contributors
