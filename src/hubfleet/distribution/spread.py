@@ -96,6 +96,12 @@ class ModelSpread:
             return self._cached.data.toreadonly()
         return await self._store.read_model(round_number, manifest)
 
+    async def wait_for_download(self) -> None:
+        """Return once the download in progress, if any, has ended or no longer receives chunks."""
+        download = self._download
+        while download and download is self._download and not download.policy.is_starved(get_time()):
+            await self._changed.wait(self._context.heartbeat_interval / 4)
+
     async def run(self) -> None:
         self._on_store_changed()
         while True:
