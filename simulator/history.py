@@ -46,7 +46,8 @@ class History:
         )
 
     def get_latest_round_at(self, time: float) -> int:
-        return max((number for number, report in self.reports.items() if report.time <= time), default=0)
+        rounds = range(self.latest_round, 0, -1)
+        return next((item for item in rounds if item in self.reports and self.reports[item].time <= time), 0)
 
     def get_latest_commit_time(self) -> float:
         return self.reports[self.latest_round].time if self.reports else 0.0
