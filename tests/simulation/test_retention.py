@@ -28,8 +28,9 @@ def test_unreachable_round_does_not_stop_deletion_and_is_archived_when_a_copy_re
         for host in others:
             del host.peer.parts.archive._holders.is_first_holder
             for path in store.get_model_paths(4, simulation.history.reports[4].model_hash):
-                if host.disk.files.find_inode(path):
-                    host.flip_bit(path)
+                if inode := host.disk.files.find_inode(path):
+                    # A repair would join the intact chunks of copies with different flipped bits.
+                    host.corrupt_file(path, bytes(len(inode.data)))
 
         simulation.wait_for_round(MAX_CONFIRMATION_LAG + 10, others)
 

@@ -6,7 +6,7 @@ from simulator import FleetConfig, Simulation, Site, create_sites
 
 def test_site_abandons_a_partial_model_that_no_neighbour_can_complete():
     config = FleetConfig(
-        (Site(3, downlink_mbit=60.0), *create_sites(*[1] * 8)),
+        (Site(3, downlink_mbit=20.0), *create_sites(*[1] * 8)),
         Settings(round_period=20.0, collect_timeout=10.0),
         irregular_update_probability=0.0,
         chunk_count=16,

@@ -157,7 +157,7 @@ class ArchiveCopies:
 
     async def _fetch_round(self, round_number: int, source: int) -> None:
         commit = await self._history.fetch_commit(round_number, [source])
-        model = await self._history.fetch_model(commit, [source])
+        model = await self._history.fetch_model(commit, [source], is_repair=True)
         async with self._lock:
             self._history.check_retained(round_number)
             await self._store.save_commit(commit)

@@ -8,10 +8,10 @@ from typing import TypeVar
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.download import BUSY_RETRY_DELAY, VerifyRound
-from hubfleet.distribution.model_buffer import ModelBuffer
+from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.placement import Placement
 from hubfleet.distribution.round_store import RoundStore
-from hubfleet.distribution.spread import ModelSpread
+from hubfleet.distribution.spread import UPLOAD_SLOT_COUNT, ModelSpread
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ledger import StoredCommit
@@ -21,13 +21,15 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message, RefusedError, ResponseT
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import MAX_PIECE_BYTES
+from hubfleet.transport.pacer import TARGET_DELAY
 
 ResultT = TypeVar("ResultT")
 
 SEARCH_TIMEOUT_FACTOR = 4  # A search ends after this many request timeouts.
 SEARCH_WIDTH = 8
 VERIFY_SLOT_COUNT = 16
+REPAIR_BACKOFF_FACTOR = 3
+"""A repair pauses, on average, for this multiple of the time that its chunk spent behind other traffic."""
 CACHE_BYTES = 2**20
 """Of encoded records: about 40,000 updates."""
 
@@ -72,7 +74,7 @@ class History:
             )
 
     async def call(
-        self, peer_id: int, request: Message, response_type: type[ResponseT]
+        self, peer_id: int, request: Message, response_type: type[ResponseT], extra_timeout: float = 0.0
     ) -> tuple[ResponseT, Buffer]:
         """Call a holder, waiting while it is busy. Only a peer in the latest roll call is worth a detour."""
         context = self._context
@@ -80,7 +82,9 @@ class History:
         while True:
             try:
                 may_detour = has_bit(context.ledger.record.present, peer_id)
-                return await context.messenger.call(peer_id, request, response_type, may_detour=may_detour)
+                return await context.messenger.call(
+                    peer_id, request, response_type, may_detour=may_detour, extra_timeout=extra_timeout
+                )
             except BusyError:
                 if get_time() > deadline:
                     raise
@@ -118,35 +122,75 @@ class History:
         self.check_retained(round_number)  # It may have been pruned during the search.
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 
-    async def fetch_model(self, commit: Commit, hints: Sequence[int] = ()) -> Buffer:
-        """Return the verified model of commit. Raises PrunedError or UnavailableError."""
+    async def fetch_model(self, commit: Commit, hints: Sequence[int] = (), is_repair: bool = False) -> Buffer:
+        """Return the verified model of commit. Raises PrunedError or UnavailableError.
+
+        With is_repair, the transfer yields to the download of a new round and to other traffic on its links.
+        """
         self.check_retained(commit.round)
         manifest = commit.record.body.model
         if (model := await self._spread.read_model(commit.round, manifest)) is not None:
             return model
         buffer = ModelBuffer(manifest)
-        chunk_count = max(1, MAX_PIECE_BYTES // 4 // manifest.chunk_size)
-
-        async def copy_next_chunks(peer_id: int) -> int | None:
-            """Return peer_id if it supplied them. Several peers may be asked for the same chunks at once."""
-            if buffer.is_complete:
-                return peer_id
-            request = buffer.build_request(commit.round, buffer.chunks.bit_length(), chunk_count)
-            _, data = await self.call(peer_id, request, bool)
-            if buffer.write(request, data):
-                return peer_id
-            await self.call(peer_id, VerifyRound(commit.round), bool)
-            return None
-
+        failed_holders: set[int] = set()  # Since the latest chunk arrived.
         while not buffer.is_complete:
-            holders = await self._search(commit.round, hints, copy_next_chunks, 1)
-            if not holders:
-                self.check_retained(commit.round)
-                raise UnavailableError(f"no holder of the model of round {commit.round} can be reached")
+            holder = await self._find_model_holder(commit.round, buffer, hints, failed_holders)
+            chunks = buffer.chunks
             with contextlib.suppress(OSError):
-                while not buffer.is_complete and await copy_next_chunks(holders[0]) is not None:
-                    pass
+                await self._copy_chunks(commit.round, buffer, holder, is_repair)
+            failed_holders = {holder} if buffer.chunks != chunks else {holder, *failed_holders}
         return buffer.data
+
+    async def _find_model_holder(
+        self, round_number: int, buffer: ModelBuffer, hints: Sequence[int], excluded: set[int]
+    ) -> int:
+        """Return a holder of the next chunk, a fast one if possible. Raises PrunedError or UnavailableError.
+
+        The search asks for one byte, since several holders may answer it at once.
+        """
+        context, manifest = self._context, buffer.manifest
+        probe = ReadModel(round_number, manifest.sha256, buffer.chunks.bit_length() * manifest.chunk_size, 1)
+
+        async def ask_for_byte(peer_id: int) -> int | None:
+            if peer_id in excluded:
+                return None
+            await self.call(peer_id, probe, bool)
+            return peer_id
+
+        def is_slow(peer_id: int) -> bool:
+            member = context.roster.by_id.get(peer_id)
+            return not member or member.uplink_bytes_per_second < context.roster.min_source_bytes_per_second
+
+        likely = [*hints, *self._select_present_holders(round_number)]
+        hints = sorted((peer_id for peer_id in likely if peer_id != context.peer_id), key=is_slow)
+        if holders := await self._search(round_number, hints, ask_for_byte, 1):
+            return min(holders, key=is_slow)
+        self.check_retained(round_number)
+        raise UnavailableError(f"no holder of the model of round {round_number} can be reached")
+
+    async def _copy_chunks(
+        self, round_number: int, buffer: ModelBuffer, holder: int, is_repair: bool
+    ) -> None:
+        """Request one chunk at a time until buffer is complete. Raises OSError."""
+        context = self._context
+        source = context.roster.all_by_id.get(holder, context.member)
+        rate = min(source.uplink_bytes_per_second, context.member.downlink_bytes_per_second)
+        chunk_seconds = buffer.manifest.chunk_size / rate
+        # Every peer of this site may be reading, and every upload slot of the holder may be taken.
+        extra_timeout = chunk_seconds * max(len(context.site_peer_ids), UPLOAD_SLOT_COUNT)
+        while not buffer.is_complete:
+            if is_repair:
+                await self._spread.wait_for_download()
+            request = buffer.build_request(round_number, buffer.chunks.bit_length(), 1)
+            start_time = get_time()
+            _, data = await self.call(holder, request, bool, extra_timeout)
+            if not buffer.write(request, data):
+                await self.call(holder, VerifyRound(round_number), bool)
+                raise RefusedError(f"peer {holder} sent a damaged chunk of round {round_number}")
+            queue_seconds = get_time() - start_time - chunk_seconds - TARGET_DELAY / 2
+            if is_repair and queue_seconds > 0 and not buffer.is_complete:
+                # Peers that paused equally long would leave the link idle, and then queue again.
+                await asyncio.sleep(REPAIR_BACKOFF_FACTOR * queue_seconds * context.rng.uniform(0, 2))
 
     async def find_holders(self, round_number: int) -> list[int]:
         """Return peers that verify their copy of round_number now. Raises PrunedError."""
@@ -164,13 +208,17 @@ class History:
             return commit
         return None
 
+    def _select_present_holders(self, round_number: int) -> list[int]:
+        present = self._context.ledger.record.present
+        return self._placement.select_holders(round_number, lambda peer_id: has_bit(present, peer_id))
+
     def _iterate_peers(self, round_number: int, hints: Sequence[int]) -> Iterator[int]:
         """Yield each peer once, the likely holders first."""
         present, placement = self._context.ledger.record.present, self._placement
         seen: set[int] = set()
         for peer_id in chain(
             hints,
-            placement.select_holders(round_number, lambda peer_id: has_bit(present, peer_id)),
+            self._select_present_holders(round_number),
             [self._context.peer_id, *self._links.get_peer_ids()],
             (peer_id for peer_id in placement.iterate_peers(round_number) if has_bit(present, peer_id)),
             placement.iterate_peers(round_number),
