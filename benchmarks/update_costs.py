@@ -3,15 +3,20 @@
 Each figure is the minimum, median and maximum in milliseconds. The trainers only add a constant, and that time
 is subtracted. `submit_to_acknowledgement` includes two durable copies; `submit_refused_after_checks` is the
 same request without them, so it is the API's own share: transfer, parsing, norms and hashing.
+The steps named `floor_` are single operations on the same bytes.
 """
 
 import argparse
 import asyncio
 import importlib.util
 import json
+import os
+import socket
 import statistics
 import tempfile
+import threading
 import time
+import timeit
 from collections import defaultdict
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -19,12 +24,15 @@ from pathlib import Path
 import numpy as np
 
 from hubfleet import FitContext, FitResult
+from hubfleet.aggregation.manifest import MAX_BLOCK_BYTES
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.ledger.roster import Settings
+from hubfleet.model.arithmetic import measure_float32_norm
 from hubfleet.model.delta import compute_delta
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
+from hubfleet.runtime.buffers import compute_block_digests
 from hubfleet.training.process_executor import ProcessExecutor
 from testbed.fleet import Fleet
 from testbed.network.loopback import LoopbackNetwork
@@ -140,6 +148,38 @@ def measure_client(directory, model, repeat_count):
     return durations
 
 
+def measure_floors(directory, model, repeat_count):
+    """Return the seconds of each operation that no implementation can leave out, on memory that is in use."""
+    source = np.frombuffer(model, np.uint8)
+    values, target = np.ones(len(model) // 4, np.float32), source.copy()
+
+    def send_over_loopback():
+        with (
+            socket.create_server(("127.0.0.1", 0)) as server,
+            socket.create_connection(server.getsockname()) as sender,
+            server.accept()[0] as receiver,
+        ):
+            thread = threading.Thread(target=sender.sendall, args=(model,))
+            thread.start()
+            receiver.recv_into(target, len(target), socket.MSG_WAITALL)
+            thread.join()
+
+    def write_durably():
+        with open(os.open(directory / "floor", os.O_WRONLY | os.O_CREAT), "wb") as file:
+            file.write(model)
+            file.flush()
+            os.fdatasync(file.fileno())
+
+    operations = {
+        "floor_copy": lambda: np.copyto(target, source),
+        "floor_loopback": send_over_loopback,
+        "floor_hash": lambda: compute_block_digests(model, MAX_BLOCK_BYTES),
+        "floor_norm": lambda: measure_float32_norm(values),
+        "floor_write_and_fsync": write_durably,
+    }
+    return {name: timeit.repeat(call, number=1, repeat=repeat_count) for name, call in operations.items()}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parameters", type=int, default=20_000_000)
@@ -151,6 +191,7 @@ def main():
     model = encode_weights(create_weights(arguments.parameters))
     with tempfile.TemporaryDirectory(dir=arguments.directory) as name:
         durations = measure_client(Path(name), model, arguments.repeats)
+        durations |= measure_floors(Path(name), model, arguments.repeats)
     factory_names = {
         "numpy": "PlainTrainer",
         "torch": "create_torch_trainer",

@@ -19,9 +19,9 @@ import msgspec
 from hubfleet.api.monitoring.views import Health
 from hubfleet.api.schema import Acknowledgement, ErrorBody, HeldUpdateList, HolderList, Status
 from hubfleet.errors import ConfigurationError, HubfleetError, NotFoundError, PrunedError, UnavailableError
-from hubfleet.model.arithmetic import allocate_small_pages
 from hubfleet.model.files import decode_file, encode_parts
 from hubfleet.model.header import Array
+from hubfleet.model.recycling import BufferRecycler
 from hubfleet.peer.views import OverlayView, RoundView, UpdateView
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.buffers import Buffer
@@ -56,6 +56,7 @@ class Client:
         self.address = address.removeprefix("http://").removesuffix("/")
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._request_timeout = request_timeout
+        self._model_buffers = BufferRecycler()
 
     @classmethod
     def from_peer_directory(
@@ -83,7 +84,7 @@ class Client:
     def _download_model(self, round_number: int, model_hash: str) -> Buffer:
         """The peer verifies what it sends. SHA-256 costs several copies, so only a remote peer's is checked."""
         with self._open_response("GET", f"/v1/rounds/{round_number}/model") as (response, is_local):
-            model_file = allocate_small_pages(response.length or 0)
+            model_file = self._model_buffers.allocate(response.length or 0)
             if response.readinto(model_file) != len(model_file):
                 raise ConnectionError("the model is truncated")
         if not is_local:

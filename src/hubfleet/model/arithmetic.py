@@ -5,7 +5,6 @@ no fused multiply-add), so the same input gives the same bits on every peer.
 """
 
 import math
-import mmap
 from collections.abc import Iterator
 
 import numpy as np
@@ -27,14 +26,6 @@ def iterate_blocks(length: int) -> Iterator[slice]:
 def allocate_buffer(size: int) -> memoryview:
     """Return size writable bytes. Unlike a bytearray they are not zeroed, and may use huge pages."""
     return np.empty(size, np.uint8).data
-
-
-def allocate_small_pages(size: int) -> memoryview:
-    """Like allocate_buffer, for the first large buffer after a wait, when huge pages can be slow in a VM.
-
-    See journal/update-costs.md.
-    """
-    return memoryview(mmap.mmap(-1, max(1, size), access=mmap.ACCESS_COPY))[:size]
 
 
 def is_finite(values: Array) -> bool:

@@ -7,8 +7,10 @@ import numpy as np
 from hubfleet.model.files import encode_parts
 from hubfleet.model.header import Array, is_float_dtype
 from hubfleet.model.layout import Layout
+from hubfleet.model.recycling import BufferRecycler
 
 _MAX_INTEGER_DELTA = float(np.nextafter(2.0**63, 0))
+_delta_buffers = BufferRecycler()
 
 
 def compute_delta(weights: Mapping[str, Array], base_weights: Mapping[str, Array]) -> dict[str, Array]:
@@ -17,7 +19,8 @@ def compute_delta(weights: Mapping[str, Array], base_weights: Mapping[str, Array
     Plain subtraction wraps around for unsigned integers, fails for bool and rounds 16-bit floats.
     """
     layout = Layout(bytes(encode_parts(base_weights)[0]))
-    delta = layout.decode_vector(layout.subtract_tensors(weights, base_weights))
+    output = _delta_buffers.allocate(layout.vector_size)
+    delta = layout.decode_vector(layout.subtract_tensors(weights, base_weights, output))
     for name, base in base_weights.items():
         if not is_float_dtype(base.dtype):
             delta[name] = np.asarray(delta[name].clip(-_MAX_INTEGER_DELTA, _MAX_INTEGER_DELTA), np.int64)

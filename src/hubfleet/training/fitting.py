@@ -7,14 +7,18 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
+import numpy as np
+
 from hubfleet.errors import HubfleetError, InvalidUpdateError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
-from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.layout import Layout
+from hubfleet.model.recycling import BufferRecycler
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.training.trainer import FitContext, FitResult, Trainer
 
 MAX_ERROR_LENGTH = 1000
+
+_model_buffers = BufferRecycler()
 
 
 class TrainerError(Exception):
@@ -41,10 +45,14 @@ class Executor(Protocol):
         """Discard the trainer."""
 
 
+def copy_bytes(source: Buffer, target: memoryview) -> memoryview:
+    """Return target. Unlike an assignment to a memoryview, this releases the GIL."""
+    np.copyto(np.frombuffer(target, np.uint8), np.frombuffer(source, np.uint8))
+    return target
+
+
 def copy_model(model: Buffer) -> memoryview:
-    copy = allocate_buffer(len(model))
-    copy[:] = model
-    return copy
+    return copy_bytes(model, _model_buffers.allocate(len(model)))
 
 
 def compute_update(
