@@ -1,4 +1,8 @@
-"""Follows one coordinator: passes its pulses on, and merges reports back towards it (rules S4 and S5)."""
+"""Follows one coordinator: passes its pulses on, and merges reports back towards it (rules S4 and S5).
+
+The first pulse of a ballot floods every link, and its paths form a tree. Later pulses follow that tree at
+once and the other links after a delay, which repairs the tree wherever it has failed or become slow.
+"""
 
 import asyncio
 import math
@@ -9,6 +13,7 @@ from hubfleet.consensus.paxos import Vote, VoteTally
 from hubfleet.context import PeerContext
 from hubfleet.distribution.records import RecordExchange
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
+from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.wave import EchoPath
 from hubfleet.runtime.tasks import Signal, get_time
@@ -16,6 +21,7 @@ from hubfleet.transport.channel import Channel
 
 URGENT_REPORT_DELAY = 0.004
 ROUTINE_REPORT_HEARTBEATS = 0.03
+LAZY_PULSE_HEARTBEATS = 0.3
 MAX_KNOWN_BALLOT_COUNT = 256
 TIMEOUT_GROWTH = 1.25
 MAX_TIMEOUT_FACTOR = 4.0
@@ -46,6 +52,9 @@ class Follower:
         self._early_pulse: tuple[Channel, Pulse] | None = None
         self._votes = VoteTally()
         self._routes: dict[int, int] = {}
+        self._pulses = LazyBroadcast(context, links, LAZY_PULSE_HEARTBEATS)
+        self._lazy_links: set[Channel] = set()
+        """The links whose other end has another parent: it sent a pulse of this ballot after its last report."""
         self._echo_path = EchoPath(merge_reports, lambda report: self.deliver_report(report))
         context.messenger.subscribe(Pulse, self._on_pulse)
         context.messenger.subscribe(Report, self._on_report)
@@ -53,6 +62,7 @@ class Follower:
         context.messenger.find_next_hop = self._find_next_hop
         context.ledger_changed.subscribe(self._on_ledger_changed)
         links.up_callbacks.append(self._on_link_up)
+        links.down_callbacks.append(self._lazy_links.discard)
         records.changed.subscribe(self._commit_if_decided)
 
     @property
@@ -111,6 +121,10 @@ class Follower:
             return
         if pulse.round == self._round:
             self._consider(channel, pulse)
+            if self.pulse and self.pulse.ballot == pulse.ballot:
+                self._lazy_links.add(channel)
+                if pulse.sequence == self.pulse.sequence:
+                    self._pulses.skip_link(channel)
         elif pulse.round > self._round:
             early = self._early_pulse[1] if self._early_pulse else None
             if early is None or (pulse.round, pulse.ballot, pulse.sequence) > (
@@ -137,11 +151,13 @@ class Follower:
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live
             self._echo_path.clear()
             self._routes.clear()
+            self._lazy_links.clear()
             end_time = get_time() + 0.9 * self._context.heartbeat_interval
             self._roll_call_end_time = max(self._roll_call_end_time, end_time)
         self._sequences[pulse.ballot] = pulse.sequence
         if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
             del self._sequences[next(iter(self._sequences))]
+        is_flood = pulse.is_resigning or channel is not self._echo_path.parent
         self.pulse, self.heard_time, self._echo_path.parent = pulse, get_time(), channel
         is_new = self.heard_time < self._roll_call_end_time
         self.heard_peer_count = max(pulse.heard_peer_count, self.heard_peer_count if is_new else 0)
@@ -149,12 +165,15 @@ class Follower:
             self.quorum_time = self.heard_time
             open_time = self.heard_time - pulse.open_milliseconds / 1000
             self.open_time = open_time if self.open_time is None else min(self.open_time, open_time)
-        self._links.broadcast(pulse, skipped=channel)
+        self._pulses.send(
+            pulse, lambda link: link is not channel and (is_flood or link not in self._lazy_links)
+        )
         self.pulsed.notify()
 
     def _on_report(self, channel: Channel, report: Report) -> None:
         pulse = self.pulse
         if pulse and (report.round, report.ballot) == (pulse.round, pulse.ballot):
+            self._lazy_links.discard(channel)
             for entry in report.entries:
                 self._routes[entry >> FLAG_BIT_COUNT] = channel.peer_id
             self.send_report(report, is_urgent=pulse.candidate is not None or pulse.sequence <= 2)
@@ -203,6 +222,7 @@ class Follower:
         self._sequences.clear()
         self._votes = VoteTally()
         self._echo_path.clear()
+        self._pulses.clear()
         asyncio.get_running_loop().call_soon(self._retry_early_pulse)
 
     def _retry_early_pulse(self) -> None:

@@ -1,32 +1,40 @@
 """Which neighbours a download may use, so that a chunk crosses a site's link once. No I/O.
 
-The peers of a site are ranked anew for each round. The first one imports from other sites at once, and
-the rest take the chunks over the LAN. A peer that gets nothing over the LAN for a time that grows with
+The peers of a site are ranked anew for each round, gateways first. The first one imports from other sites at
+once, and the rest take the chunks over the LAN. A peer that gets nothing over the LAN for a time that grows with
 its rank imports too, and one that gets nothing at all uses any neighbour. So nothing depends on one peer.
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Sequence
 
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ranking import shuffle_peers
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Member, Roster
+from hubfleet.overlay.gateways import select_gateways
 
 IMPORT_FAN_OUT = 3
 STARVATION_STEP_COUNT = 4
 CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may come up last.
 
 
-def _rank_site(peer_ids: Iterable[int], round_number: int, present: int) -> list[int]:
+def _rank_site(peer_ids: Sequence[int], round_number: int, present: int) -> list[int]:
     """Return the importer of round_number first. Peers that missed the roll call rank last."""
-    return sorted(shuffle_peers(peer_ids, round_number), key=lambda peer_id: not has_bit(present, peer_id))
+    gateways = select_gateways(peer_ids, present)
+    return sorted(
+        shuffle_peers(peer_ids, round_number),
+        key=lambda peer_id: (not has_bit(present, peer_id), peer_id not in gateways),
+    )
+
+
+def find_importer(site_peer_ids: Sequence[int], round_number: int, present: int) -> int:
+    return _rank_site(select_gateways(site_peer_ids, present), round_number, present)[0]
 
 
 def get_site_rank(roster: Roster, member: Member, round_number: int, present: int) -> int:
-    return _rank_site({member.id, *roster.by_site.get(member.site, ())}, round_number, present).index(
-        member.id
-    )
+    peer_ids = list(dict.fromkeys((*roster.by_site.get(member.site, ()), member.id)))
+    return _rank_site(peer_ids, round_number, present).index(member.id)
 
 
 def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int | None:
@@ -53,7 +61,7 @@ def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int 
         return None
     if index < IMPORT_FAN_OUT:
         return origin.id
-    return _rank_site(sites[order[index // IMPORT_FAN_OUT - 1]], record.round, record.present)[0]
+    return find_importer(sites[order[index // IMPORT_FAN_OUT - 1]], record.round, record.present)
 
 
 class ImportPolicy:

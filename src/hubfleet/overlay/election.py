@@ -12,6 +12,7 @@ from collections.abc import Collection, Iterable, Sequence
 from hubfleet.ledger.ranking import mix_seed
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId, Roster
+from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.transport.channel import Message
 
 # Links inside a site form clusters, and with uncapped frequencies each cluster locks in on its own hubs.
@@ -97,6 +98,8 @@ class Election:
         for sender, cache in caches:
             is_current = (cache.round, cache.attempt) == (self.round, self.attempt)
             frequencies.update({sender, *cache.links, *(cache.hubs if is_current else ())})
+            if is_current and self._is_in_large_site(sender):
+                frequencies.update(cache.hubs)
             if cache.is_withdrawn:
                 withdrawn.add(sender)
         self._evidence_times[self._peer_id] = now
@@ -116,6 +119,11 @@ class Election:
         }
         self.cycle_count += 1
         return has_changed
+
+    def _is_in_large_site(self, peer_id: int) -> bool:
+        """Such a site has few links for its size, so each counts twice, or the site would keep its own hubs."""
+        member = self.roster.by_id.get(peer_id)
+        return member is not None and len(self.roster.by_site[member.site]) > GATEWAY_COUNT
 
     def extend_hubs(
         self,

@@ -1,19 +1,24 @@
-"""Long-lived, bidirectional links: some in the peer's site, the rest random, slowly redrawn.
+"""Long-lived, bidirectional links: some in the peer's site, the rest between gateways, slowly redrawn.
 
 Links are drawn from the roster, never from neighbours, so that the sides of a healed partition meet again.
 """
 
 import asyncio
 import itertools
+import math
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
+from hubfleet.overlay.gateways import GATEWAY_COUNT, select_gateways
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Kind, Message, encode_header
 
 DIALLED_LINK_COUNT = 5  # With as many inbound links, the mean degree is 10.
 DIALLED_SITE_LINK_COUNT = 2
+INTERIOR_LINK_COUNT = 3  # What a peer that is no gateway dials, all in its site.
+REMOTE_DEGREE = 6  # A gateway with many inbound links dials fewer, which bounds its idle traffic.
+ISOLATED_ROUND_COUNT = 2  # The roll call of the first round after an isolation may precede it.
 MAX_LINK_COUNT = 64
 REDRAW_HEARTBEATS = 60
 RANDOM_DRAW_ATTEMPTS = 16
@@ -41,6 +46,11 @@ class Links:
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self._changed = Signal()
+        self._start_time = math.inf
+        self._isolated_round: int | None = None
+        """The ledger's round when this peer last heard no quorum, while it acts as a gateway for that."""
+        self._newest_time = -math.inf
+        """When this peer last dialled a link to another site."""
         context.messenger.subscribe(Link, self._on_link)
         context.messenger.subscribe(Unlink, lambda channel, _: self._remove(channel))
         context.messenger.close_callbacks.append(self._remove)
@@ -64,11 +74,13 @@ class Links:
 
     async def run(self) -> None:
         context = self._context
-        redraw_time = search_time = get_time()
+        redraw_time = search_time = self._start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
         while not context.is_removed and not context.is_halted():
+            self._check_isolation()
             self._check_links()
-            for is_in_site, target_count in self._get_target_counts():
+            targets = self._get_target_counts()
+            for is_in_site, (target_count, _) in targets.items():
                 while len(self._list_dialled(is_in_site)) + self._count_dialling(is_in_site) < target_count:
                     if not self._start_dial(is_in_site):
                         break
@@ -76,7 +88,7 @@ class Links:
             heartbeat_count = REDRAW_HEARTBEATS if self.hears_quorum() else 1
             if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
                 redraw_time = get_time()
-                self._start_dial(is_in_site=context.rng.random() < 0.25 or len(context.roster.by_site) == 1)
+                self._start_dial(is_in_site=context.rng.random() < 0.25 or not targets[False][0])
             if (
                 context.roster.version
                 and get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval
@@ -106,12 +118,41 @@ class Links:
             self._dialling[peer_id] = False
             context.tasks.spawn(self._dial(peer_id))
 
-    def _get_target_counts(self) -> list[tuple[bool, int]]:
-        roster = self._context.roster
-        site_size = len(self._context.site_peer_ids)
-        site_count = min(DIALLED_SITE_LINK_COUNT, site_size - 1)
-        remote_count = min(DIALLED_LINK_COUNT - site_count, max(0, len(roster.members) - site_size))
-        return [(True, DIALLED_LINK_COUNT - remote_count), (False, remote_count)]
+    def _is_isolated(self) -> bool:
+        is_starting = get_time() - self._start_time < self._context.settings.failure_timeout
+        return not is_starting and not self.hears_quorum()
+
+    def _check_isolation(self) -> None:
+        """The site's gateways may all be dead. A later roll call that reached this peer replaces them."""
+        context = self._context
+        if self._is_isolated():
+            self._isolated_round = context.ledger.round
+        elif (
+            self._isolated_round is not None
+            and context.ledger.round >= self._isolated_round + ISOLATED_ROUND_COUNT
+            and has_bit(context.ledger.record.present, context.peer_id)
+        ):
+            self._isolated_round = None
+
+    def _get_target_counts(self) -> dict[bool, tuple[int, int]]:
+        """Return the least and the most links to dial, by whether they are in the site."""
+        context, site = self._context, self._context.site_peer_ids
+        remote_peer_count = max(0, len(context.roster.members) - len(site))
+        gateways = select_gateways(site, context.ledger.record.present)
+        if remote_peer_count and self._isolated_round is None and context.peer_id not in gateways:
+            # A link that was dialled for a purpose, such as to an absent peer, gets time to serve it.
+            is_new = get_time() - self._newest_time < context.settings.failure_timeout
+            return {True: (INTERIOR_LINK_COUNT, INTERIOR_LINK_COUNT), False: (0, int(is_new))}
+        most = min(DIALLED_LINK_COUNT - min(DIALLED_SITE_LINK_COUNT, len(site) - 1), remote_peer_count)
+        site_count, least = DIALLED_LINK_COUNT - most, most
+        if not self._is_isolated():
+            spare_count = REMOTE_DEGREE - sum(
+                not is_dialled and not context.is_in_site(channel.peer_id)
+                for channel, is_dialled in self.channels.items()
+            )
+            # The gap keeps one changed link from making peer after peer dial or retire another.
+            least, most = min(most, max(1, spare_count - 1)), min(most, max(1, spare_count))
+        return {True: (site_count, site_count), False: (least, most)}
 
     def _list_dialled(self, is_in_site: bool) -> list[Channel]:
         return [
@@ -137,7 +178,7 @@ class Links:
                 self._retire(channel)
             elif now - channel.sent_time > 1.2 * context.heartbeat_interval:
                 channel.send_keepalive()
-        for is_in_site, target_count in self._get_target_counts():
+        for is_in_site, (_, target_count) in self._get_target_counts().items():
             dialled = self._list_dialled(is_in_site)
             for channel in dialled[: max(0, len(dialled) - target_count)]:
                 self._retire(channel)
@@ -149,6 +190,8 @@ class Links:
         site = context.site_peer_ids
         if is_in_site:
             candidates = site
+        elif not self._is_isolated():
+            candidates = self._draw_gateways()
         elif 2 * len(site) > len(context.roster.members):
             candidates = list(context.roster.by_id)
         else:
@@ -165,6 +208,16 @@ class Links:
             self.add_link(context.rng.choice(candidates))
         return bool(candidates)
 
+    def _draw_gateways(self) -> list[int]:
+        """Return random gateways of other sites, each with the same probability."""
+        context = self._context
+        sites = [peer_ids for site, peer_ids in context.roster.by_site.items() if site != context.member.site]
+        weights = [min(GATEWAY_COUNT, len(peer_ids)) for peer_ids in sites]
+        return [
+            context.rng.choice(select_gateways(peer_ids, context.ledger.record.present))
+            for peer_ids in context.rng.choices(sites, weights, k=RANDOM_DRAW_ATTEMPTS)
+        ]
+
     async def _dial(self, peer_id: int) -> None:
         context = self._context
         try:
@@ -175,6 +228,8 @@ class Links:
             if channel.is_open:
                 channel.send(Link())
                 self._add(channel, is_dialled=True)
+                if not context.is_in_site(peer_id):
+                    self._newest_time = get_time()
         self._retry_times[peer_id] = get_time() + context.heartbeat_interval
         del self._dialling[peer_id]
         self._changed.notify()

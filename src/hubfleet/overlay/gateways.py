@@ -1,0 +1,16 @@
+"""Which peers of a site keep links to other sites. No I/O.
+
+Control traffic is per link, so a site's share of it would otherwise grow with its size. A gateway has no
+authority: any peer that hears no quorum dials other sites too. See journal/control-traffic.md.
+"""
+
+from collections.abc import Iterable
+
+from hubfleet.ledger.bitmap import has_bit
+
+GATEWAY_COUNT = 6
+
+
+def select_gateways(site_peer_ids: Iterable[int], present: int) -> list[int]:
+    """Return the first GATEWAY_COUNT peers of a site. Peers that missed the roll call present come last."""
+    return sorted(site_peer_ids, key=lambda peer_id: not has_bit(present, peer_id))[:GATEWAY_COUNT]
