@@ -5,7 +5,10 @@ once, and the rest take the chunks over the LAN. A peer that gets nothing over t
 its rank imports too, and one that gets nothing at all uses any neighbour. So nothing depends on one peer.
 """
 
+import functools
 import math
+import operator
+import random
 from collections.abc import Collection, Sequence
 
 from hubfleet.ledger.bitmap import has_bit
@@ -17,6 +20,11 @@ from hubfleet.overlay.gateways import select_gateways
 IMPORT_FAN_OUT = 3
 STARVATION_STEP_COUNT = 4
 CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may come up last.
+MAX_HEARTBEAT_SECONDS = 2.0
+"""The delays follow the heartbeat only up to this, since the limit of promise P4 does not follow it."""
+FAST_SOURCE_SECONDS = 15.0
+"""A source is fast if it can send the model in this time, or can fill the site's downlink."""
+SOURCE_DRAW_COUNT = 32
 
 
 def _rank_site(peer_ids: Sequence[int], round_number: int, present: int) -> list[int]:
@@ -70,13 +78,20 @@ class ImportPolicy:
         self._site_peers = frozenset(roster.by_site.get(member.site, ()))
         rank = get_site_rank(roster, member, record.round, record.present)
         self.is_importer = rank == 0
-        heartbeat_interval = roster.settings.heartbeat_interval
+        heartbeat_interval = min(roster.settings.heartbeat_interval, MAX_HEARTBEAT_SECONDS)
         self._step_seconds = (
             heartbeat_interval + 4 * record.body.model.chunk_size / member.downlink_bytes_per_second
         )
         self._import_delay = self._step_seconds * math.log2(1 + rank)
         self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * is_catch_up
+        self._downlink_rate = member.downlink_bytes_per_second
+        self._fast_rate = min(self._downlink_rate, record.body.model.size / FAST_SOURCE_SECONDS)
+        self._chunk_count = len(record.body.model.chunk_digests)
+        self._present = record.present
+        self._dial_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval + self._import_delay
+        self._supplied_time = math.inf
         self._offer_time = math.inf
+        self._local_chunks = 0
         self._is_stalled = False
         self._local_progress_time = self._progress_time = -math.inf
 
@@ -96,6 +111,36 @@ class ImportPolicy:
         if source in self._site_peers:
             self._local_progress_time = now
 
+    def get_rate(self, source: int) -> float:
+        """Return the bytes per second that the roster's link rates allow from source."""
+        member = self._roster.by_id.get(source)
+        return min(self._downlink_rate, member.uplink_bytes_per_second if member else math.inf)
+
+    def find_new_source(
+        self, sources: dict[int, int], missing: int, avoided: Collection[int], now: float, rng: random.Random
+    ) -> int | None:
+        """Return a fast peer of another site to link to, if no fast neighbour has offered a chunk for a while.
+
+        Call it once the round is committed. All of a returning peer's few links may lead to slow sites.
+        """
+
+        def is_fast(peer_id: int) -> bool:
+            return self.get_rate(peer_id) >= self._fast_rate and peer_id not in avoided
+
+        if self._supplied_time == math.inf or any(
+            chunks & missing and (peer_id in self._site_peers or is_fast(peer_id))
+            for peer_id, chunks in sources.items()
+        ):
+            self._supplied_time = now
+        if now - self._supplied_time < self._dial_delay:
+            return None
+        self._supplied_time = now
+        for member in rng.choices(self._roster.members, k=SOURCE_DRAW_COUNT):
+            is_new = member.id not in self._site_peers and member.id not in sources
+            if is_new and has_bit(self._present, member.id) and is_fast(member.id):
+                return member.id
+        return None
+
     def split_sources(
         self, sources: dict[int, int], missing: int, avoided: Collection[int], now: float
     ) -> tuple[dict[int, int], dict[int, int]]:
@@ -107,8 +152,16 @@ class ImportPolicy:
             for peer_id, chunks in sources.items()
             if peer_id not in local and chunks & missing
         }
+        local_chunks = functools.reduce(operator.or_, local.values(), 0)
+        if local_chunks & missing & ~self._local_chunks:
+            # Otherwise two importers that request the same chunks would never get one from each other.
+            self._local_progress_time = now
+        self._local_chunks |= local_chunks
         if remote:
             self._offer_time = min(self._offer_time, now + self._first_delay)
+        elif len(local) == len(sources) and missing.bit_count() < self._chunk_count:
+            # The time of an outage is no evidence against the importer or the fast sources.
+            self._offer_time = math.inf
         if now - max(self._offer_time, self._local_progress_time) < self._import_delay:
             self._is_stalled = False
             return local, {}
@@ -116,8 +169,7 @@ class ImportPolicy:
         self._is_stalled |= now - max(self._offer_time, self._progress_time) >= stall_timeout
         if self._is_stalled:
             return local, remote
-        for chunks in local.values():
-            missing &= ~chunks
+        missing &= ~local_chunks
         minimum_rate = self._roster.min_source_bytes_per_second
         remote = {
             peer_id: chunks & missing

@@ -49,8 +49,8 @@ class Links:
         self._start_time = math.inf
         self._isolated_round: int | None = None
         """The ledger's round when this peer last heard no quorum, while it acts as a gateway for that."""
-        self._newest_time = -math.inf
-        """When this peer last dialled a link to another site."""
+        self._request_time = -math.inf
+        """When a link to a certain peer was last needed. Even a peer that is no gateway keeps that for a while."""
         context.messenger.subscribe(Link, self._on_link)
         context.messenger.subscribe(Unlink, lambda channel, _: self._remove(channel))
         context.messenger.close_callbacks.append(self._remove)
@@ -68,9 +68,13 @@ class Links:
 
     def add_link(self, peer_id: int) -> None:
         """Dial peer_id unless it is a neighbour. As in a redraw, the oldest dialled link is then retired."""
+        self._request_time = get_time()
         if peer_id not in self._dialling and peer_id not in self.get_peer_ids():
-            self._dialling[peer_id] = True
-            self._context.tasks.spawn(self._dial(peer_id))
+            self._spawn_dial(peer_id, is_counted=True)
+
+    def _spawn_dial(self, peer_id: int, is_counted: bool) -> None:
+        self._dialling[peer_id] = is_counted
+        self._context.tasks.spawn(self._dial(peer_id))
 
     async def run(self) -> None:
         context = self._context
@@ -115,8 +119,8 @@ class Links:
         if context.peer_id >= max(context.roster.id_count - NEWEST_COUNT, context.roster.epochs[0].id_count):
             candidates = [item for item in following if not has_bit(present, item) and item not in excluded]
         for peer_id in context.rng.sample(candidates, min(SEARCH_WIDTH, len(candidates))):
-            self._dialling[peer_id] = False
-            context.tasks.spawn(self._dial(peer_id))
+            self._request_time = get_time()
+            self._spawn_dial(peer_id, is_counted=False)
 
     def _is_isolated(self) -> bool:
         is_starting = get_time() - self._start_time < self._context.settings.failure_timeout
@@ -140,9 +144,8 @@ class Links:
         remote_peer_count = max(0, len(context.roster.members) - len(site))
         gateways = select_gateways(site, context.ledger.record.present)
         if remote_peer_count and self._isolated_round is None and context.peer_id not in gateways:
-            # A link that was dialled for a purpose, such as to an absent peer, gets time to serve it.
-            is_new = get_time() - self._newest_time < context.settings.failure_timeout
-            return {True: (INTERIOR_LINK_COUNT, INTERIOR_LINK_COUNT), False: (0, int(is_new))}
+            is_needed = get_time() - self._request_time < REDRAW_HEARTBEATS * context.heartbeat_interval
+            return {True: (INTERIOR_LINK_COUNT, INTERIOR_LINK_COUNT), False: (0, int(is_needed))}
         most = min(DIALLED_LINK_COUNT - min(DIALLED_SITE_LINK_COUNT, len(site) - 1), remote_peer_count)
         site_count, least = DIALLED_LINK_COUNT - most, most
         if not self._is_isolated():
@@ -205,7 +208,7 @@ class Links:
             and context.is_in_site(peer_id) == is_in_site
         ]
         if candidates:
-            self.add_link(context.rng.choice(candidates))
+            self._spawn_dial(context.rng.choice(candidates), is_counted=True)
         return bool(candidates)
 
     def _draw_gateways(self) -> list[int]:
@@ -228,8 +231,6 @@ class Links:
             if channel.is_open:
                 channel.send(Link())
                 self._add(channel, is_dialled=True)
-                if not context.is_in_site(peer_id):
-                    self._newest_time = get_time()
         self._retry_times[peer_id] = get_time() + context.heartbeat_interval
         del self._dialling[peer_id]
         self._changed.notify()

@@ -1,4 +1,7 @@
 from collections import Counter
+from types import SimpleNamespace
+
+import msgspec
 
 from hubfleet.distribution.import_policy import IMPORT_FAN_OUT, ImportPolicy, find_upstream, get_site_rank
 from hubfleet.ledger.bitmap import make_bitmap
@@ -89,3 +92,21 @@ def test_importers_form_a_tree_below_the_first_hub_with_slow_sites_as_leaves():
         for _ in range(3):
             peer_id = upstreams.get(peer_id, peer_id)
         assert peer_id == 0
+
+
+def test_second_importer_stops_once_a_local_neighbour_has_a_chunk_first():
+    policy = create_policy(rank=1)
+    assert [is_importing(policy, now) for now in (0.0, 2.1)] == [False, True]
+    assert policy.split_sources({LOCAL: 0b0001, REMOTE: ALL_CHUNKS}, ALL_CHUNKS, (), 2.2)[1] == {}
+    assert policy.split_sources({LOCAL: 0b0001, REMOTE: ALL_CHUNKS}, ALL_CHUNKS, (), 4.3)[1] != {}
+
+
+def test_outage_during_a_download_does_not_count_as_a_stall():
+    record = build_next_record(create_ledger(ROSTER), present=ROSTER.bitmap)
+    model = msgspec.structs.replace(record.body.model, chunk_digests=(bytes(32),) * 4)
+    record = SimpleNamespace(round=1, present=ROSTER.bitmap, body=SimpleNamespace(model=model))
+    policy = ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[0]], record, is_catch_up=False)
+    sources = dict.fromkeys((REMOTE, SLOW_REMOTE), ALL_CHUNKS)
+    policy.split_sources(sources, 0b1110, (), 0.0)
+    policy.split_sources({}, 0b1110, (), 10.0)
+    assert list(policy.split_sources(sources, 0b1110, (), 100.0)[1]) == [REMOTE]
