@@ -59,15 +59,21 @@ class Entry:
 
 class Inbox:
     def __init__(
-        self, context: PeerContext, layout: Layout, board: PlanBoard, report_error: Callable[[OSError], None]
+        self,
+        context: PeerContext,
+        layout: Layout,
+        board: PlanBoard,
+        report_error: Callable[[OSError], None],
+        probe_disk: Callable[[], object],
     ) -> None:
-        """report_error is told when a write fails."""
+        """report_error is told when a write fails, and probe_disk is called when one takes long."""
         self.geometry = Geometry(layout.vector_size)
         self.entries: dict[tuple[bytes, Purpose, range], Entry] = {}
         self.changed = Signal()
         self._context = context
         self.layout = layout
         self._report_error = report_error
+        self._probe_disk = probe_disk
         self._board = board
         self._commit_time = -math.inf
         self._file_count = 0
@@ -206,6 +212,9 @@ class Inbox:
                 return FileNotFoundError("the vector is no longer needed here")
             if entry.is_complete:
                 return None
+            timer = asyncio.get_running_loop().call_later(
+                self._context.settings.failure_timeout, self._probe_disk
+            )
             try:
                 await disk.run(write_blocks)
                 entry.used_time = get_time()
@@ -220,6 +229,8 @@ class Inbox:
                     self._report_error(error)
                 self.remove([entry])
                 return error
+            finally:
+                timer.cancel()
         return None
 
     async def _wait_for_phase_one(self) -> None:

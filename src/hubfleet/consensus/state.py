@@ -25,6 +25,8 @@ logger = logging.getLogger(__name__)
 STATE_PATH = "state"
 CHANGES_PATH = "changes"
 MAX_UNSAVED_COMMIT_COUNT = 4
+MIN_WRITE_TIMEOUT_SECONDS = 30.0  # Linux gives a disk as long for one request.
+WRITE_TIMEOUT_FACTOR = 5  # In failure timeouts.
 
 
 class Fence(msgspec.Struct, frozen=True):
@@ -166,10 +168,19 @@ class DurableState:
             await self._requested.wait_until(lambda: self._saved_generation < self._requested_generation)
             if self.storage_error:
                 await asyncio.sleep(self._context.heartbeat_interval)
+            # A disk that hangs reports no error, and its peer would go on being chosen as hub and relay.
+            timeout = max(
+                MIN_WRITE_TIMEOUT_SECONDS, WRITE_TIMEOUT_FACTOR * self._context.settings.failure_timeout
+            )
+            timer = asyncio.get_running_loop().call_later(
+                timeout, self.report_error, TimeoutError(f"a write has not finished in {timeout:.0f} s")
+            )
             try:
                 await self._write()
             except OSError as error:
                 self.report_error(error)
+            finally:
+                timer.cancel()
 
     async def _write(self) -> None:
         context, disk = self._context, self._context.disk
