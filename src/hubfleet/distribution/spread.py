@@ -1,36 +1,27 @@
 """Epidemic spread of models. Catch-up is the same mechanism, aimed at the latest commit."""
 
 import asyncio
-import math
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
+from hubfleet.distribution.adverts import AdvertExchange
 from hubfleet.distribution.download import Download
 from hubfleet.distribution.import_policy import find_upstream
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.round_store import RoundStore
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
-from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest, RoundNumber
+from hubfleet.ledger.bitmap import encode_bitmap
+from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import PlanBoard
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Debouncer, Signal, get_time
-from hubfleet.transport.channel import Channel, Message, RefusedError
+from hubfleet.transport.channel import Channel, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
 
 UPLOAD_SLOT_COUNT = 8
 ADVERTISED_ROUND_COUNT = 3
 PARTIAL_ADVERT_DELAY = 0.02
-REMOTE_ADVERT_INTERVAL = 0.25
-MODEL_KEY_SIZE = 8
-ALL_CHUNKS = -1
-
-
-class Advert(Message, frozen=True):
-    """The models that the sender can serve: round, SHA-256 prefix, and a chunk bitmap or None for all."""
-
-    models: tuple[tuple[RoundNumber, bytes, bytes | None], ...]
 
 
 class ModelSpread:
@@ -56,18 +47,13 @@ class ModelSpread:
         self._candidate: EncodedRecord | None = None
         self._download: Download | None = None
         self._cached: ModelBuffer | None = None
-        self._adverts: dict[Channel, dict[tuple[int, bytes], int]] = {}
-        self._advert = self._remote_advert = Advert(())
-        self._remote_advert_timer = Debouncer(self._send_remote_advert)
-        self._remote_advert_time = -math.inf
+        self._adverts = AdvertExchange(context, links, self._on_advert)
         self._advert_timer = Debouncer(self._advertise)
         self._served_times: dict[int, float] = {}
         self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
         self._wan_pacer = Pacer()
-        context.messenger.subscribe(Advert, self._on_advert)
         context.messenger.serve(ReadModel, self._serve_model, UPLOAD_SLOT_COUNT, sheds_load=True)
         store.changed.subscribe(self._on_store_changed)
-        links.up_callbacks.append(self._on_link_up)
         links.down_callbacks.append(self._on_link_down)
 
     @property
@@ -129,8 +115,7 @@ class ModelSpread:
         download.request_chunks(remote, self._wan_pacer)
 
     def _list_sources(self, record: EncodedRecord) -> dict[int, int]:
-        key = record.round, record.body.model.sha256[:MODEL_KEY_SIZE]
-        return {channel.peer_id: models[key] for channel, models in self._adverts.items() if key in models}
+        return self._adverts.list_sources(record.round, record.body.model.sha256)
 
     def _choose_record(self) -> EncodedRecord | None:
         """Finish the download in progress, so that a slow peer gets anywhere at all; else take the newest."""
@@ -210,43 +195,16 @@ class ModelSpread:
         rounds.update(number for number in list(self._served_times) if self.is_being_served(number))
         models: dict[tuple[int, bytes], bytes | None] = {}
         if (download := self._download) and (buffer := download.buffer).chunks:
-            key = download.record.round, buffer.manifest.sha256[:MODEL_KEY_SIZE]
+            key = download.record.round, buffer.manifest.sha256
             models[key] = None if buffer.is_complete else encode_bitmap(buffer.chunks)
         for round_number in sorted(rounds):
             for sha256 in self._store.list_models(round_number):
-                models[round_number, sha256[:MODEL_KEY_SIZE]] = None
-        advert = Advert(tuple((*key, models[key]) for key in sorted(models)))
-        # A model that is no longer offered needs no message of its own: a request for it is refused.
-        if not set(advert.models) <= set(self._advert.models):
-            self._send_advert(advert)
-        self._advert = advert
+                models[round_number, sha256] = None
+        self._adverts.publish(models)
 
-    def _send_advert(self, advert: Advert) -> None:
-        """Other sites hear of partial models less often, and not at all from a slow site."""
-        context, now = self._context, get_time()
-        is_partial = any(chunks for _, _, chunks in set(advert.models) - set(self._advert.models))
-        is_fast = context.member.uplink_bytes_per_second >= context.roster.min_source_bytes_per_second
-        if is_partial and not (is_fast and now - self._remote_advert_time > REMOTE_ADVERT_INTERVAL):
-            self._links.broadcast(advert, is_in_site_only=True)
-            if is_fast:
-                self._remote_advert_timer.schedule(REMOTE_ADVERT_INTERVAL)
-        else:
-            self._remote_advert_time, self._remote_advert = now, advert
-            self._links.broadcast(advert)
-
-    def _send_remote_advert(self) -> None:
-        if not set(self._advert.models) <= set(self._remote_advert.models):
-            self._remote_advert_time, self._remote_advert = get_time(), self._advert
-            self._links.broadcast(self._advert)
-
-    def _on_advert(self, channel: Channel, advert: Advert) -> None:
-        if channel in self._adverts:
-            self._adverts[channel] = {
-                (round_number, key): ALL_CHUNKS if chunks is None else decode_bitmap(chunks)
-                for round_number, key, chunks in advert.models
-            }
-            if self._download:
-                self._changed.notify()
+    def _on_advert(self) -> None:
+        if self._download:
+            self._changed.notify()
 
     async def _serve_model(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:
         data = None
@@ -256,7 +214,7 @@ class ModelSpread:
         if data is None:
             if not self._store.has_model(request.round, request.sha256):
                 self._advertise()
-                self._links.broadcast(self._advert)
+                self._adverts.repeat_advert()
                 raise RefusedError(f"the model of round {request.round} is not here")
             data = await self._store.read_model_range(
                 request.round, request.sha256, request.offset, request.size
@@ -266,11 +224,6 @@ class ModelSpread:
         self.catch_up_served_bytes += len(data) * request.is_catch_up
         return True, data
 
-    def _on_link_up(self, channel: Channel) -> None:
-        self._adverts[channel] = {}
-        channel.send(self._advert)
-
     def _on_link_down(self, channel: Channel) -> None:
-        del self._adverts[channel]
         if self._download and not channel.is_open:  # A link that is merely retired stays open.
             self._download.abandon_source(channel.peer_id)
