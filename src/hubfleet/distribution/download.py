@@ -37,6 +37,8 @@ class Download:
         self.buffer = buffer
         self.is_catch_up = is_catch_up
         self.policy = ImportPolicy(context.roster, context.member, record, is_catch_up)
+        self.was_cut_off = False
+        """Whether this peer heard no quorum at some time since the latest chunk arrived."""
         self.on_progress: Callable[[], None] = lambda: None
         self._context = context
         self._changed = changed
@@ -72,8 +74,12 @@ class Download:
             if not candidates:
                 return
             self._context.rng.shuffle(candidates)
-            source = min(candidates, key=self._request_counts.__getitem__)
+            source = min(candidates, key=self._estimate_delay)
             self._start_request(source, sources[source] & needed, pacer)
+
+    def _estimate_delay(self, source: int) -> float:
+        """A slow downlink allows two requests at a time, so a slower source must not take one needlessly."""
+        return (1 + self._request_counts[source]) / self.policy.get_rate(source)
 
     def abandon_source(self, source: int) -> None:
         """Let other sources be asked at once for the chunks that are requested from source."""
@@ -120,6 +126,7 @@ class Download:
             _, data = await context.messenger.call(source, request, bool, extra_timeout=extra_timeout)
             if self.buffer.write(request, data):
                 self.policy.note_progress(source, get_time())
+                self.was_cut_off = False
                 self.on_progress()
             else:
                 await context.messenger.call(source, VerifyRound(request.round), bool)

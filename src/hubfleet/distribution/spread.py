@@ -105,12 +105,17 @@ class ModelSpread:
                 await self._changed.wait(self._context.heartbeat_interval / 4)
 
     def _request_chunks(self, download: Download) -> None:
-        plan, buffer = self._board.plan, download.buffer
+        context, plan, buffer, now = self._context, self._board.plan, download.buffer, get_time()
         busy_hubs = plan.hubs if plan and download.is_catch_up else ()
-        sources = self._list_sources(download.record)
-        local, remote = download.policy.split_sources(
-            sources, buffer.all_chunks & ~buffer.chunks, busy_hubs, get_time()
-        )
+        sources, missing = self._list_sources(download.record), buffer.all_chunks & ~buffer.chunks
+        if (
+            download.record.round <= context.ledger.round
+            and (peer_id := download.policy.find_new_source(sources, missing, busy_hubs, now, context.rng))
+            is not None
+        ):
+            self._links.add_link(peer_id)
+        download.was_cut_off |= not self._links.hears_quorum()
+        local, remote = download.policy.split_sources(sources, missing, busy_hubs, now)
         download.request_chunks(local, self._lan_pacer)
         download.request_chunks(remote, self._wan_pacer)
 
@@ -131,7 +136,8 @@ class ModelSpread:
             is_useful = (
                 commit and commit.record.hash == download.record.hash and commit.round > self.held_round
             )
-            if is_useful or download.record in records:
+            # After an outage, an outdated model would double the time to the latest one (promise P4).
+            if (is_useful and not download.was_cut_off) or download.record in records:
                 records.insert(0, download.record)
         for record in records:
             chunks = download.buffer.chunks if download and download.record.hash == record.hash else 0
