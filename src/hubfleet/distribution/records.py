@@ -51,7 +51,6 @@ class RecordExchange:
     def __init__(self, context: PeerContext, links: Links, store: RoundStore) -> None:
         self.changed = Signal(context.ledger_changed)
         self._context = context
-        self._links = links
         self._store = store
         self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
         self._transfer = LedgerTransfer(context, store)
@@ -87,7 +86,9 @@ class RecordExchange:
         self._candidates[record.hash] = ledger
         if len(self._candidates) > MAX_CANDIDATE_COUNT:
             del self._candidates[next(iter(self._candidates))]
-        self._links.broadcast(HasRecord(record.hash))
+        for channel, hashes in self._offered_hashes.items():
+            if record.hash not in hashes:
+                channel.send(HasRecord(record.hash))
         self.changed.notify()
 
     def commit(self, record_hash: bytes, voters: int) -> None:
@@ -184,7 +185,10 @@ class RecordExchange:
         self._candidates.clear()
         self._requested_hash = None
         self._store.remember_commit(self._context.ledger.commit)
-        self._links.broadcast(self._build_announcement())
+        announcement = self._build_announcement()
+        for channel, round_number in self._latest_rounds.items():
+            if round_number < announcement.round:
+                channel.send(announcement)
 
     def _on_committed(self, channel: Channel, message: Committed) -> None:
         if channel in self._latest_rounds:
