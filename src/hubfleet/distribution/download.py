@@ -39,6 +39,8 @@ class Download:
         self.policy = ImportPolicy(context.roster, context.member, record, is_catch_up)
         self.was_cut_off = False
         """Whether this peer heard no quorum at some time since the latest chunk arrived."""
+        self.failing_sources: set[int] = set()
+        """Those whose latest request was refused, has failed or is overdue."""
         self.on_progress: Callable[[], None] = lambda: None
         self._context = context
         self._changed = changed
@@ -52,13 +54,12 @@ class Download:
 
     def request_chunks(self, sources: dict[int, int], pacer: Pacer) -> None:
         """Start as many requests as flow control allows. sources maps peers to bitmaps of their chunks."""
-        now, plentiful = get_time(), 0
-        for peer_id, chunks in sources.items():
-            if peer_id not in self._slow_sources:
-                plentiful |= chunks
+        now = get_time()
         # A slow source is asked only for what no other has, since its uplink is what everyone waits for.
         sources = {
-            item: chunks & ~plentiful if item in self._slow_sources else chunks
+            item: chunks & ~self._get_plentiful_chunks(sources, item)
+            if item in self._slow_sources
+            else chunks
             for item, chunks in sources.items()
         }
         while pacer.has_room():
@@ -76,6 +77,14 @@ class Download:
             self._context.rng.shuffle(candidates)
             source = min(candidates, key=self._estimate_delay)
             self._start_request(source, sources[source] & needed, pacer)
+
+    def _get_plentiful_chunks(self, sources: dict[int, int], slow_source: int) -> int:
+        """Sources with a lower stated rate do not count, since an outage also makes a request time out."""
+        plentiful, min_rate = 0, self.policy.get_rate(slow_source)
+        for peer_id, chunks in sources.items():
+            if peer_id not in self._slow_sources and self.policy.get_rate(peer_id) >= min_rate:
+                plentiful |= chunks
+        return plentiful
 
     def _estimate_delay(self, source: int) -> float:
         """A slow downlink allows two requests at a time, so a slower source must not take one needlessly."""
@@ -110,6 +119,7 @@ class Download:
             self._requested &= ~chunks
             if not fetch.done():
                 self._slow_sources.add(source)
+                self.failing_sources.add(source)
                 self._request_counts[source] += MAX_REQUESTS_PER_SOURCE
                 self._changed.notify()
                 await fetch
@@ -127,6 +137,7 @@ class Download:
             if self.buffer.write(request, data):
                 self.policy.note_progress(source, get_time())
                 self.was_cut_off = False
+                self.failing_sources.discard(source)
                 self.on_progress()
             else:
                 await context.messenger.call(source, VerifyRound(request.round), bool)
@@ -138,5 +149,6 @@ class Download:
         return None
 
     def _delay_source(self, source: int, delay: float) -> None:
+        self.failing_sources.add(source)
         self._retry_times[source] = get_time() + delay
         asyncio.get_running_loop().call_later(delay + 0.002, self._changed.notify)
