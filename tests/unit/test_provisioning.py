@@ -12,7 +12,7 @@ import typer
 from cryptography import x509
 from typer.testing import CliRunner
 
-from hubfleet.cli.init import init_fleet
+from hubfleet.cli.init import init_fleet, iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import EncodedRecord
@@ -222,3 +222,15 @@ def test_init_command_applies_options_and_reports_slow_sites(tmp_path, monkeypat
     assert PeerDirectory(tmp_path / "fleet/peers/c").read_genesis().roster.settings == Settings(
         0.5, 30, 1, 5, 0.2
     )
+
+
+@pytest.mark.parametrize(("heartbeat_interval", "late_site_count"), [(2.0, 0), (10.0, 1), (15.0, 3)])
+def test_heartbeat_that_endangers_the_catch_up_gets_a_warning(heartbeat_interval, late_site_count):
+    rows = [
+        InventoryRow(f"p{rate}", f"s{rate}", f"h:{rate}", uplink_mbit=rate, downlink_mbit=rate)
+        for rate in (30, 100, 500)
+    ]
+    roster = build_roster(rows, Settings(heartbeat_interval=heartbeat_interval))
+    warnings = [item for item in iterate_warnings(roster, 80 * 10**6) if "(P4)" in item]
+    assert len(warnings) == bool(late_site_count)
+    assert all(f"{late_site_count} of 3 sites may not catch up" in item for item in warnings)

@@ -12,7 +12,12 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import DEFAULT_LINK_MBIT, Roster, Settings
 from hubfleet.provisioning.fleet import build_roster, create_fleet
 from hubfleet.provisioning.inventory import read_inventory
-from hubfleet.provisioning.link_bound import compute_link_bound, find_slow_sites
+from hubfleet.provisioning.link_bound import (
+    compute_catch_up_delay,
+    compute_link_bound,
+    count_late_sites,
+    find_slow_sites,
+)
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS, COMMIT_INTERVAL_SECONDS
 from hubfleet.transport.address import parse_address
 
@@ -90,6 +95,12 @@ def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
         yield (
             f"with --round-period {settings.round_period:g} and --collect-timeout "
             f"{settings.collect_timeout:g}, commits can be over {COMMIT_INTERVAL_SECONDS:g} s apart (P5)"
+        )
+    if late_site_count := count_late_sites(roster, model_size):
+        yield (
+            f"with --heartbeat-interval {settings.heartbeat_interval:g}, timeouts can add "
+            f"{compute_catch_up_delay(settings):g} s to the download of a model, so {late_site_count} of "
+            f"{len(roster.by_site)} sites may not catch up within {CATCH_UP_SECONDS:g} s (P4)"
         )
     for slow in find_slow_sites(roster, model_size):
         if slow.is_too_slow_for_round:

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from hubfleet.ledger.roster import Member, Roster
+from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 
 
@@ -47,6 +47,18 @@ def find_slow_sites(roster: Roster, model_size: int) -> list[SlowSite]:
         if misses_round or misses_catch_up:
             slow_sites.append(SlowSite(link.site, upload, download, misses_round, misses_catch_up))
     return sorted(slow_sites, key=lambda site: -(site.upload_seconds + site.download_seconds))
+
+
+def count_late_sites(roster: Roster, model_size: int) -> int:
+    """Return how many sites can download a model within the limit of P4, but not after compute_catch_up_delay."""
+    delay = compute_catch_up_delay(roster.settings)
+    downloads = (model_size / link.downlink_bytes_per_second for link in _get_site_links(roster))
+    return sum(download <= CATCH_UP_SECONDS < download + delay for download in downloads)
+
+
+def compute_catch_up_delay(settings: Settings) -> float:
+    """Return the seconds that timeouts can add to the download of a catch-up. See journal/catch-up.md."""
+    return 10.0 + 4 * settings.heartbeat_interval
 
 
 def _compute_upload_seconds(link: Member, model_size: int) -> float:
