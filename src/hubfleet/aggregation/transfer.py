@@ -1,6 +1,8 @@
 """Resumable, paced copying of a vector's blocks from one peer's inbox to another's."""
 
 from collections.abc import Callable
+from contextlib import suppress
+from weakref import WeakKeyDictionary
 
 import msgspec
 
@@ -55,6 +57,8 @@ class Transfers:
         self._inbox = inbox
         self._layout = layout
         self._can_write = can_write
+        self._signed_targets: WeakKeyDictionary[Entry, int] = WeakKeyDictionary()
+        """The peer that last accepted the signatures of each entry."""
         self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
         self._wan_pacer = Pacer()
         context.messenger.serve(Offer, self._serve_offer)
@@ -75,11 +79,7 @@ class Transfers:
         may_detour = purpose == Purpose.SLICE  # Any other vector can go to another peer instead.
         is_own_batch = purpose != Purpose.ORIGINAL and context.is_in_site(entry.manifest.updates[0].peer)
         is_quantized = context.member.batch_bits == 8 and is_own_batch and not is_in_site
-        manifest = entry.manifest
-        if purpose == Purpose.SLICE:  # The coordinator verifies the signatures.
-            manifest = msgspec.structs.replace(manifest, signatures=())
-        offer = Offer(manifest, purpose, blocks.start, blocks.stop)
-        reply, _ = await messenger.call(target, offer, OfferReply, may_detour=may_detour)
+        reply = await self._send_offer(entry, target, purpose, blocks)
         if reply.is_complete or reply.conflicts:
             return list(reply.conflicts)
         present = decode_bitmap(reply.present_blocks)
@@ -118,6 +118,23 @@ class Transfers:
         if not any(await run_concurrently(send_pieces() for _ in range(worker_count))):
             raise RefusedError(f"peer {target} lost blocks that it had received")
         return []
+
+    async def _send_offer(self, entry: Entry, target: int, purpose: Purpose, blocks: range) -> OfferReply:
+        """The signatures are most of an offer, which is repeated every heartbeat, so they travel only once."""
+
+        async def offer_manifest(manifest: Manifest) -> OfferReply:
+            offer, may_detour = Offer(manifest, purpose, blocks.start, blocks.stop), purpose == Purpose.SLICE
+            return (await self._context.messenger.call(target, offer, OfferReply, may_detour=may_detour))[0]
+
+        unsigned = msgspec.structs.replace(entry.manifest, signatures=())
+        if purpose == Purpose.SLICE:  # The coordinator verifies the signatures.
+            return await offer_manifest(unsigned)
+        if self._signed_targets.get(entry) == target:
+            with suppress(RefusedError):  # target may have lost the entry.
+                return await offer_manifest(unsigned)
+        reply = await offer_manifest(entry.manifest)
+        self._signed_targets[entry] = target
+        return reply
 
     async def _serve_offer(self, sender: int, offer: Offer, payload: Buffer) -> Reply:
         blocks = range(offer.start, offer.stop)
