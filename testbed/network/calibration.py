@@ -17,6 +17,7 @@ _BLOCK = bytes(64 * 1024)
 class LinkMeasurement(msgspec.Struct):
     direction: str
     configured_mbit: float
+    """As the kernel reports it."""
     wire_mbit: float
     """From the kernel's counters, with the Ethernet, IP and TCP headers."""
     payload_mbit: float
@@ -65,6 +66,7 @@ async def measure_link(
     with ExitStack() as stack:
         sites = [Site("shaped", 1, *rates), Site("unshaped", 1)]
         network = stack.enter_context(closing(NamespaceNetwork(sites, queue_seconds)))
+        configured_mbit = network.read_shaper_mbit("shaped", direction)
         connections = [open_connection(network, *route) for _ in range(connection_count + 1)]
         for connection in connections:
             for end in connection:
@@ -85,5 +87,9 @@ async def measure_link(
                 task.cancel()
     seconds, wire_bytes, payload_bytes = (b - a for a, b in zip(before, after, strict=True))
     return LinkMeasurement(
-        direction, rate_mbit, wire_bytes / seconds / 125_000, payload_bytes / seconds / 125_000, round_trip
+        direction,
+        configured_mbit,
+        wire_bytes / seconds / 125_000,
+        payload_bytes / seconds / 125_000,
+        round_trip,
     )

@@ -11,6 +11,7 @@ import itertools
 from collections.abc import Collection, Sequence
 from contextlib import AbstractContextManager
 from ipaddress import IPv4Address
+from typing import Literal
 
 from testbed.network.netns import Namespace
 from testbed.network.provider import ByteCount, Site, SitePair
@@ -132,8 +133,13 @@ class NamespaceNetwork:
         self._switch.run_script("nft", lines)  # One transaction: no packet passes between the two lines.
 
     def read_byte_count(self, site: str) -> ByteCount:
-        sent_bytes = self._sites[site].modem.read_qdisc_bytes()
-        return ByteCount(up=sent_bytes["wan"], down=sent_bytes["lan"])
+        qdiscs = self._sites[site].modem.read_qdiscs()
+        return ByteCount(up=qdiscs["wan"]["bytes"], down=qdiscs["lan"]["bytes"])
+
+    def read_shaper_mbit(self, site: str, direction: Literal["up", "down"]) -> float:
+        """Return the rate that the kernel applies to one direction of a shaped link."""
+        qdisc = self._sites[site].modem.read_qdiscs()["wan" if direction == "up" else "lan"]
+        return qdisc["options"]["rate"] / 125_000
 
     def close(self) -> None:
         for site in self._sites.values():

@@ -12,6 +12,7 @@ import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 _CLONE_NEWNET = 0x40000000
 _CURRENT_NAMESPACE = "/proc/thread-self/ns/net"
@@ -67,13 +68,13 @@ class Namespace:
         """Pass lines to one invocation of program: ip, tc or nft."""
         self._run_command([program, "-f" if program == "nft" else "-batch", "-"], "\n".join(lines) + "\n")
 
-    def read_qdisc_bytes(self) -> dict[str, int]:
-        """Return the bytes that each device's qdisc has sent.
+    def read_qdiscs(self) -> dict[str, dict[str, Any]]:
+        """Return the options and counters of each device's qdisc.
 
-        Unlike a device's counter, this includes the headers of every frame of an offloaded segment.
+        Unlike a device's counter, "bytes" includes the headers of every frame of an offloaded segment.
         """
         qdiscs = json.loads(self._run_command(["tc", "-statistics", "-json", "qdisc", "show"]))
-        return {qdisc["dev"]: qdisc["bytes"] for qdisc in qdiscs}
+        return {qdisc["dev"]: qdisc for qdisc in qdiscs}
 
     def _run_command(self, command: list[str], standard_input: str = "") -> str:
         with self.enter():

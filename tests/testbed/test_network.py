@@ -33,10 +33,16 @@ def is_delivered(network: NamespaceNetwork, source: str, destination: str) -> bo
 def test_link_limits_traffic_to_its_rate(direction: str) -> None:
     measurement = asyncio.run(measure_link(10, direction, queue_seconds=0.2, duration=2))
 
+    assert measurement.configured_mbit == 10
     # How close the sender gets to the rate depends on the machine's load: `testbed calibrate` measures that.
     assert 5 < measurement.wire_mbit < 10.3
     assert 0.9 < measurement.payload_mbit / measurement.wire_mbit < 1
     assert measurement.loaded_round_trip_seconds > 0.05, "the queue did not fill"
+
+
+def test_shaper_has_the_rate_of_each_direction() -> None:
+    with closing(NamespaceNetwork([Site("a", 1, 2.5, 500)], queue_seconds=0.2)) as network:
+        assert [network.read_shaper_mbit("a", direction) for direction in ("up", "down")] == [2.5, 500]
 
 
 def test_partition_blocks_only_its_direction_and_heals() -> None:
