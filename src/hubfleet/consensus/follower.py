@@ -47,6 +47,7 @@ class Follower:
         self._records = records
         self._round = context.ledger.round + 1
         self._failure_count = 0
+        self._connected_time = -math.inf
         self._roll_call_end_time = -math.inf
         self._sequences: dict[object, int] = {}
         self._early_pulse: tuple[Channel, Pulse] | None = None
@@ -86,6 +87,11 @@ class Follower:
 
     def hears_quorum(self) -> bool:
         return get_time() - self.quorum_time < 2 * self._context.settings.failure_timeout
+
+    def is_connected(self) -> bool:
+        """Return whether a quorum answers the roll call, even if slow disks keep it from promising."""
+        is_recent = get_time() - self._connected_time < 2 * self._context.settings.failure_timeout
+        return is_recent or self.hears_quorum()
 
     def send_pulse(self, pulse: Pulse) -> None:
         """Flood a pulse of this peer's own ballot, unless it follows a stronger coordinator."""
@@ -161,6 +167,8 @@ class Follower:
         self.pulse, self.heard_time, self._echo_path.parent = pulse, get_time(), channel
         is_new = self.heard_time < self._roll_call_end_time
         self.heard_peer_count = max(pulse.heard_peer_count, self.heard_peer_count if is_new else 0)
+        if pulse.heard_peer_count >= self._context.roster.quorum_size:
+            self._connected_time = self.heard_time
         if pulse.has_quorum:
             self.quorum_time = self.heard_time
             open_time = self.heard_time - pulse.open_milliseconds / 1000

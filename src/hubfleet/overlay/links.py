@@ -89,7 +89,7 @@ class Links:
                     if not self._start_dial(is_in_site):
                         break
             # Without a quorum this peer may be cut off, so it looks for the other side much more often.
-            heartbeat_count = REDRAW_HEARTBEATS if self.hears_quorum() else 1
+            heartbeat_count = 1 if self._is_isolated() else REDRAW_HEARTBEATS
             if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
                 redraw_time = get_time()
                 self._start_dial(is_in_site=context.rng.random() < 0.25 or not targets[False][0])
