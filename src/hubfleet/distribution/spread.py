@@ -108,12 +108,11 @@ class ModelSpread:
         context, plan, buffer, now = self._context, self._board.plan, download.buffer, get_time()
         busy_hubs = plan.hubs if plan and download.is_catch_up else ()
         sources, missing = self._list_sources(download.record), buffer.all_chunks & ~buffer.chunks
-        if (
-            download.record.round <= context.ledger.round
-            and (peer_id := download.policy.find_new_source(sources, missing, busy_hubs, now, context.rng))
-            is not None
-        ):
-            self._links.add_link(peer_id)
+        if download.record.round <= context.ledger.round:
+            avoided = {*busy_hubs, *download.failing_sources}
+            peer_id = download.policy.find_new_source(sources, missing, avoided, now, context.rng)
+            if peer_id is not None:
+                self._links.add_link(peer_id)
         download.was_cut_off |= not self._links.hears_quorum()
         local, remote = download.policy.split_sources(sources, missing, busy_hubs, now)
         download.request_chunks(local, self._lan_pacer)
