@@ -110,3 +110,18 @@ def test_pulses_go_around_a_frozen_parent(seed):
             sequences = {host: follower.pulse.sequence for host, follower in followers.items()}
             simulation.run_for(1.4 * simulation.settings.heartbeat_interval)
             assert all(follower.pulse.sequence > sequences[host] for host, follower in followers.items())
+
+
+def test_slow_promises_do_not_start_a_search_for_links():
+    with create_simulation(create_sites(*[4] * 6), seed=0, round_period=300.0) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        simulation.run_for(10)
+        for host in simulation.hosts:
+            host.set_extra_disk_latency(100.0)
+        simulation.find_hosts_with_role("coordinator")[0].kill()  # Its successors need new promises.
+        simulation.run_for(20)
+
+        counts = count_messages(simulation, 40)
+
+        assert counts["Link"] < 2 * len(simulation.hosts)  # A search dials 20 times per peer.

@@ -74,4 +74,4 @@ class Parts:
 
         # Each of these calls a part that is constructed from it.
         store.report_error = state.report_error
-        links.hears_quorum = follower.hears_quorum
+        links.hears_quorum = lambda: follower.is_connected() or recovery.is_poll_recent()
