@@ -38,6 +38,9 @@ def run_fleet(
     daily_outages: Annotated[bool, typer.Option(help="Random power losses and link drops.")] = False,
     dense_outages: Annotated[bool, typer.Option(help="Constant outages of the slowest sites.")] = False,
     message_types: Annotated[bool, typer.Option(help="Count the messages of each type.")] = False,
+    time_limit: Annotated[
+        float | None, typer.Option(min=1, help="Seconds of wall time. Stops without the audit.")
+    ] = None,
 ) -> None:
     """Simulate one run and print its summary. Exits with 1 after a violation."""
     if unknown := set(fault or ()) - set(FAULT_NAMES):
@@ -58,6 +61,7 @@ def run_fleet(
         faults=tuple(fault or ()),
         has_daily_outages=daily_outages,
         has_dense_outages=dense_outages,
+        time_limit=time_limit,
         counts_message_types=message_types,
     )
     output.parent.mkdir(parents=True, exist_ok=True)

@@ -25,6 +25,8 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     has_daily_outages: bool = False
     has_dense_outages: bool = False
     counts_message_types: bool = False
+    time_limit: float | None = None
+    """Of wall time. A run that reaches it ends without the audit."""
 
 
 class Usage(msgspec.Struct):

@@ -75,12 +75,17 @@ def build_config(parameters: Parameters) -> FleetConfig:
     )
 
 
+class _TimeLimitError(Exception):
+    pass
+
+
 class Run:
     """Writes its result to output_path after every round, so that an interrupted run still has one."""
 
     def __init__(self, parameters: Parameters, output_path: Path, timeline: TextIO | None = None) -> None:
         self._parameters = parameters
         self._output_path = output_path
+        self._deadline = time.monotonic() + (parameters.time_limit or math.inf)
         self._start_cpu_seconds = time.process_time()
         self.simulation = simulation = LargeSimulation(
             build_config(parameters), parameters.seed, timeline, parameters.piece_factor
@@ -113,15 +118,18 @@ class Run:
             except Violation as violation:
                 simulation.record_violation(violation)
                 return self._write_result(is_audited=False)
+            except _TimeLimitError:
+                return self._write_result(is_audited=False)
             return self._write_result(is_audited=True)
 
     def _poll_rounds(self) -> None:
         number = len(self._rounds) + 1
-        if number in self.simulation.history.views:
+        if number <= 1 + self._parameters.round_count and number in self.simulation.history.views:
             self._measure_round(number)
             self._write_result(is_audited=False)
-        if len(self._rounds) <= self._parameters.round_count:
-            self.simulation.scheduler.call_later(0.1, self._poll_rounds)
+        if time.monotonic() > self._deadline:
+            raise _TimeLimitError
+        self.simulation.scheduler.call_later(0.1, self._poll_rounds)
 
     def _measure_round(self, number: int) -> None:
         simulation, load = self.simulation, self._load

@@ -103,3 +103,23 @@ def test_sharing_values_leaves_the_trace_unchanged(monkeypatch):
     shared_digest = compute_trace_digest()
     monkeypatch.setattr("simulator.large_fleet.share_immutable_values", contextlib.nullcontext)
     assert compute_trace_digest() == shared_digest
+
+
+def test_dense_outages_hit_only_the_slowest_site(tmp_path, sites_path):
+    parameters = Parameters(
+        sites_file=str(sites_path),
+        round_count=4,
+        round_period=200.0,
+        heartbeat_interval=5,
+        piece_factor=8,
+        has_dense_outages=True,
+    )
+    result = Run(parameters, tmp_path / "run.json").execute()
+    assert result.is_audited and not result.violations
+    assert result.outages and all(outage.peer_count <= 2 for outage in result.outages)
+
+
+def test_run_ends_at_its_time_limit_without_the_audit(tmp_path, sites_path):
+    parameters = Parameters(sites_file=str(sites_path), round_count=10_000, time_limit=1.0)
+    Run(parameters, tmp_path / "run.json").execute()
+    assert not read_result(tmp_path / "run.json").is_audited
