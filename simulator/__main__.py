@@ -12,7 +12,7 @@ from typing import Annotated
 import typer
 from threadpoolctl import threadpool_limits
 
-from simulator.runner import CHANGE_PROBABILITY, SeedResult, run_seed
+from simulator.runner import CHANGE_PROBABILITY, MAINTENANCE_PROBABILITY, SeedResult, run_seed
 
 MAX_VIOLATION_CHARACTERS = 300
 MIN_PEER_COUNT = 4
@@ -22,6 +22,9 @@ PeersOption = Annotated[str, typer.Option(help="The fleet size, as MIN:MAX with 
 ChangesOption = Annotated[
     float, typer.Option(min=0, max=1, help="The share of seeds with roster and settings changes.")
 ]
+MaintenanceOption = Annotated[
+    float, typer.Option(min=0, max=1, help="The share of those that also renew keys and prune rounds.")
+]
 
 
 @app.command("run")
@@ -30,12 +33,18 @@ def run_seeds(
     jobs: Annotated[int, typer.Option(min=1, help="The number of processes.")] = os.cpu_count() or 1,
     peers: PeersOption = "5:50",
     changes: ChangesOption = CHANGE_PROBABILITY,
+    maintenance: MaintenanceOption = MAINTENANCE_PROBABILITY,
 ) -> None:
     """Run many seeds, print each violation and a summary, and exit with 1 if there was a violation."""
     seed_range = range(*_parse_range(seeds, "--seeds"))
     if not seed_range:
         raise typer.BadParameter(f"{seeds!r} is an empty range", param_hint="--seeds")
-    run_one_seed = partial(run_seed, peer_range=_parse_peer_range(peers), change_probability=changes)
+    run_one_seed = partial(
+        run_seed,
+        peer_range=_parse_peer_range(peers),
+        change_probability=changes,
+        maintenance_probability=maintenance,
+    )
     start_time = time.monotonic()
     results = []
     with ProcessPoolExecutor(jobs, initializer=threadpool_limits, initargs=(1,)) as executor:
@@ -55,9 +64,10 @@ def replay_seed(
     log: Annotated[bool, typer.Option("--log", help="Also print the peers' log lines.")] = False,
     peers: PeersOption = "5:50",
     changes: ChangesOption = CHANGE_PROBABILITY,
+    maintenance: MaintenanceOption = MAINTENANCE_PROBABILITY,
 ) -> None:
     """Run one seed, and print its timeline of faults and commits."""
-    result = run_seed(seed, _parse_peer_range(peers), sys.stdout, log, changes)
+    result = run_seed(seed, _parse_peer_range(peers), sys.stdout, log, changes, maintenance)
     print(result.violation_traceback or "", end="")
     _print_summary([result])
     print(f"trace digest: {result.trace_digest}")
@@ -89,6 +99,8 @@ def _print_summary(results: list[SeedResult]) -> None:
         f"rounds: {sum(result.round_count for result in results)}, "
         f"faults: {sum(len(result.faults) for result in results)}, "
         f"roster changes: {sum(result.change_count for result in results)}, "
+        f"pruned rounds: {sum(result.pruned_round_count for result in results)}, "
+        f"renewed peers: {sum(result.renewed_peer_count for result in results)}, "
         f"acknowledged updates: {sum(result.acknowledged_update_count for result in results)}, "
         f"of which included: {sum(result.included_update_count for result in results)}"
     )

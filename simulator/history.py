@@ -36,6 +36,8 @@ class History:
     reports: dict[int, RoundReport] = field(default_factory=dict)
     """Rounds from 1, in the order of their first report."""
     views: dict[int, RoundView] = field(default_factory=dict)
+    models: dict[int, bytes] = field(default_factory=dict)
+    """Copies of the rounds that an operator may prune, for the audit."""
     submissions: dict[tuple[str, int], list[Submission]] = field(default_factory=dict)
     """By peer name and base round. The submissions of one key have distinct sample counts."""
 

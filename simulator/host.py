@@ -39,6 +39,8 @@ class Host:
         """A removed host that never starts again."""
         self.disk = VirtualDisk(fleet.config.disk_latency, rng)
         self.disk.files.replace_files({UNUSED_MARKER: b""})
+        self.keyring = SimulatedKeyring(member.id)
+        """Like the credentials, it is outside the store and survives every disk fault."""
         self.is_running = False
         """True also while the process is paused."""
         self.reported_round = -1
@@ -105,15 +107,30 @@ class Host:
                 self._interface,
                 self.disk,
                 rng,
-                SimulatedKeyring(self.id),
+                self.keyring,
             )
         )
+        self._load_key()
         self.is_running = True
         self.reported_round_since_start = None
         self.loop.spawn_task(self._run_peer(self.peer), "exception in Peer.run")
         for callback in fleet.start_callbacks:
             callback(self)
         fleet.record_fault(self.name, "starts")
+
+    def renew_key(self) -> None:
+        """Install the next key, and close the connections of the old one gradually, as CertificateService does."""
+        self.keyring.key_generation += 1
+        self._load_key()
+        connections = list(self._interface.connections)
+        for index, connection in enumerate(connections, 1):
+            delay = 2 * self._fleet.settings.heartbeat_interval * index / len(connections)
+            self.loop.call_later(delay, connection.close)
+        self._fleet.record_fault(self.name, f"has key generation {self.keyring.key_generation}")
+
+    def _load_key(self) -> None:
+        admission = self.peer.parts.context.messenger.admission
+        admission.key_generation = self._interface.key_generation = self.keyring.key_generation
 
     def kill(self) -> None:
         """Stop the process. The kernel resets its connections and keeps its unsynced writes."""

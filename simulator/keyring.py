@@ -21,10 +21,12 @@ class SimulatedKeyring:
     """Implements hubfleet.transport.keyring.Keyring."""
 
     def __init__(self, peer_id: int, key_generation: int = 0) -> None:
-        self._certificate = _CERTIFICATE.pack(peer_id, key_generation)
+        self.key_generation = key_generation
+        self._peer_id = peer_id
 
     def sign(self, purpose: str, data: bytes) -> Signature:
-        return Signature(self._certificate, _compute_signature(self._certificate, purpose, data))
+        certificate = _CERTIFICATE.pack(self._peer_id, self.key_generation)
+        return Signature(certificate, _compute_signature(certificate, purpose, data))
 
     def find_signer(self, purpose: str, data: bytes, signature: Signature) -> Identity | None:
         if signature.value != _compute_signature(signature.certificate, purpose, data):

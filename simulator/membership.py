@@ -13,6 +13,7 @@ class RosterVersion:
     settings: Settings
     first_round: int = 0
     """The first round that this version decides."""
+    pruned_round_count: int = 0
 
     @cached_property
     def names(self) -> frozenset[str]:
@@ -33,6 +34,9 @@ class Membership:
     def get_version(self, round_number: int) -> RosterVersion:
         """Return the version that decides round_number."""
         return next(item for item in reversed(self.versions) if item.first_round <= round_number)
+
+    def is_pruned(self, round_number: int) -> bool:
+        return round_number < self.versions[-1].pruned_round_count
 
     def list_possible_versions(self) -> list[RosterVersion]:
         """Return the latest version, and those that may replace it."""

@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 
-from hubfleet.errors import UnavailableError
+from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.peer.views import RoundView
 from simulator.checkers.base import Checker
 from simulator.checkers.fencing import FencingChecker
@@ -51,8 +51,12 @@ class Monitor:
                 host.loop.spawn_task(self._fetch_round_view(host, round_number), f"get_round({round_number})")
 
     async def _fetch_round_view(self, host: Host, round_number: int) -> None:
-        with suppress(UnavailableError):
-            self.observe_round_view(host, await host.peer.get_round(round_number))
+        try:
+            with suppress(UnavailableError):
+                self.observe_round_view(host, await host.peer.get_round(round_number))
+        except PrunedError:
+            if not self._fleet.membership.is_pruned(round_number):
+                raise
 
     def _sample_hosts(self) -> None:
         fleet = self._fleet

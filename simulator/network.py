@@ -139,6 +139,7 @@ class VirtualNetwork:
 
         if source_id in self.interfaces:
             interface = NetworkInterface(self, source_id, self.interfaces[source_id].loop)
+            interface.key_generation = self.interfaces[source_id].key_generation
             interface.loop.spawn_task(send_frames(), "frame injection")
 
     def _create_port(self, uplink_mbit: float | None, downlink_mbit: float | None) -> Port:
@@ -187,6 +188,8 @@ class NetworkInterface:
         self.network = network
         self.peer_id = peer_id
         self.loop = loop
+        self.key_generation = 0
+        """That of the certificate which new connections present."""
         self.handler: FrameHandler = _DiscardingHandler()
         self.connections: dict[VirtualConnection, None] = {}
 
@@ -214,6 +217,8 @@ class NetworkInterface:
         connection = VirtualConnection(self, peer_id)
         connection.remote = VirtualConnection(target, self.peer_id)
         connection.remote.remote = connection
+        connection.key_generation = target.key_generation
+        connection.remote.key_generation = self.key_generation
         await connection.perform_handshake()
         return connection
 

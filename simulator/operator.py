@@ -55,8 +55,13 @@ class Operator:
         removed: Iterable[Host] = (),
         updated: Iterable[Member] = (),
         settings: Settings | None = None,
+        renewed: Iterable[Host] = (),
+        pruned_round_count: int | None = None,
     ) -> SignedChange:
-        """Sign a change of the latest roster, which via must have, and provision the added hosts."""
+        """Sign a change of the latest roster, which via must have, and provision the added hosts.
+
+        The change revokes all keys of renewed but their current ones.
+        """
         fleet, ledger = self._fleet, via.ledger
         assert ledger.roster.version == len(fleet.membership.versions) - 1
         added, removed = self.list_spares()[:added_count], list(removed)
@@ -68,14 +73,25 @@ class Operator:
             members=(*updated, *joining),
             removed=tuple(host.id for host in removed),
             settings=settings,
+            key_generations={host.id: host.keyring.key_generation for host in renewed},
+            pruned_round_count=pruned_round_count,
         )
         checkpoint = msgspec.structs.replace(ledger.to_checkpoint(), joining=joining)
         genesis: Genesis = msgspec.structs.replace(fleet.genesis, checkpoint=checkpoint)
         for host in added:
             host.genesis = host.genesis or genesis
         hosts = (*fleet.list_other_hosts(removed), *added)
-        fleet.membership.pending[signed.data] = RosterVersion(hosts, settings or fleet.settings)
-        fleet.record_event("operator", f"signs: add {added}, remove {removed}, {signed.decode().settings}")
+        fleet.membership.pending[signed.data] = RosterVersion(
+            hosts,
+            settings or fleet.settings,
+            pruned_round_count=pruned_round_count or fleet.membership.versions[-1].pruned_round_count,
+        )
+        change = signed.decode()
+        fleet.record_event(
+            "operator",
+            f"signs: add {added}, remove {removed}, {change.settings}, "
+            f"key generations {change.key_generations}, prune below {pruned_round_count}",
+        )
         return signed
 
     def submit(self, via: Host, signed: SignedChange, skips_hand_over: bool = False) -> Request:

@@ -4,8 +4,10 @@ import math
 import random
 import time
 import traceback
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TextIO
+
+import msgspec
 
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import add_spares, generate_config
@@ -17,6 +19,7 @@ from simulator.simulation import Simulation
 from simulator.violation import Violation
 
 CHANGE_PROBABILITY = 0.5
+MAINTENANCE_PROBABILITY = 0.5
 
 
 @dataclass(frozen=True)
@@ -30,6 +33,9 @@ class SeedResult:
     faults: tuple[str, ...]
     change_count: int
     """Of the roster and the settings, committed."""
+    pruned_round_count: int
+    renewed_peer_count: int
+    """The peers whose first key is revoked."""
     longest_commit_gap: float
     virtual_seconds: float
     cpu_seconds: float
@@ -44,12 +50,23 @@ def run_seed(
     timeline: TextIO | None = None,
     has_peer_logs: bool = False,
     change_probability: float = CHANGE_PROBABILITY,
+    maintenance_probability: float = MAINTENANCE_PROBABILITY,
 ) -> SeedResult:
-    """change_probability is the share of seeds in which an operator also changes the roster."""
+    """change_probability is the share of seeds in which an operator also changes the roster.
+
+    maintenance_probability is the share of those in which the operator also renews keys and prunes rounds.
+    """
     start_time = time.process_time()
     config = generate_config(random.Random(f"{seed}/config"), *peer_range)
     if (change_rng := random.Random(f"{seed}/spares")).random() < change_probability:
         config = add_spares(config, change_rng)
+    maintenance_rng = random.Random(f"{seed}/maintenance")
+    has_maintenance = bool(config.spare_site_indexes) and maintenance_rng.random() < maintenance_probability
+    if has_maintenance:  # Only rounds before the staleness window can be pruned.
+        max_staleness = min(config.settings.max_staleness, maintenance_rng.choice((1, 2, 4, 288)))
+        config = replace(
+            config, settings=msgspec.structs.replace(config.settings, max_staleness=max_staleness)
+        )
     violation: Exception | None = None
     with Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
@@ -59,7 +76,7 @@ def run_seed(
         injectors = [FaultInjector(context)]
         if config.spare_site_indexes:
             change_context = FaultContext(simulation, "changes")
-            weights = get_change_weights(ChangeFaults(change_context, simulation.operator))
+            weights = get_change_weights(ChangeFaults(change_context, simulation.operator), has_maintenance)
             injectors.append(FaultInjector(change_context, weights))
         try:
             _run_phases(simulation, context, injectors)
@@ -78,6 +95,11 @@ def run_seed(
             ),
             faults=tuple(fault for injector in injectors for fault in injector.started_faults),
             change_count=len(simulation.membership.versions) - 1,
+            pruned_round_count=simulation.membership.versions[-1].pruned_round_count,
+            renewed_peer_count=max(
+                (len(host.ledger.roster.key_generations) for host in simulation.hosts if host.is_running),
+                default=0,
+            ),
             longest_commit_gap=simulation.monitor.progress.longest_gap,
             virtual_seconds=simulation.now,
             cpu_seconds=time.process_time() - start_time,

@@ -7,9 +7,9 @@ from collections.abc import Awaitable, Callable, Iterable
 from contextlib import ExitStack
 from typing import Self, TextIO, TypeVar
 
-from hubfleet.errors import NotFoundError, UnavailableError
+from hubfleet.errors import NotFoundError, PrunedError, UnavailableError
 from hubfleet.peer.peer import Peer
-from hubfleet.peer.views import RoundView
+from hubfleet.peer.views import RoundView, UpdateView
 from hubfleet.runtime.buffers import Buffer
 from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
@@ -144,16 +144,35 @@ class Simulation(Fleet):
         exactly_once.check_outcomes()
 
         async def fetch_round(peer: Peer, round_number: int) -> tuple[RoundView, Buffer]:
-            return await peer.get_round(round_number), await peer.get_model(round_number)
+            try:
+                result = await peer.get_round(round_number), await peer.get_model(round_number)
+            except PrunedError:
+                if self.membership.is_pruned(round_number):
+                    return self.history.views[round_number], self.history.models[round_number]
+                raise
+            if self.membership.is_pruned(round_number):
+                raise NotFoundError("the peer still serves the pruned round")  # Retried, as it may lag.
+            return result
+
+        async def fetch_update(peer: Peer, update_id: str) -> UpdateView | None:
+            try:
+                return await peer.get_update(update_id)
+            except PrunedError:
+                if self.membership.is_pruned(
+                    exactly_once.acknowledgements[update_id].submission.base_round + 1
+                ):
+                    return None
+                raise
 
         for host, (view, model) in self._fetch_all("P2", fetch_round, range(last_round + 1)):
             self.monitor.observe_round_view(host, view)
             for checker in self.monitor.checkers:
                 checker.check_model(host, view, model)
-        results = self._fetch_all("P3", lambda peer, update_id: peer.get_update(update_id), update_ids)
-        for update_id, (host, view) in zip(update_ids, results, strict=True):
-            self._fetch_round_views(view.as_of_round)
-            exactly_once.check_update_view(host, update_id, view)
+        results = self._fetch_all("P3", fetch_update, update_ids)
+        for update_id, (host, update_view) in zip(update_ids, results, strict=True):
+            if update_view:
+                self._fetch_round_views(update_view.as_of_round)
+                exactly_once.check_update_view(host, update_id, update_view)
 
     def _fetch_round_views(self, last_round: int) -> None:
         missing_rounds = [number for number in range(last_round + 1) if number not in self.history.views]

@@ -40,9 +40,13 @@ def has_other_archive_copies(files: FileSystem, others: list[FileSystem]) -> boo
     return all(any(other.read_durable(path) for other in others) for path in list_archive_paths(files))
 
 
-def has_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bool:
+def read_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bytes | None:
     contents = (files.read_durable(path) for path in get_model_paths(round_number, model_hash))
-    return any(data is not None and hashlib.sha256(data).hexdigest() == model_hash for data in contents)
+    return next((data for data in contents if data and hashlib.sha256(data).hexdigest() == model_hash), None)
+
+
+def has_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bool:
+    return read_durable_model(files, round_number, model_hash) is not None
 
 
 def has_durable_record(files: FileSystem, round_number: int) -> bool:

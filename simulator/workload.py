@@ -7,7 +7,7 @@ from functools import partial
 
 import numpy as np
 
-from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from simulator.checkers.p3_exactly_once import ExactlyOnceChecker
 from simulator.fleet import Fleet
 from simulator.history import Submission
@@ -112,7 +112,7 @@ class Workload:
             )
         except UnavailableError:
             return False
-        except (ConflictError, InvalidUpdateError) as error:
+        except (ConflictError, InvalidUpdateError, PrunedError) as error:
             self._checker.check_refusal(host, submission, error, await self._find_decided_round(host))
         else:
             self._checker.check_acknowledgement(submission, update_id, await self._find_decided_round(host))

@@ -54,14 +54,21 @@ class DurabilityChecker(Checker):
                 if any(map(host.disk.files.find_inode, model_paths))
                 and any(map(host.disk.files.find_inode, record_paths))
             ]
-            if round_number > 0 and len(holders) < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
+            if self.fleet.membership.is_pruned(round_number):
+                if hosts := [
+                    host
+                    for host in self.fleet.hosts
+                    if any(map(host.disk.files.find_inode, (*model_paths, *record_paths)))
+                ]:
+                    conditions.append(f"P2: the pruned round {round_number} still has files on {hosts}")
+            elif round_number > 0 and len(holders) < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
                 conditions.append(f"P2: round {round_number} is stored only on {holders} (rule S9)")
         return conditions
 
     def _check_removal(self, host: Host, path: str) -> None:
         round_number, model_hash = store.parse_model_path(path) or (0, "")
         report = self.history.reports.get(round_number)
-        if report and report.model_hash == model_hash:
+        if report and report.model_hash == model_hash and not self.fleet.membership.is_pruned(round_number):
             self._check_copy_count(round_number, f"{host} removes {path}")
 
     def _iterate_hosts(self, round_number: int) -> Iterator[Host]:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 import safetensors.numpy
 
-from hubfleet.errors import ConflictError, HubfleetError
+from hubfleet.errors import ConflictError, HubfleetError, PrunedError
 from hubfleet.peer.views import RoundView, UpdateView
 from hubfleet.runtime.buffers import Buffer
 from simulator import store
@@ -82,6 +82,8 @@ class ExactlyOnceChecker(Checker):
     ) -> None:
         if isinstance(error, ConflictError):
             is_justified = len(self.history.submissions[submission.peer, submission.base_round]) > 1
+        elif isinstance(error, PrunedError):
+            is_justified = self.fleet.membership.is_pruned(submission.base_round + 1)
         else:
             is_in_future = submission.base_round > host.reported_round
             is_justified = (

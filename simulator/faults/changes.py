@@ -1,4 +1,4 @@
-"""Changes of the roster and the settings, also concurrent, replayed and forged ones."""
+"""Changes of the roster, the settings, the keys and the retention, also concurrent, replayed and forged ones."""
 
 from typing import Any
 
@@ -64,6 +64,35 @@ class ChangeFaults:
             settings=msgspec.structs.replace(context.fleet.settings, **{name: values[name] for name in names})
         )
 
+    def renew_keys(self, context: FaultContext) -> Steps:
+        """The change that revokes the old keys follows at once, or when the old connections have closed."""
+        targets = context.rng.choice((context.fleet.hosts, context.select_targets()))
+        renewed = [host for host in targets if host.is_responsive]
+        for host in renewed:
+            host.renew_key()
+        yield context.rng.choice((0.0, 3 * context.heartbeat * context.rng.random()))
+        yield from self._submit(renewed=[host for host in renewed if host.is_enrolled])
+
+    def prune_rounds(self, context: FaultContext) -> Steps:
+        """Like `hubfleet prune`, spare the staleness window. Only rounds that the audit has copies of are pruned."""
+        fleet, history = context.fleet, context.fleet.history
+        limit = min((host.ledger.settled.oldest_base_round for host in self._list_current_hosts()), default=0)
+        history.models[0] = fleet.initial_model
+        while (number := len(history.models)) < limit and (view := history.views.get(number)):
+            copies = (
+                store.read_durable_model(host.disk.files, number, view.model_hash) for host in fleet.hosts
+            )
+            if (model := next(filter(None, copies), None)) is None:
+                break
+            history.models[number] = model
+        counts = range(
+            fleet.membership.versions[-1].pruned_round_count + 1, min(limit, len(history.models)) + 1
+        )
+        if counts and 0 in history.views:
+            yield from self._submit(
+                pruned_round_count=context.rng.choice((counts[-1], context.rng.choice(counts)))
+            )
+
     def race_changes(self, context: FaultContext) -> Steps:
         for fields in ({"added_count": 1}, {"removed": context.sample_hosts(1)}, {"added_count": 2}):
             self._submit_now(**fields)
@@ -81,8 +110,11 @@ class ChangeFaults:
         )
         yield 0.0
 
+    def _list_current_hosts(self) -> list[Host]:
+        return [host for host in self._context.fleet.hosts if host.is_responsive and self._is_current(host)]
+
     def _select_peer(self) -> Host | None:
-        hosts = [host for host in self._context.fleet.hosts if host.is_responsive and self._is_current(host)]
+        hosts = self._list_current_hosts()
         return self._context.rng.choice(hosts) if hosts else None
 
     def _is_current(self, host: Host) -> bool:

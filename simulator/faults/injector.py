@@ -31,7 +31,8 @@ FAULT_WEIGHTS: dict[Fault, float] = {
 }
 
 
-def get_change_weights(faults: ChangeFaults) -> dict[Fault, float]:
+def get_change_weights(faults: ChangeFaults, has_maintenance: bool) -> dict[Fault, float]:
+    maintenance: dict[Fault, float] = {faults.renew_keys: 8, faults.prune_rounds: 12}
     return {
         faults.add_members: 3,
         faults.remove_members: 3,
@@ -40,7 +41,7 @@ def get_change_weights(faults: ChangeFaults) -> dict[Fault, float]:
         faults.change_settings: 3,
         faults.race_changes: 1,
         faults.replay_change: 1,
-    }
+    } | (maintenance if has_maintenance else {})
 
 
 class FaultInjector:

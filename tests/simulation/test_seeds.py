@@ -26,8 +26,8 @@ def run_simulator(*arguments, hash_seed="0"):
 
 @pytest.mark.parametrize("seed", range(40))
 def test_seed_has_no_violation(seed):
-    result = run_seed(seed)
-    assert result.violation is None, f"replay with: python -m simulator replay {seed} --log"
+    result = run_seed(seed, maintenance_probability=0.0)
+    assert result.violation is None, f"replay with: python -m simulator replay {seed} --maintenance 0 --log"
     assert result.included_update_count > 0
 
 
@@ -68,4 +68,6 @@ def test_run_command_refuses_a_malformed_range():
 )
 def test_seed_that_found_a_defect_has_no_violation(seed, change_probability):
     """A seed reaches its defect only while the simulator and the protocol draw the same random numbers."""
-    assert run_seed(seed, change_probability=change_probability).violation is None
+    assert (
+        run_seed(seed, change_probability=change_probability, maintenance_probability=0.0).violation is None
+    )

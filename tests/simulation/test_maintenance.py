@@ -1,0 +1,68 @@
+"""Pruning and key renewal as random faults, and the checks that cover them."""
+
+import asyncio
+
+import pytest
+
+from hubfleet.distribution.archive import Archive
+from hubfleet.distribution.history import History
+from hubfleet.ledger.roster import Settings
+from simulator import Violation
+from simulator.faults.changes import ChangeFaults
+from simulator.faults.context import FaultContext
+from simulator.runner import run_seed
+from tests.simulation.test_membership import commit_change, run_fleet
+
+SETTINGS = Settings(round_period=0.0, collect_timeout=15.0, max_staleness=1)
+
+
+def test_seeds_that_prune_and_renew_have_no_violation():
+    results = [
+        run_seed(seed, (5, 8), change_probability=1.0, maintenance_probability=1.0)
+        for seed in range(971000, 971010)
+    ]
+    assert [(result.seed, result.violation) for result in results if result.violation] == []
+    assert any(result.pruned_round_count for result in results)
+    assert any(result.renewed_peer_count for result in results)
+
+
+def run_prune():
+    with run_fleet(3, 3, settings=SETTINGS) as simulation:
+        simulation.wait_for_round(6, simulation.hosts)
+        context = FaultContext(simulation)
+        next(ChangeFaults(context, simulation.operator).prune_rounds(context), None)
+        simulation.run_until(lambda: simulation.membership.is_pruned(0), 60, "the prune")
+
+
+def test_prune_passes_the_audit():
+    run_prune()
+
+
+def test_pruned_round_that_stays_on_a_disk_is_a_violation(monkeypatch):
+    monkeypatch.setattr(Archive, "_remove_pruned_rounds", lambda archive: asyncio.sleep(0))
+    with pytest.raises(Violation, match=r"the pruned round \d still has files"):
+        run_prune()
+
+
+def test_retained_round_that_is_reported_as_pruned_is_a_violation(monkeypatch):
+    monkeypatch.setattr(
+        History, "is_pruned", lambda history, number: 0 < number == history._context.roster.pruned_round_count
+    )
+    with pytest.raises(Exception, match=r"P2|was pruned"):
+        run_prune()
+
+
+def test_revoked_key_is_locked_out_and_the_renewed_one_is_not():
+    with run_fleet(3, 3, is_audited=False) as simulation:
+        renewed, outdated = simulation.hosts[1:3]
+        for host in (renewed, outdated):
+            host.renew_key()
+        round_number = commit_change(simulation, simulation.hosts[0], renewed=[renewed, outdated])
+        outdated.kill()
+        outdated.keyring.key_generation = 0
+        outdated.start()
+
+        simulation.wait_for_round(round_number + 2, [renewed])
+
+        assert "superseded" in outdated.get_status().denial_reason
+        assert renewed.get_status().denial_reason is None
