@@ -1,6 +1,7 @@
 """The diagnosis of each cause of a stall, on simulated fleets with real faults."""
 
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
 
@@ -262,3 +263,40 @@ def test_overview_follows_the_roster():
         assert [(site.state, site.peer_count) for site in overview.sites] == [("healthy", 4), ("healthy", 2)]
         health = fleet.fetch_overview(removed[0]).health
         assert health.summary.startswith("stalled: locked out: this peer was removed from the roster")
+
+
+def test_ballot_that_has_just_begun_in_a_minority_is_not_read():
+    with run_fleet(5, 4, 3) as fleet:
+        simulation, minority = fleet.simulation, fleet.list_site_hosts("s2")
+        simulation.partition(minority, simulation.list_other_hosts(minority))
+        simulation.run_for(SETTLE_SECONDS)
+        tasks = []
+
+        def ask_coordinator(host):
+            follower = host.peer.parts.follower
+            if follower.pulse.sequence == 1 and follower.pulse.coordinator == host.id:
+                follower.heard_peer_count = 0  # No earlier ballot shows how many answers to expect.
+                tasks.append(host.loop.create_task(fleet.monitors[host].fetch_health()))
+
+        for host in minority:
+            host.peer.parts.follower.pulsed.subscribe(partial(ask_coordinator, host))
+        simulation.run_for(4 * SETTLE_SECONDS)
+
+        assert {task.result().summary for task in tasks if task.done()} == {
+            "stalled: hears 3 of 12 peers, needs 7; unreachable sites: s0, s1"
+        }
+
+
+def test_peers_with_full_disks_are_not_unreachable_just_after_a_commit():
+    with run_fleet(3, 3, 3) as fleet:
+        simulation, observer = fleet.simulation, fleet.hosts[0]
+        for host in fleet.list_site_hosts("s2"):
+            host.set_disk_full(True)
+        simulation.run_for(SETTLE_SECONDS)
+        tasks = []
+        observer.peer.parts.context.ledger_changed.subscribe(
+            lambda: tasks.append(observer.loop.create_task(fleet.monitors[observer].fetch_health()))
+        )
+        simulation.run_for(4 * SETTLE_SECONDS)
+
+        assert {task.result().problems[0] for task in tasks if task.done()} == {"disk error: p6, p7, p8"}

@@ -23,6 +23,7 @@ from hubfleet.transport.messenger import Reply
 
 CACHE_HEARTBEATS = 0.5
 RETRY_HEARTBEATS = 0.25
+ANSWER_HEARTBEATS = 0.5  # The time that the peers get to answer a new roll call.
 MAX_DEFERRED_NOTICE_COUNT = 4  # Per peer, the oldest first.
 
 
@@ -88,6 +89,8 @@ class CensusExchange:
 
     async def _ask_parent(self) -> tuple[Census, float]:
         follower, poller = self._parts.follower, self._parts.recovery.poller
+        if self._is_roll_call_starting():
+            raise RefusedError("the roll call has just begun")
         if follower.is_live:
             parent = follower.parent
             if parent is None and (coordinator := self._peer.driver.coordinator):
@@ -107,6 +110,20 @@ class CensusExchange:
         timeout = self._context.settings.request_timeout
         return (await parent.call(GetCensus(), tuple[Census, float], timeout))[0]
 
+    def _is_roll_call_starting(self) -> bool:
+        """Return whether answers are about to arrive.
+
+        The latest record is no substitute for them: it has no notices, and omits the peers with a disk error.
+        """
+        follower = self._parts.follower
+        if follower.is_live and (pulse := follower.pulse):
+            if pulse.plan_id or pulse.candidate or (pulse.sequence > 1 and not pulse.has_quorum):
+                return False
+            age: float | None = get_time() - follower.heard_time
+        else:
+            age = self._round_log.get_commit_age()
+        return age is not None and age < ANSWER_HEARTBEATS * self._context.heartbeat_interval
+
     def _is_census_recent(self) -> bool:
         return get_time() - self._census_time < self._context.settings.failure_timeout
 
@@ -122,7 +139,7 @@ class CensusExchange:
         if self._has_just_committed():
             unheard = context.ledger.record.present & ~roll_call.ever_heard
             heard, healthy = heard | unheard, healthy | unheard
-        elif heard.bit_count() < follower.heard_peer_count:
+        elif heard.bit_count() < max(1, follower.heard_peer_count):
             raise RefusedError("the roll call is in progress")
         oldest_time = now - 1.5 * context.heartbeat_interval
         notices = tuple(notice for notice, time in coordinator.notice_times.items() if time > oldest_time)
@@ -142,6 +159,8 @@ class CensusExchange:
     def _read_poll(self) -> Census:
         poller, now = self._parts.recovery.poller, get_time()
         heard, fenced = poller.heard.get_bitmap(now), poller.fenced.get_bitmap(now)
+        if not heard:
+            raise RefusedError("the poll has just begun")
         return Census(
             self._context.ledger.round + 1,
             encode_bitmap(heard),
