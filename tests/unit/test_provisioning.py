@@ -201,7 +201,8 @@ def test_batch_bits_scales_the_upload_time(batch_bits, upload_seconds, slow_site
 
 def test_init_command_applies_options_and_reports_slow_sites(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(os, "sync", lambda: None)  # It would wait for the other tests' writes.
+    synced_directories = []  # A real sync would wait for the other tests' writes.
+    monkeypatch.setattr("hubfleet.cli.init.sync_file_system", synced_directories.append)
     (tmp_path / "initial.safetensors").write_bytes(MODEL)
     (tmp_path / "peers.csv").write_text(
         "name,site,address,uplink_mbit,downlink_mbit\na,slow,h:1,0.1,0.1\nb,fast,h:2,100,100\nc,fast,h:3,,\n"
@@ -219,6 +220,7 @@ def test_init_command_applies_options_and_reports_slow_sites(tmp_path, monkeypat
     assert "site slow is too slow to catch up" in result.output
     assert "--collect-timeout 30 exceeds --round-period 0.5" in result.output
     assert "site fast" not in result.output
+    assert list(map(str, synced_directories)) == ["fleet"]
     assert PeerDirectory(tmp_path / "fleet/peers/c").read_genesis().roster.settings == Settings(
         0.5, 30, 1, 5, 0.2
     )

@@ -1,7 +1,6 @@
 """The init command: provision a fleet from an inventory."""
 
 import ipaddress
-import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
@@ -10,6 +9,7 @@ import typer
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import DEFAULT_LINK_MBIT, Roster, Settings
+from hubfleet.provisioning.files import sync_file_system
 from hubfleet.provisioning.fleet import build_roster, create_fleet
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.link_bound import (
@@ -59,7 +59,10 @@ def init_fleet(
     except OSError as error:
         raise ConfigurationError(f"cannot read the model {model}: {error.strerror}") from error
     create_fleet(rows, model_data, settings, output_directory)
-    os.sync()  # The CA key cannot be regenerated. One sync costs less than an fsync for each file.
+    try:
+        sync_file_system(output_directory)  # The CA key cannot be regenerated.
+    except OSError as error:
+        raise ConfigurationError(f"cannot sync the fleet in {output_directory}: {error.strerror}") from error
     typer.echo(f"Created a fleet in {output_directory} (peers: {len(rows)}, sites: {len(roster.by_site)}).")
     typer.echo(
         f"Link bound: {compute_link_bound(roster, len(model_data)):.2f} s per round "

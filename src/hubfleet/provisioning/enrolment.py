@@ -15,7 +15,7 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.credentials import choose_key_generation
-from hubfleet.provisioning.files import link_or_copy
+from hubfleet.provisioning.files import link_or_copy, sync_file_system
 from hubfleet.provisioning.fleet import build_configs
 from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
 from hubfleet.provisioning.validation import InventoryRow
@@ -86,7 +86,7 @@ class Enrolment:
                 self._admin.issue_peer_directory(directory.path, config, self.key_generation)
                 directory.genesis_path.unlink()
                 link_or_copy(first.genesis_path, directory.genesis_path)
-            os.sync()
+            sync_file_system(self.pending_directory)
             rollback.pop_all()
 
     def discard_directories(self) -> None:

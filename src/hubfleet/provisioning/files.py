@@ -1,5 +1,6 @@
 """Creates the files of a peer directory, with their final mode from the start."""
 
+import ctypes
 import errno
 import os
 import shutil
@@ -11,6 +12,19 @@ SECRET_MODE, PUBLIC_MODE, IMMUTABLE_MODE = 0o600, 0o644, 0o444
 def write_file(path: Path, data: bytes, mode: int) -> None:
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
         file.write(data)
+
+
+def sync_file_system(directory: Path) -> None:
+    """Make everything under directory durable, at less cost than an fsync for each file. Raises OSError.
+
+    Unlike os.sync, it reports errors, and does not wait for the machine's other file systems.
+    """
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor) != 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directory))
+    finally:
+        os.close(descriptor)
 
 
 def link_or_copy(source: Path, destination: Path) -> None:
