@@ -53,6 +53,25 @@ def test_group_pauses_resumes_kills_and_restarts_by_name(tmp_path):
     assert [group.get_exit_code(name) for name in "ab"] == [-signal.SIGTERM] * 2
 
 
+def test_no_peer_of_start_all_begins_before_the_last_one_is_forked(tmp_path):
+    def count_siblings(path, trainer_spec):
+        print(len(psutil.Process().parent().children()), flush=True)
+        signal.pause()
+
+    def list_counts():
+        return [int(line) for path in tmp_path.glob("*.log") for line in path.read_text().split()]
+
+    directories, other_child_count = (
+        dict.fromkeys(map(str, range(30)), tmp_path),
+        len(psutil.Process().children()),
+    )
+    with ProcessGroup(directories, log_directory=tmp_path, target=count_siblings) as group:
+        group.start_all()
+        wait_until(lambda: len(list_counts()) == len(directories))
+
+    assert set(list_counts()) == {other_child_count + len(directories)}
+
+
 def test_peer_outlives_the_thread_that_started_it(tmp_path):
     def wait_for_file(path, trainer_spec):
         (path / "started").touch()

@@ -6,12 +6,13 @@ kills every peer when the calling process ends, even by SIGKILL.
 
 import gc
 import os
+import select
 import signal
 import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn, Self, TypeAlias
@@ -66,17 +67,30 @@ class ProcessGroup:
 
     def start(self, *names: str) -> None:
         """Fork the named peers, which must not be running. Does not wait until they listen."""
+        self._fork_peers(names, None)
+
+    def start_all(self) -> None:
+        """Fork every peer that is not running, and let them begin together.
+
+        Otherwise the first ones take the cores from this process, and commit a round before the last ones exist.
+        """
+        names = [name for name in self.peer_directories if not self.is_running(name)]
+        barrier = os.eventfd(0)
+        try:
+            self._fork_peers(names, barrier)
+        finally:
+            os.eventfd_write(barrier, 1)
+            os.close(barrier)
+
+    def _fork_peers(self, names: Iterable[str], barrier: int | None) -> None:
+        """Each child waits until the descriptor barrier is readable."""
         for name in names:
             if self.is_running(name):
                 raise ValueError(f"peer {name} is already running")
             if threading.current_thread() is threading.main_thread():
-                self._fork_peer(name)
+                self._fork_peer(name, barrier)
             else:
-                self._fork_thread.submit(self._fork_peer, name).result()
-
-    def start_all(self) -> None:
-        """Fork every peer that is not running."""
-        self.start(*(name for name in self.peer_directories if not self.is_running(name)))
+                self._fork_thread.submit(self._fork_peer, name, barrier).result()
 
     def kill(self, *names: str) -> None:
         """Send SIGKILL to the named peers and wait until they have exited."""
@@ -158,14 +172,14 @@ class ProcessGroup:
             while self.is_running(name) and time.monotonic() < deadline:
                 time.sleep(0.002)
 
-    def _fork_peer(self, name: str) -> None:
+    def _fork_peer(self, name: str, barrier: int | None) -> None:
         parent_pid = os.getpid()
         # Otherwise a signal could make the parent lose the pid, or run the parent's handler in the child.
         signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
         try:
             pid = os.fork()
             if pid == 0:
-                self._run_child(name, parent_pid)
+                self._run_child(name, parent_pid, barrier)
             # In a process group of its own, a peer does not receive the terminal's Ctrl-C.
             os.setpgid(pid, pid)
             with self._lock:
@@ -173,12 +187,16 @@ class ProcessGroup:
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
 
-    def _run_child(self, name: str, parent_pid: int) -> NoReturn:
+    def _run_child(self, name: str, parent_pid: int, barrier: int | None) -> NoReturn:
         exit_code = 1
         try:
             # The garbage collector would otherwise write to every inherited object, and so copy its page.
             gc.freeze()
             request_kill_on_parent_exit(parent_pid)
+            if barrier is not None:
+                poller = select.poll()
+                poller.register(barrier, select.POLLIN)
+                poller.poll()
             _redirect_output(self.get_log_path(name))
             signal.set_wakeup_fd(-1)
             for signal_number in STOP_SIGNALS:
