@@ -300,3 +300,15 @@ def test_peers_with_full_disks_are_not_unreachable_just_after_a_commit():
         simulation.run_for(4 * SETTLE_SECONDS)
 
         assert {task.result().problems[0] for task in tasks if task.done()} == {"disk error: p6, p7, p8"}
+
+
+def test_peers_that_answer_but_do_not_promise_are_not_healthy():
+    with run_fleet(3, 2, 2) as fleet:
+        for host in fleet.hosts:
+            host.peer.parts.voter._has_promised = lambda pulse: False
+        fleet.simulation.run_for(SETTLE_SECONDS)
+
+        summaries = fleet.sample_summaries(fleet.hosts)
+
+        assert any("no quorum has promised" in summary for summary in summaries)
+        assert not any(summary.startswith("healthy") for summary in summaries)

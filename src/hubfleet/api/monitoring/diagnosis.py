@@ -103,6 +103,8 @@ def diagnose_fleet(observation: Observation) -> Health:
     problems = _list_own_problems(status)
     if phase not in ("locked_out", "joining"):
         problems += _list_fleet_problems(observation)
+    if phase == "roll_call" and status.state == "isolated":
+        problems.append("no quorum has promised, so the disks may be slow")
     max_gap = max(MAX_COMMIT_GAP_SECONDS, roster.settings.round_period + roster.settings.collect_timeout)
     is_overdue = observation.idle_seconds > max_gap
     if is_overdue:
