@@ -16,6 +16,7 @@ from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import Pacer
 
 WORKER_COUNT = 3
+INITIAL_WINDOW_BYTES = 2**20  # For each piece, however small, a hub opens the file of every batch.
 
 
 class Reduce(Message, frozen=True):
@@ -48,7 +49,7 @@ class Reduction:
         delta = np.empty(geometry.vector_size, np.uint8).data
 
         async def gather_slice(hub: int, hub_blocks: range) -> None:
-            pacer = Pacer()  # One per hub, since any of them may have a slow link.
+            pacer = Pacer(INITIAL_WINDOW_BYTES)  # One per hub, since any of them may have a slow link.
             missing = list(hub_blocks)
 
             async def gather_pieces() -> None:

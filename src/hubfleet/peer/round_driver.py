@@ -29,6 +29,7 @@ class RoundDriver:
         self._context = context = parts.context
         self._coordinator: Coordinator | None = None
         self._resigned_time = -math.inf
+        self._verification_lock = asyncio.Lock()
         self._led_attempt = (
             0  # The election at the latest pulse. All who miss the next pulse start the same new one.
         )
@@ -142,10 +143,12 @@ class RoundDriver:
     async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
         self._require_coordinator()
         context, manifest = self._context, request.manifest
-        # The coordinator's event loop is also a hub's, and 4,000 signatures take 0.7 s.
-        await context.disk.run(
-            lambda: verify_signatures(context.keyring, manifest.updates, manifest.signatures)
-        )
+        # 4,000 signatures take a second, and the event loop is also a hub's. Concurrent verifications
+        # would contend for the GIL, and occupy the threads that write the slices.
+        async with self._verification_lock:
+            await context.disk.run(
+                lambda: verify_signatures(context.keyring, manifest.updates, manifest.signatures)
+            )
         return self._require_coordinator().on_submit(request), b""
 
     async def _serve_change(self, sender: int, request: ProposeChange, payload: Buffer) -> Reply:

@@ -8,6 +8,8 @@ from typing import Any
 from hubfleet.errors import ConfigurationError
 from hubfleet.transport.keyring import Identity
 
+HAS_POST_QUANTUM_GROUPS = ssl.OPENSSL_VERSION_INFO >= (3, 5)
+"""From this version on, naming a key exchange group would turn the post-quantum default off."""
 _COMMON_NAME_PATTERN = re.compile(r"peer-(0|[1-9][0-9]{0,4})")
 
 
@@ -41,6 +43,9 @@ def create_context(ca_path: Path, certificate_path: Path, key_path: Path, is_ser
     context.verify_mode = ssl.CERT_REQUIRED
     if is_server:
         context.num_tickets = 0
+    elif not HAS_POST_QUANTUM_GROUPS:
+        # A host's OpenSSL configuration may prefer P-384, which triples the CPU time of a handshake.
+        context.set_ecdh_curve("prime256v1")
     try:
         context.load_verify_locations(ca_path)
     except OSError as error:
