@@ -20,7 +20,7 @@ from hubfleet.transport.channel import RefusedError
 
 logger = logging.getLogger(__name__)
 
-STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without a new vote, or without a finished sum, before resigning.
+STALL_TIMEOUT_FACTOR = 10  # Failure timeouts for the promises, a new vote or the sum, before resigning.
 CHANGE_DELAY_HEARTBEATS = 1.0  # A round with a roster change closes this long after the change arrived.
 
 
@@ -165,8 +165,10 @@ class Coordinator:
             self._quorum_time = now
         elif self._is_outbid and now - self._quorum_time > context.heartbeat_interval / 4:
             return Outcome.OUTBID
+        # A quorum that answers without promising waits for its disks, and a new ballot would add writes.
+        is_answering = self._ledger.roster.is_quorum(self._roll_call.get_healthy(now))
         if (
-            now - self._quorum_time > follower.timeout
+            now - self._quorum_time > (self._get_stall_timeout() if is_answering else follower.timeout)
             or not self._parts.recovery.is_voter
             or self._is_stalled()
             or (self._proposal is None and self._staged is None and self._hub_plan.is_too_slow())

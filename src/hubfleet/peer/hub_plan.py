@@ -10,6 +10,7 @@ from hubfleet.overlay.election import select_hubs
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, compute_shares
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.tasks import get_time
+from hubfleet.transport.exit_probe import is_refusing_connections
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +30,15 @@ class HubPlan:
         self.shares = (
             previous.shares if previous and previous.plan_id else compute_shares(self.hubs, context.roster)
         )
+        if previous:
+            for hub in self.hubs:
+                if hub != context.peer_id:
+                    context.tasks.spawn(self._probe_hub(hub))
+
+    async def _probe_hub(self, hub: int) -> None:
+        """What ended the coordinator may have ended hub too. If hub answers the roll call, it stays anyway."""
+        if await is_refusing_connections(self._context.messenger, hub):
+            self._lost_hubs |= 1 << hub
 
     def on_report(self, report: Report) -> None:
         self._slow_peers |= make_bitmap(report.slow_peers)
