@@ -36,7 +36,7 @@ def run_fleet(
     training_time: Annotated[float, typer.Option(min=0)] = DEFAULTS.training_time,
     fault: Annotated[list[str] | None, typer.Option(help="F1, F2 or F3. May be repeated.")] = None,
     daily_outages: Annotated[bool, typer.Option(help="Random power losses and link drops.")] = False,
-    dense_outages: Annotated[bool, typer.Option(help="Constant outages of the slowest sites.")] = False,
+    dense_outages: Annotated[bool, typer.Option(help="Interrupt the slowest sites' downloads.")] = False,
     message_types: Annotated[bool, typer.Option(help="Count the messages of each type.")] = False,
     time_limit: Annotated[
         float | None, typer.Option(min=1, help="Seconds of wall time. Stops without the audit.")

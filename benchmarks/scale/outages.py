@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 from benchmarks.scale.results import Outage
 from simulator import Host
+from simulator.bandwidth import BYTES_PER_MBIT
 from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS
 from simulator.faults.context import Steps
 from simulator.large_fleet import LargeSimulation
@@ -13,7 +14,10 @@ SECONDS_PER_DAY = 86_400
 DAILY_OUTAGES = {"site power": (0.1, 600.0), "link drop": (0.5, 60.0), "box power": (1.0, 90.0)}
 """The outages per site and day, and their median duration in seconds. Assumed, not measured in a fleet."""
 DURATION_SIGMA = 1.0
-DENSE_MEDIAN_SECONDS = 150.0
+DENSE_OUTAGE_SECONDS = ((1.0, 15.0), (10.0, 60.0), (90.0, 200.0))
+"""Around the timeouts, past a commit, and past the following one."""
+DENSE_POWER_SHARE = 0.25
+MAX_DENSE_DELAY_SECONDS = 8.0
 MINORITY_SHARE = 0.45
 REBOOT_SHARE = 0.3
 POLL_SECONDS = 0.5
@@ -37,15 +41,12 @@ class Outages:
             self._run_steps(self._repeat_outage(kind))
 
     def start_dense_outages(self) -> None:
-        """Each site with the slowest downlink has one outage after another, with time to catch up in between."""
-        config = self._simulation.config
-        rates = {
-            name: config.sites[config.site_indexes[hosts[0].id]].downlink_mbit or math.inf
-            for name, hosts in self._sites.items()
-        }
-        for name, rate in rates.items():
-            if rate == min(rates.values()):
-                self._run_steps(self._repeat_site_outage(self._sites[name]))
+        """Interrupt the downloads of every site with the slowest downlink, and let it catch up in between."""
+        sites = self._simulation.config.sites
+        min_rate = min(site.downlink_mbit or math.inf for site in sites)
+        for index, (site, hosts) in enumerate(zip(sites, self._sites.values(), strict=True)):
+            if site.downlink_mbit == min_rate:
+                self._run_steps(self._interrupt_downloads(index, hosts, min_rate))
 
     def start_faults(self, names: Sequence[str], round_count: int) -> None:
         """Spread the named faults evenly over round_count rounds, one after the other."""
@@ -72,18 +73,27 @@ class Outages:
         while True:
             yield rng.expovariate(daily_count * len(sites) / SECONDS_PER_DAY)
             hosts = [rng.choice(self._simulation.hosts)] if kind == "box power" else rng.choice(sites)
-            self._run_steps(self._cause_outage(kind, hosts, median_duration))
+            duration = iter([rng.lognormvariate(math.log(median_duration), DURATION_SIGMA)])
+            self._run_steps(
+                (self._cut_off if kind == "link drop" else self._cut_power)(kind, hosts, duration)
+            )
 
-    def _repeat_site_outage(self, site: list[Host]) -> Steps:
+    def _interrupt_downloads(self, site_index: int, hosts: list[Host], rate_mbit: float) -> Steps:
+        rng, received = self._rng, self._simulation.network.site_ports[site_index].received
         while True:
-            yield CATCH_UP_TIMEOUT_SECONDS * self._rng.uniform(1.5, 3)
-            kind = self._rng.choice(list(DAILY_OUTAGES))
-            hosts = [self._rng.choice(site)] if kind == "box power" else site
-            yield from self._cause_outage(kind, hosts, DENSE_MEDIAN_SECONDS)
-
-    def _cause_outage(self, kind: str, hosts: list[Host], median_seconds: float) -> Steps:
-        duration = iter([self._rng.lognormvariate(math.log(median_seconds), DURATION_SIGMA)])
-        return (self._cut_off if kind == "link drop" else self._cut_power)(kind, hosts, duration)
+            byte_count = received.byte_count
+            yield POLL_SECONDS
+            if received.byte_count - byte_count < POLL_SECONDS * rate_mbit * BYTES_PER_MBIT / 2:
+                continue
+            yield rng.uniform(0, MAX_DENSE_DELAY_SECONDS)
+            duration = iter([rng.uniform(*rng.choice(DENSE_OUTAGE_SECONDS))])
+            if rng.random() < DENSE_POWER_SHARE:
+                yield from self._cut_power("site power", hosts, duration)
+            else:
+                yield from self._cut_off("link drop", hosts, duration)
+            yield (
+                CATCH_UP_TIMEOUT_SECONDS + POLL_SECONDS
+            )  # A late catch-up must reach the checker's deadline.
 
     def _stop_hub(self) -> Steps:
         """A hub, in half of the cases the coordinator, loses power while it receives slices."""

@@ -49,7 +49,10 @@ def summarize_results(results: Sequence[RunResult]) -> dict[str, Any]:
         "acknowledged_update_count": acknowledged_count,
         "included_share": round(sum(item.included_count for item in results) / max(1, acknowledged_count), 5),
         "on_time_share": round(sum(item.on_time_count for item in results) / max(1, acknowledged_count), 5),
-        "catch_up_seconds": {kind: _describe(values) for kind, values in sorted(catch_up_seconds.items())},
+        "catch_up_seconds": {
+            kind: {"count": len(values), **_describe(values)}
+            for kind, values in sorted(catch_up_seconds.items())
+        },
         "election_count": len(elections),
         "repeated_election_count": sum(item.attempt > 0 for item in elections),
         "election_cycles_of_median_peer": _describe(item.median_cycle_count for item in elections),
