@@ -8,6 +8,8 @@ import asyncio
 import math
 from collections.abc import Callable
 
+import msgspec
+
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Pulse, Report, Votes, merge_reports
 from hubfleet.consensus.paxos import Vote, VoteTally
 from hubfleet.context import PeerContext
@@ -25,6 +27,7 @@ LAZY_PULSE_HEARTBEATS = 0.3
 MAX_KNOWN_BALLOT_COUNT = 256
 TIMEOUT_GROWTH = 1.25
 MAX_TIMEOUT_FACTOR = 4.0
+SUSPECTED_TIMEOUT_SHARE = 0.45  # About 1.5 heartbeats, so a live coordinator's next pulse is still in time.
 
 
 class Follower:
@@ -40,6 +43,8 @@ class Follower:
         self.heard_peer_count = 0
         """The size of the latest finished roll call, or of the one in progress if that is larger."""
         self.pulsed = Signal()
+        self.suspected = Signal()
+        """Notified when expiry_time moves earlier."""
         self.deliver_report: Callable[[Report], None] = lambda report: None
         """Receives the reports while this peer is the coordinator."""
         self._context = context
@@ -51,6 +56,7 @@ class Follower:
         self._roll_call_end_time = -math.inf
         self._sequences: dict[object, int] = {}
         self._early_pulse: tuple[Channel, Pulse] | None = None
+        self._suspected_pulse: Pulse | None = None
         self._votes = VoteTally()
         self._routes: dict[int, int] = {}
         self._pulses = LazyBroadcast(context, links, LAZY_PULSE_HEARTBEATS)
@@ -73,12 +79,22 @@ class Follower:
         return self._context.settings.failure_timeout * factor
 
     @property
+    def expiry_time(self) -> float:
+        """When the coordinator is presumed dead, unless it pulses again."""
+        pulse, suspected = self.pulse, self._suspected_pulse
+        # One later pulse may have been in flight when the coordinator ended.
+        if (
+            pulse
+            and suspected
+            and pulse.ballot == suspected.ballot
+            and pulse.sequence <= suspected.sequence + 1
+        ):
+            return self.heard_time + SUSPECTED_TIMEOUT_SHARE * self.timeout
+        return self.heard_time + self.timeout
+
+    @property
     def is_live(self) -> bool:
-        return (
-            self.pulse is not None
-            and not self.pulse.is_resigning
-            and get_time() - self.heard_time < self.timeout
-        )
+        return self.pulse is not None and not self.pulse.is_resigning and get_time() < self.expiry_time
 
     @property
     def parent(self) -> Channel | None:
@@ -96,6 +112,15 @@ class Follower:
     def send_pulse(self, pulse: Pulse) -> None:
         """Flood a pulse of this peer's own ballot, unless it follows a stronger coordinator."""
         self._consider(None, pulse)
+
+    def suspect_coordinator(self, pulse: Pulse) -> None:
+        """Shorten the fleet's timeout after pulse. Only once per ballot, so that a flapping peer cannot repeat it."""
+        followed, known = self.pulse, self._suspected_pulse
+        is_followed = followed and followed.ballot == pulse.ballot and self.parent is not None
+        if is_followed and not (known and known.ballot == pulse.ballot):
+            self._suspected_pulse = msgspec.structs.replace(pulse, is_suspected=True)
+            self._links.broadcast(self._suspected_pulse)
+            self.suspected.notify()
 
     def send_report(self, report: Report, is_urgent: bool) -> None:
         pulse = self.pulse
@@ -125,7 +150,9 @@ class Follower:
     def _on_pulse(self, channel: Channel, pulse: Pulse) -> None:
         if channel not in self._links.channels:
             return
-        if pulse.round == self._round:
+        if pulse.is_suspected:
+            self.suspect_coordinator(pulse)
+        elif pulse.round == self._round:
             self._consider(channel, pulse)
             if self.pulse and self.pulse.ballot == pulse.ballot:
                 self._lazy_links.add(channel)

@@ -57,6 +57,8 @@ class Pulse(Message, frozen=True):
     is_resigning: bool = False
     staged: Digest | None = None
     """A record that changes the membership. Peers store its model, but do not vote yet (rule S1)."""
+    is_suspected: bool = False
+    """Set by a peer whose connections the coordinator refuses. Release 0.2.0 sees a repeated pulse."""
 
     def __post_init__(self) -> None:
         if not self.hubs or len(self.hubs) != len(self.shares):
