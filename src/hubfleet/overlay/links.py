@@ -4,13 +4,13 @@ Links are drawn from the roster, never from neighbours, so that the sides of a h
 """
 
 import asyncio
-import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.gateways import GATEWAY_COUNT, select_gateways
+from hubfleet.overlay.search import PeerSearch
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Kind, Message, encode_header
 
@@ -24,7 +24,6 @@ REDRAW_HEARTBEATS = 60
 RANDOM_DRAW_ATTEMPTS = 16
 SEARCH_HEARTBEATS = 8
 SEARCH_WIDTH = 3
-NEWEST_COUNT = 8
 
 
 class Link(Message, frozen=True):
@@ -45,6 +44,7 @@ class Links:
         self._context = context
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
+        self._search = PeerSearch(context)
         self._changed = Signal()
         self._start_time = math.inf
         self._isolated_round: int | None = None
@@ -78,7 +78,7 @@ class Links:
 
     async def run(self) -> None:
         context = self._context
-        redraw_time = search_time = self._start_time = get_time()
+        redraw_time = search_time = sweep_time = self._start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
         while not context.is_removed and not context.is_halted():
             self._check_isolation()
@@ -93,34 +93,31 @@ class Links:
             if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
                 redraw_time = get_time()
                 self._start_dial(is_in_site=context.rng.random() < 0.25 or not targets[False][0])
+            if get_time() - sweep_time >= context.heartbeat_interval:
+                sweep_time = get_time()
+                self._sweep_roster()
             if (
                 context.roster.version
                 and get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval
             ):
                 search_time = get_time()
-                self._dial_absent_peers()
+                self._dial_in_turn(self._search.list_absent_peers(), SEARCH_WIDTH)
             await self._changed.wait(context.heartbeat_interval / 2)
 
-    def _dial_absent_peers(self) -> None:
-        """A peer that missed roster changes may know no live address, so it must be found (promise P4).
-
-        Each peer of the last roll call looks for the absent peers that follow it in the roster. The newest
-        members look for any, since a cut-off peer cannot dial a member that it does not know.
-        """
-        context, present = self._context, self._context.ledger.record.present
-        if not has_bit(present, context.peer_id):
-            return
-        peer_ids = list(context.roster.by_id)
-        index = peer_ids.index(context.peer_id)
-        following = peer_ids[index + 1 :] + peer_ids[:index]
-        excluded = {*self._dialling, *self.get_peer_ids()}
-        absent = itertools.takewhile(lambda peer_id: not has_bit(present, peer_id), following)
-        candidates = [peer_id for peer_id in absent if peer_id not in excluded]
-        if context.peer_id >= max(context.roster.id_count - NEWEST_COUNT, context.roster.epochs[0].id_count):
-            candidates = [item for item in following if not has_bit(present, item) and item not in excluded]
-        for peer_id in context.rng.sample(candidates, min(SEARCH_WIDTH, len(candidates))):
+    def _dial_in_turn(self, peer_ids: Iterable[int], count: int) -> None:
+        """Dial the count of peer_ids that were dialled longest ago."""
+        excluded = {self._context.peer_id, *self._dialling, *self.get_peer_ids()}
+        candidates = [peer_id for peer_id in peer_ids if peer_id not in excluded]
+        self._context.rng.shuffle(candidates)
+        for peer_id in sorted(candidates, key=lambda item: self._retry_times.get(item, -math.inf))[:count]:
             self._request_time = get_time()
             self._spawn_dial(peer_id, is_counted=False)
+
+    def _sweep_roster(self) -> None:
+        """Random dials would need minutes to hit the only member that this peer can reach."""
+        context, width = self._context, self._search.get_sweep_width()
+        if width and self._is_isolated() and all(map(context.is_in_site, self.get_peer_ids())):
+            self._dial_in_turn(context.roster.by_id, width)
 
     def _is_isolated(self) -> bool:
         is_starting = get_time() - self._start_time < self._context.settings.failure_timeout

@@ -1,0 +1,65 @@
+"""Which peers to dial besides the random links, so that a cut-off peer is found in time (promise P4)."""
+
+import itertools
+import math
+
+from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
+
+NEWEST_COUNT = 8
+MAX_SEARCH_SIZE = 128
+"""Bounds the members that search, and the roster that is swept: all pairs would be too many dials."""
+SWEEP_HEARTBEATS = 16
+
+
+class PeerSearch:
+    def __init__(self, context: PeerContext) -> None:
+        self._context = context
+        self._roster_version = 0
+        self._entry_round: int | None = None
+        """The round that added or last changed this peer's entry, if the entry is among the recent ones."""
+        self._informed = 0
+        """Bitmap of the peers that were in a roll call after _entry_round."""
+
+    def get_sweep_width(self) -> int:
+        """Return how many peers to dial per heartbeat while no other site answers."""
+        member_count = len(self._context.roster.members)
+        return math.ceil(member_count / SWEEP_HEARTBEATS) if member_count <= MAX_SEARCH_SIZE else 0
+
+    def list_absent_peers(self) -> list[int]:
+        """Return the peers that this one looks for, since they may know no address that they can reach.
+
+        Each peer of the last roll call looks for the absent peers that follow it in the roster. A peer cannot
+        dial a member that it does not know. So the newest members look for every absent peer, and other
+        added or moved ones for those that they have not seen since.
+        """
+        context, roster, present = self._context, self._context.roster, self._context.ledger.record.present
+        if not has_bit(present, context.peer_id) or not context.is_enrolled:
+            return []
+        peer_ids = list(roster.by_id)
+        index = peer_ids.index(context.peer_id)
+        following = peer_ids[index + 1 :] + peer_ids[:index]
+        if context.peer_id >= max(roster.id_count - NEWEST_COUNT, roster.epochs[0].id_count):
+            return [peer_id for peer_id in following if not has_bit(present, peer_id)]
+        absent = list(itertools.takewhile(lambda peer_id: not has_bit(present, peer_id), following))
+        self._update_entry_round()
+        if self._entry_round is not None:
+            self._informed |= present if context.ledger.round > self._entry_round else 0
+            seen = self._informed | present
+            absent += [peer_id for peer_id in following[len(absent) :] if not has_bit(seen, peer_id)]
+        return absent
+
+    def _update_entry_round(self) -> None:
+        context = self._context
+        if self._roster_version == context.roster.version:
+            return
+        entries = (
+            (member.id, change.round)
+            for change in reversed(context.ledger.changes)
+            for member in change.signed.decode().members
+        )
+        recent = itertools.islice(entries, MAX_SEARCH_SIZE)
+        entry_round = next((number for peer_id, number in recent if peer_id == context.peer_id), None)
+        if entry_round != self._entry_round:
+            self._entry_round, self._informed = entry_round, 0
+        self._roster_version = context.roster.version
