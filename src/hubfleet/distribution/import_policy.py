@@ -18,6 +18,7 @@ from hubfleet.ledger.roster import Member, Roster
 from hubfleet.overlay.gateways import select_gateways
 
 IMPORT_FAN_OUT = 3
+MAX_IMPORT_FAN_OUT = 12  # Where few sites are fast.
 STARVATION_STEP_COUNT = 4
 CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may come up last.
 MAX_HEARTBEAT_SECONDS = 2.0
@@ -69,7 +70,10 @@ def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int 
         return None
     if index < IMPORT_FAN_OUT:
         return origin.id
-    return find_importer(sites[order[index // IMPORT_FAN_OUT - 1]], record.round, record.present)
+    parent_index, fast_count = index // IMPORT_FAN_OUT - 1, sum(not is_slow(peer_id) for peer_id in order)
+    if fast_count <= parent_index and len(order) <= MAX_IMPORT_FAN_OUT * fast_count:
+        parent_index = index % fast_count  # A slow parent would be asked only after a stall.
+    return find_importer(sites[order[parent_index]], record.round, record.present)
 
 
 class ImportPolicy:

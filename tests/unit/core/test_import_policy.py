@@ -110,3 +110,13 @@ def test_outage_during_a_download_does_not_count_as_a_stall():
     policy.split_sources(sources, 0b1110, (), 0.0)
     policy.split_sources({}, 0b1110, (), 10.0)
     assert list(policy.split_sources(sources, 0b1110, (), 100.0)[1]) == [REMOTE]
+
+
+def test_importers_of_many_slow_sites_share_the_fast_ones():
+    roster = create_roster(*[20] * 3, *[1] * 20, site_mbit=dict.fromkeys(range(3, 23), 1.0))
+    record = build_next_record(create_ledger(roster), hubs=[0], present=roster.bitmap)
+
+    upstreams = [roster.by_id[find_upstream(roster, member, record)] for member in roster.members[60:]]
+
+    assert {member.site for member in upstreams} == {"s0", "s1", "s2"}
+    assert all(get_site_rank(roster, item, 1, roster.bitmap) == 0 for item in upstreams if item.site != "s0")
