@@ -10,7 +10,7 @@ from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.ledger.record import EncodedRecord, RoundNumber
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import BusyError, Message
-from hubfleet.transport.pacer import Pacer
+from hubfleet.transport.pacer import TARGET_DELAY, Pacer
 
 MAX_REQUESTS_PER_SOURCE = 2
 BUSY_RETRY_DELAY = 0.05
@@ -124,6 +124,10 @@ class Download:
                 self._changed.notify()
                 await fetch
                 self._request_counts[source] -= MAX_REQUESTS_PER_SOURCE
+            elif fetch.result() is None and get_time() - start_time < TARGET_DELAY + (
+                MAX_REQUESTS_PER_SOURCE * request.size / self.policy.get_rate(source)
+            ):
+                self._slow_sources.discard(source)
             self._request_counts[source] -= 1
             self._changed.notify()
 
