@@ -13,7 +13,8 @@ from hubfleet.peer.parts import Parts
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
-from hubfleet.transport.channel import RefusedError
+from hubfleet.transport.channel import Channel, RefusedError
+from hubfleet.transport.exit_probe import is_refusing_connections
 from hubfleet.transport.messenger import Reply
 
 logger = logging.getLogger(__name__)
@@ -33,7 +34,10 @@ class RoundDriver:
         self._led_attempt = (
             0  # The election at the latest pulse. All who miss the next pulse start the same new one.
         )
-        self._changed = Signal(context.ledger_changed, parts.follower.pulsed, parts.elevator.changed)
+        self._changed = Signal(
+            context.ledger_changed, parts.follower.pulsed, parts.follower.suspected, parts.elevator.changed
+        )
+        parts.links.down_callbacks.append(self._on_link_down)
         parts.follower.deliver_report = self._on_report
         parts.follower.pulsed.subscribe(self._on_pulse)
         context.ledger_changed.subscribe(self._on_ledger_changed)
@@ -67,7 +71,7 @@ class RoundDriver:
             now = get_time()
             if follower.is_live:
                 attempt, was_led = self._led_attempt, True
-                await self._changed.wait(follower.heard_time + follower.timeout - now)
+                await self._changed.wait(follower.expiry_time - now)
                 continue
             if was_led or now - vacant_time > context.settings.request_timeout:
                 if elevator.current.attempt == attempt:
@@ -130,6 +134,16 @@ class RoundDriver:
             self._parts.elevator.elect_next(pulse.hubs)
         if self._coordinator:
             self._coordinator.wake()
+
+    def _on_link_down(self, channel: Channel) -> None:
+        follower = self._parts.follower
+
+        async def probe_coordinator(pulse: Pulse) -> None:
+            if await is_refusing_connections(self._context.messenger, pulse.coordinator):
+                follower.suspect_coordinator(pulse)
+
+        if follower.pulse and follower.pulse.coordinator == channel.peer_id and not channel.is_open:
+            self._context.tasks.spawn(probe_coordinator(follower.pulse))
 
     def _on_ledger_changed(self) -> None:
         self._parts.board.publish(None)

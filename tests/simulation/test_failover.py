@@ -1,0 +1,97 @@
+"""Rule S5: an ended coordinator is replaced before its timeout, and a live one is not replaced."""
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from simulator import FleetConfig, Simulation, create_sites
+from simulator.network import NetworkInterface
+
+SETTINGS = Settings(round_period=0.0, collect_timeout=180.0, hub_count=4)
+CONFIG = FleetConfig(create_sites(*[2] * 8), SETTINGS, training_time=30.0, irregular_update_probability=0.0)
+
+
+def find_planning_coordinator(simulation):
+    simulation.start_all()
+    simulation.wait_for_round(2, simulation.hosts)
+    simulation.run_for(5)
+    (coordinator,) = simulation.find_hosts_with_role("coordinator")
+    return coordinator
+
+
+def get_pulse(host):
+    return host.peer.parts.follower.pulse
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_killed_hubs_are_replaced_within_one_failure_timeout(seed):
+    with Simulation(CONFIG, seed) as simulation:
+        killed_ids = set(get_pulse(find_planning_coordinator(simulation)).hubs)
+        for peer_id in killed_ids:
+            simulation.hosts[peer_id].kill()
+        survivors = [host for host in simulation.hosts if host.id not in killed_ids]
+
+        def has_new_plan():
+            plans = [host.peer.parts.board.plan for host in survivors]
+            return all(plan and killed_ids.isdisjoint(plan.hubs) for plan in plans)
+
+        simulation.run_until(has_new_plan, SETTINGS.failure_timeout, "a plan without the killed hubs")
+        simulation.finish()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_peer_that_a_firewall_keeps_from_the_coordinator_does_not_unseat_it(seed, monkeypatch):
+    with Simulation(CONFIG, seed) as simulation:
+        coordinator = find_planning_coordinator(simulation)
+        ballot = get_pulse(coordinator).ballot
+        link = next(iter(coordinator.peer.parts.links.channels))
+        witness = simulation.hosts[link.peer_id]
+        followers = simulation.list_other_hosts([coordinator])
+        connect = NetworkInterface.connect
+
+        async def connect_unless_rejected(interface, peer_id, address):
+            if {interface.peer_id, peer_id} == {witness.id, coordinator.id}:
+                raise ConnectionRefusedError("rejected by a firewall")
+            return await connect(interface, peer_id, address)
+
+        def has_short_timeout(host):
+            follower = host.peer.parts.follower
+            return follower.expiry_time - follower.heard_time < SETTINGS.failure_timeout / 2
+
+        async def close_link(peer):
+            link.close()
+
+        monkeypatch.setattr(NetworkInterface, "connect", connect_unless_rejected)
+        simulation.call_peer(coordinator, close_link)
+        simulation.run_until(lambda: all(map(has_short_timeout, followers)), 1, "the suspicion to spread")
+        simulation.run_for(SETTINGS.failure_timeout)
+
+        async def repeat_suspicion(peer):
+            peer.parts.follower.suspect_coordinator(peer.parts.follower.pulse)
+
+        simulation.call_peer(witness, repeat_suspicion)
+        simulation.run_for(0.5)
+        assert not any(map(has_short_timeout, followers))
+        assert {get_pulse(host).ballot for host in simulation.hosts} == {ballot}
+        simulation.finish()
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_coordinator_keeps_its_ballot_while_a_quorum_waits_for_its_disks(seed):
+    with Simulation(CONFIG, seed) as simulation:
+        find_planning_coordinator(simulation)
+
+        def stall_disk(host):
+            if host.ledger.round == 3:
+                host.set_extra_disk_latency(1e9)
+
+        for host in simulation.hosts:
+            host.peer.parts.context.ledger_changed.subscribe(lambda host=host: stall_disk(host))
+        simulation.run_until(lambda: all(host.ledger.round == 3 for host in simulation.hosts), 200, "round 3")
+        simulation.run_for(SETTINGS.request_timeout)
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        ballot = get_pulse(coordinator).ballot
+
+        simulation.run_for(3 * SETTINGS.failure_timeout)
+        assert not get_pulse(coordinator).has_quorum
+        assert {get_pulse(host).ballot for host in simulation.hosts} == {ballot}
+        simulation.finish()
