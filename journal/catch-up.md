@@ -1,0 +1,88 @@
+# Catching up within 60 s
+
+A simulated day with a 10 s heartbeat missed P4 three times, with up to 103 s. The heartbeat was the suspect. It was one of
+seven causes, and the default heartbeat missed P4 too. All figures are simulated: an 80 MB model, and sites with 10 Mbit/s up and
+30 Mbit/s down, where the download alone takes 21.3 s.
+
+## Reproducing it
+
+Outages at random times, one after another on every slow site, gave 2 misses in 1,182 catch-ups. Most
+outages hit an idle link. Outages that **interrupt a download** gave 30 in 2,088. A trace printed, for each second
+of a late catch-up, the peer's links, sources, requests and chunks.
+
+The checker had hidden misses. A large run sampled statuses every 5 heartbeats, so up to 70 s passed at the default heartbeat and
+up to 110 s at 10 s. It now also checks the deadline when a peer reports a round.
+
+## Causes
+
+| | what the trace showed | cause | fix |
+| --- | --- | --- | --- |
+| 1 | 66 s, with a 100 Mbit/s neighbour almost unused | A slow downlink has two requests in flight. They went to random sources, and a slow one held each for seconds. | The source with the least expected delay, by the roster's rates |
+| 2 | The same, from the first second after the outage | The outage counted as a stall, which admits slow sources for the rest of the download. | The delays start again when no remote source is left |
+| 3 | Only neighbours with 10 or 15 Mbit/s | A returning peer has 3 to 5 random links. | After a second without a fast source for a committed round, dial one |
+| 4 | 65 to 71 s, for two models | The peer finished a download that had become outdated during the outage. | Drop it if no quorum was heard since its last chunk |
+| 5 | Twice the model's bytes on the link | Two importers requested the same chunks, so neither ever got one from the other, which is what stops the second. | A chunk that a local neighbour has first counts as local progress |
+| 6 | 60 and 82 s, with a fast neighbour idle | A request that timed out in the outage marked its source as slow for good. | The mark does not count against slower sources, and ends with a timely reply. A busy or failing source does not prevent fix 3. |
+| 7 | 23 s without a request, at 10 s only | The wait for the site's importer followed the heartbeat. | It follows it up to 2 s |
+
+The table has the longest times. They run from the reconnection, or from a later commit, until the peer holds that round. The fleets have 90 to 110 peers and
+back-to-back rounds. In "mixed", most peers have slow uplinks.
+
+| code | reference sites, 2 s | mixed, 2 s | reference sites, 10 s, pieces 8 times larger |
+| --- | --- | --- | --- |
+| before | 77 s (14 of 794 over 60 s) | 64 s (4 of 372) | 84 s (12 of 922) |
+| fixes 1 to 5, and 7 | 60 s (0 of 658) | 36 s (0 of 855) | 59 s (0 of 929) |
+| the same with gateways, other seeds | 40 s (0 of 441) | 82 s (3 of 853) | |
+| and most of fix 6 | 42 s (0 of 250) | 37 s (0 of 502) | |
+
+The fixes were not timed one by one. `tests/simulation/test_catch_up.py` and `tests/unit/core/test_import_policy.py` isolate them.
+
+## Wrong guesses
+
+- That the first 400 catch-ups after the fixes were enough. Cause 6 showed after 250 more, and in another fleet.
+- That a download should be dropped once its peer was ever cut off. A peer then gave up 8 of 10 chunks for a round that
+  committed 35 s after its return, and needed 60 s.
+- That a download without progress for some time is one that was cut off. On a slow link without a stated rate that always holds,
+  so the peer would never finish. Not built.
+
+## What remains
+
+A request on a connection from before the outage can wait for its timeout, which follows the heartbeat. The most that timeouts added
+to one download was 16 s at the default, and 38 s at 10 s. So `init` and `members` warn when the download plus 10 s and 4
+heartbeats exceeds 60 s. Refusing long heartbeats was rejected: with a small model they meet P4.
+
+A round that commits just after a return follows the download of the one before, so it arrives up to two downloads after its commit.
+The 42 s above is such a case. Dropping a download that is less than half done would make that 1.5 downloads, but a slow peer
+under fast rounds must finish some. Not built.
+
+## Archive repair
+
+After one timeout, a repair asked 8 peers for the same piece, and it never yielded.
+
+| option | result |
+| --- | --- |
+| `Download` and the spread's pacer | Not built. It keeps two requests in flight for each peer, where the repair had one, and it never gives up, which the API's 503 needs. |
+| Search with a 1-byte read, then read from one holder, a fast one if possible | No piece is sent twice. Chosen. |
+| Wait while this peer's download of a round receives chunks | With 4 peers of a site repairing, the catch-up takes under 28 s instead of over 60 s. A site's peers download at the same time, so they all yield. Chosen. |
+| Pause for 3 times the queueing delay of the last chunk | 6 repairs and a round on one link: 241 s, against 135 s before. The peers paused and resumed together. |
+| The same pause, times a random 0 to 2 | 172 s, with 2.3 instead of 5.9 transfers queued on the link. A lone repair is unchanged at 26 s. Chosen. |
+
+A simulated piece had been the whole model. It is now one chunk, as in production. That showed that a repair can join the intact
+chunks of copies which are all damaged.
+
+## A peer that can reach one member only
+
+40 peers, one of them cut off from all but one. Seconds until it has caught up, over 8 seeds:
+
+| the member | before | now |
+| --- | --- | --- |
+| was added during the cut, and is not among the 8 newest | over 100 in all 8 | 15 to 20 |
+| is known to the peer | 9 to 67, and once over 100 | 6 to 17 |
+
+Added and moved members now dial the absent peers that they have not seen since, and a peer without a link to another site dials
+the roster in turn instead of at random. Both stop at 128 peers. Trying every pair of 4,000 peers in time would take each cut-off
+peer 130 dials a second, and the dials inside a minority succeed and cost a handshake each.
+
+## Pruning and renewal as random faults
+
+The simulator now prunes rounds and renews keys in a quarter of its seeds.
