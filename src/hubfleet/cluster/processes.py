@@ -5,18 +5,21 @@ kills every peer when the calling process ends, even by SIGKILL.
 """
 
 import gc
+import math
 import os
-import select
 import signal
 import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import NoReturn, Self, TypeAlias
 
+from hubfleet.cluster.forking import fork_children
 from hubfleet.errors import HubfleetError
 from hubfleet.runtime.parent_exit import request_kill_on_parent_exit
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit
@@ -25,6 +28,7 @@ from hubfleet.service.signals import STOP_SIGNALS
 
 STOP_TIMEOUT_SECONDS = 10.0
 _LOG_TAIL_BYTES = 4096
+_PEERS_PER_FORK_HELPER = 16
 
 PeerTarget: TypeAlias = Callable[[Path, str | None], None]
 """Runs one peer in the child process, given its peer directory and the trainer spec."""
@@ -67,30 +71,24 @@ class ProcessGroup:
 
     def start(self, *names: str) -> None:
         """Fork the named peers, which must not be running. Does not wait until they listen."""
-        self._fork_peers(names, None)
-
-    def start_all(self) -> None:
-        """Fork every peer that is not running, and let them begin together.
-
-        Otherwise the first ones take the cores from this process, and commit a round before the last ones exist.
-        """
-        names = [name for name in self.peer_directories if not self.is_running(name)]
-        barrier = os.eventfd(0)
-        try:
-            self._fork_peers(names, barrier)
-        finally:
-            os.eventfd_write(barrier, 1)
-            os.close(barrier)
-
-    def _fork_peers(self, names: Iterable[str], barrier: int | None) -> None:
-        """Each child waits until the descriptor barrier is readable."""
         for name in names:
             if self.is_running(name):
                 raise ValueError(f"peer {name} is already running")
             if threading.current_thread() is threading.main_thread():
-                self._fork_peer(name, barrier)
+                self._fork_peer(name)
             else:
-                self._fork_thread.submit(self._fork_peer, name, barrier).result()
+                self._fork_thread.submit(self._fork_peer, name).result()
+
+    def start_all(self) -> None:
+        """Fork every peer that is not running, and let them begin together.
+
+        Otherwise the first ones take the cores from the remaining forks, and commit a round without the last ones.
+        """
+        if names := [name for name in self.peer_directories if not self.is_running(name)]:
+            helper_count = min(len(os.sched_getaffinity(0)), math.ceil(len(names) / _PEERS_PER_FORK_HELPER))
+            run_child = partial(self._run_child, parent_pid=os.getpid())
+            with _block_stop_signals(), self._lock:
+                fork_children(names, run_child, helper_count, self._pids)
 
     def kill(self, *names: str) -> None:
         """Send SIGKILL to the named peers and wait until they have exited."""
@@ -172,31 +170,23 @@ class ProcessGroup:
             while self.is_running(name) and time.monotonic() < deadline:
                 time.sleep(0.002)
 
-    def _fork_peer(self, name: str, barrier: int | None) -> None:
+    def _fork_peer(self, name: str) -> None:
         parent_pid = os.getpid()
-        # Otherwise a signal could make the parent lose the pid, or run the parent's handler in the child.
-        signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
-        try:
+        with _block_stop_signals():
             pid = os.fork()
             if pid == 0:
-                self._run_child(name, parent_pid, barrier)
+                self._run_child(name, parent_pid)
             # In a process group of its own, a peer does not receive the terminal's Ctrl-C.
             os.setpgid(pid, pid)
             with self._lock:
                 self._pids[name] = pid
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
 
-    def _run_child(self, name: str, parent_pid: int, barrier: int | None) -> NoReturn:
+    def _run_child(self, name: str, parent_pid: int) -> NoReturn:
         exit_code = 1
         try:
             # The garbage collector would otherwise write to every inherited object, and so copy its page.
             gc.freeze()
             request_kill_on_parent_exit(parent_pid)
-            if barrier is not None:
-                poller = select.poll()
-                poller.register(barrier, select.POLLIN)
-                poller.poll()
             _redirect_output(self.get_log_path(name))
             signal.set_wakeup_fd(-1)
             for signal_number in STOP_SIGNALS:
@@ -210,6 +200,16 @@ class ProcessGroup:
             traceback.print_exc()
         finally:
             os._exit(exit_code)
+
+
+@contextmanager
+def _block_stop_signals() -> Iterator[None]:
+    """During a fork, a signal could make the parent lose the pid, or run the parent's handler in the child."""
+    signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
 
 
 def _redirect_output(log_path: Path | None) -> None:
