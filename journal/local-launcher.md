@@ -20,6 +20,29 @@ A failure: the child first closed every inherited descriptor. Under pytest no pe
 inherited from the parent closed its descriptor later, when that number was no longer open or had been reused. The child
 now puts `/dev/null` on each inherited descriptor, which releases the file and keeps the number occupied.
 
+## Forking on several cores
+
+One run of 1,000 peers had only 561 updates in round 1. A fork takes 8 ms of kernel time (1 ms for a bare interpreter), and the peers
+that already run compete with the loop that forks the rest. In a run on 20 cores, the last peer started 15 s after the first, and the
+first were active after 6 s. A round closes when the peers of its roll call have contributed, so a quorum of early peers can close it
+alone. That is the likely cause; the short round itself did not recur. Provisioning takes only 1.1 s.
+
+| option | forks done after the command's start | round 1 reported |
+| --- | --- | --- |
+| One loop, 1,000 peers | 16.9 s | 51 s |
+| One loop, and the peers wait for its end, 1,000 peers | 10.6 s | not within 55 s |
+| One loop, 500 peers | 5.6, 7.7 s | 15.6, 17.0 s |
+| **Helpers fork in parallel, and the peers wait for them**, 500 peers | 1.9, 2.7, 1.3 s | 13.7, 15.5, 12.0 s |
+
+All runs had the `noop` trainer, 20 cores and a disk that other work also used. In the second, every peer answered the roll call and
+no quorum promised for 20 s, which points to slow fsyncs. It also left the cores idle for the 8 s of forking. The 500-peer runs were alternated.
+
+The helpers exit after their forks, and the launcher adopts the peers as a subreaper, which it is only for that moment. So the peers
+are still its children, and still die with it.
+
+What remains is mostly the disk: each peer writes round 0 and then three models, all into new blocks. In a profile of the start, TLS
+handshakes took a quarter of a peer's CPU time. Decoders, route patterns and codecs, which could be prepared before the fork, took about 20 ms of 210.
+
 ## Ports
 
 Binding port 0 gives ephemeral ports, which any outbound connection can take while a peer restarts. Ports therefore come

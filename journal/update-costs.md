@@ -21,10 +21,44 @@ one copy, was within the noise. The norm of 1M floats fell from 0.6 to 0.8 ms to
 With `np.empty`, which asks for huge pages, the best time of `wait_for_model` fell to 40 ms, but its median rose to over
 300 ms. Filling 80 MB took 23 ms the first time and 281 to 351 ms after each pause of a few seconds, against 65 to 89 ms
 with a `bytearray`. The VM has free page reporting, so the likely cause is that large free blocks go back to the host.
-The two buffers that are allocated right after a wait, the client's model and the request body, therefore use small pages.
-That costs about 50 to 80 ms in the best case, and halves the median.
+Buffers that are allocated right after a wait therefore use small pages. That costs about 50 to 80 ms in the best case,
+and halves the median.
+
+## Second pass: the page faults were the cost
+The API still took 15 copies' time. Single operations on 80 MB showed where it went:
+
+| operation | ms |
+| --- | --- |
+| Copy into new small pages | 55 |
+| Copy into pages that were used before | 6.6 |
+| `write` to a memfd file, and `read` from it | 19 and 13 |
+| Copy through a lasting mapping of that file | 7.7 |
+
+`BufferRecycler` keeps a buffer's pages when its last view is gone, so no caller has to release anything, and a user who keeps
+a model keeps its content. The peer now maps the two shared files, which are sealed against truncation. Medians in ms,
+alternated on a busy machine, three runs before and four after:
+
+| step | before | after |
+| --- | --- | --- |
+| `wait_for_model` | 80 to 102 | 45 to 57 |
+| The API's share of a submission | 135 to 182 | 55 to 76 |
+| Up to the acknowledgement | 415 to 503 | 320 to 402 |
+| Plain trainer | 54 to 101 | 37 to 58 |
+| `TorchTrainer` | 58 to 210 | 34 to 53 |
+| `compute_delta` | 12 to 17 | 13 to 17 |
+
+The API's gain is the recycler's alone. The plain trainer's is the mapping's: with the recycler alone it took 57 ms against 56,
+since back-to-back fits get their huge pages quickly. The recycler stays there and in `compute_delta` for the call after a pause,
+which took up to 247 and 421 ms before, and up to 77 and 117 ms now. The price is one idle buffer for each of its users.
+
+The API is now at the sum of a loopback transfer, the hash and the norm. The adapter is still four passes, not one: into shared
+memory, into the trainer's tensors, the subtraction, and out of the trainer's reach. Only giving up the isolation removes any.
 
 ## Tried and dropped
+- The norm and the hash in one pass of 512 KiB blocks: 21 ms against 24 at 80 MB, and 1.34 against 1.31 at 4 MB with cold caches.
+  The hash is bound by computation. Copy, noise and subtraction take 0.5, 0.7 and 0.3 ms of a 4 MB update on one core.
+- `MADV_FREE` on an idle buffer, so that the kernel can take it back: the next copy took 12.6 ms instead of 6.6. With huge pages it
+  was free, but the slowest call then took 340 to 490 ms.
 - A 4 MiB read buffer in aiohttp: the server's CPU time per 80 MB body rose from about 60 ms to 80 to 100 ms.
 - `np.multiply` with a float64 output instead of a conversion and a multiplication in `sum_weighted`: 6.5 ms against 5.8 ms
   for 8 terms of 1M floats. Blocks of 8,192 to 65,536 values differed by under 30%, and 32,768 was the best.

@@ -5,7 +5,7 @@ import pytest
 
 from hubfleet.aggregation.inbox import Purpose
 from hubfleet.ledger.roster import Settings
-from simulator import Simulation, create_sites
+from simulator import Simulation, Site, create_sites
 from simulator.traffic import record_frames
 from tests.simulation.test_data_path import (
     create_config,
@@ -119,4 +119,24 @@ def test_updates_summed_with_an_outlier_in_their_last_round_are_included(faulty_
             host.name for host in simulation.list_other_hosts([faulty])
         )
         assert simulation.now < 180, "the round waited for the collect timeout"
+        simulation.finish()
+
+
+@pytest.mark.parametrize("seed", range(980200, 980203))
+def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_had_an_outlier(seed):
+    """An upload takes 63 s, so the second one ends after the collect timeout and the wait for expiring updates."""
+    config = create_config(
+        (Site(3, 0.4, 100.0), *[Site(3, 100.0, 100.0)] * 3),
+        settings=Settings(round_period=0.0, collect_timeout=80.0, max_staleness=0),
+        training_time=3.0,
+        coordinates_per_peer=2**16,
+    )
+    with Simulation(config, seed) as simulation:
+        simulation.workload.scale = 2.0**20
+        run_to_round(simulation, 1)
+        simulation.workload.scale, simulation.workload.faulty_host = 1.0, simulation.hosts[0]
+
+        view = run_to_round(simulation, 2)
+
+        assert (list_rejected_ids(view), len(view.updates)) == ([0], 11)
         simulation.finish()
