@@ -249,3 +249,76 @@ The simulator copies the stable path instead of linking it, so only real process
 - That a kill between the writes of `peer.key` and `peer.crt` would lock a box out. Four kills during each renewal scenario did not.
 - The first sign of finding 2 came from a race in the checker, which counted a wipe before the files were gone.
 - One run again pinned all peers to one core by mistake, and was discarded.
+
+## Third check: trainers, disks, 8-bit batches, monitoring and a rolling upgrade
+
+The second check's checker gained 23 scenarios of 5 to 12 real processes. It still imports nothing from the repository. The first
+runs were on 8a4856c (release 0.2.0). The VM was shared, with load averages of 100 to 3,600, so no time here is a benchmark.
+
+### What was checked in addition
+
+| promise | check |
+| --- | --- |
+| P3 with `--trainer` | A custom trainer in a child process derives its delta from its name, the base round and a random sample count, so a repeated `fit` has other content. The `noop` trainer's noise is reimplemented. Every model is recomputed under the random faults and commands. With `synthetic`, only the ledger and the accuracy (0.20 to 0.96) are checked |
+| No trainer's update is dropped | The trainer logs each `fit`. If the same peer process calls it again, the earlier update must be in a round or past its window. An update that two peers confirmed on disk counts as acknowledged |
+| `fit` | It gets the base round's weights, runs once per base round, and runs at most once while the box is cut off |
+| Trainer failures | 17 kinds: exceptions, exits, a segfault, hangs with children or with the GIL, memory, bad results, a failing factory, skips and an outlier. The error is reported, the peer keeps voting, no process survives, no round waits for a skip, and training resumes |
+| Low disks | `data/` on tmpfs and ext4 mounts of 700 MiB. Copies leave 3 of 9 disks while peers are killed, and a scan of the files never finds a round below 5 copies. The report ends only at twice the reserve. With every disk low, the copies stay |
+| Full and failing disks | No space on the hubs, the coordinator, a site or a majority, with restarts; no inodes; writes that hang (`fsfreeze`); each `fsync` delayed by 1 to 10 s. No fence, and the other peers' updates are included |
+| 8-bit batches | Within 1/254 of the largest magnitudes under the random faults, and while `--batch-bits` changes. float64 and int64 tensors stay exact |
+| Monitoring | In every scenario, metrics agree with the status, and the dashboard's rounds with the records. From 22 s after a lasting fault, each peer's level, heard peers and unreachable sites must be exact. A real Prometheus raises no false alert |
+| Partial links | Two halves joined by one peer, boxes without inbound or outbound connections, half of all pairs cut, 25% loss, large packets dropped, and peers that run for 0.15 s in 4. Every connected, intact peer's updates are included |
+| Rolling upgrade | From 0.2.0, one box at a time under load, with one rollback. The mixed fleet runs under random faults and the commands of both releases |
+| Procedures | `prepare-move`, `export`, restoring a missing round, damage to 4 of 5 copies, the ninth deferred update, skips, lowering and raising `--max-staleness`, the dashboard's token, and the `Client` loop across faults |
+
+### Findings
+
+No finding lost data or gave a wrong model. The crashes, partitions and full disks found nothing in P1 to P5; disks that were slow
+without failing did.
+
+| | finding | cause | fix |
+| --- | --- | --- | --- |
+| 1 | With 2 of 9 disks hung, half of the rounds were empty, and 3 intact peers had no update included in 150 s (P3, P5). The status said `healthy` | Only an error marked a disk as failing. The peer answered roll calls from memory, and stayed hub, relay and second holder | ea231e7. Every intact peer is then included within about 70 s |
+| 2 | With 4 s per `fsync` on every peer, no round committed for 562 s, until the fault was ended (P5) | A promise took longer than the failure timeout, so each coordinator resigned, and each new ballot needed a new promise. The timeout grew only after a ballot with a quorum | f1b94b6. Rounds then take 40 s, and 60 s with 6 s per `fsync` |
+| 3 | The status said `healthy` during finding 2, beside the state `isolated` | The diagnosis counted heard peers, not promises | aaf2d83 |
+| 4 | The minority side sometimes heard "0 of 12 peers" (6 of 1,454 answers), and a peer with a full disk was at times "unreachable" | The diagnosis read a roll call that had just begun, and a record leaves out peers with a disk error | f5f7818 |
+| 5 | `init` waited over 200 s for a busy file system that it did not write to | `sync` flushes every file system. `members add` and `recover` called it too | 920f66f |
+
+Finding 2 showed first by accident, as gaps of 150 to 307 s while another job saturated the disk. Delaying `fsync` made it repeatable.
+
+Left as they are:
+
+- Just after a commit, `hubfleet_heard_peers` can omit peers that have a disk error. The check counts this, and allows it.
+- While a majority's disks are full, some answers are `no_coordinator` instead of `too_few_voters`. The check allows a third.
+- For a moment after a partition heals, a peer can be `isolated` and `healthy` at once.
+- Once, a peer of 0.2.0 logged an `InvalidStateError` from inside aiohttp as SIGTERM stopped it, and then stopped normally.
+- When two boxes' links dropped every large packet, only 4 rounds committed in 30 s, 2 of them empty. All intact peers were included.
+
+### The round spacing
+
+The check was wrong. It required commits to be the period minus 1 s apart, but a late commit shortens the next interval although
+every round opens on time: with a period of 5 s, pausing the fleet across one commit gave 10.1, 1.6 and 3.6 s.
+
+Its replacement does not depend on the load. The fleet is paused until time T with a round due. The k-th round after the next one
+cannot open before T plus k periods, and an idle round closes one collect timeout later. Commits came 0.8 s or more after that
+bound, also while the coordinator or the hubs were killed. A period shortened by 15% fails it, which the old tolerance of 20% passed.
+
+### Can the checks fail?
+
+| deliberate bug or doctored record | reported as |
+| --- | --- |
+| Every seventh update is dropped; `fit` gets an older model; one weight is off by 1e-6 | An update in no round; wrong weights for the base round; the formula |
+| Only the trainer's main process is killed; a skip is not announced | A surviving process; rounds that waited |
+| A low disk deletes its copies at once | Fewer than 3 copies, and rounds that cannot be fetched |
+| 6-bit codes; an unweighted mean of metrics | The formula; the round's metrics |
+| A wrong gauge; no late updates on the dashboard | The metric; the dashboard's rounds |
+| Another wire version; 9 deferred updates; a `Client` without retries | P4 after the first upgrade; the status codes; the loop ended |
+| In the record of separate machines: a removed update, a changed count, a report on the minority side, a changed stable path | One violation each |
+
+The checks of hung and slow disks and of the diagnosis failed on the code before their fixes.
+
+### Wrong guesses
+
+- That 8-bit batches or a trainer's send before its own `fsync` would be the weak points. Neither failed.
+- A formula error after `members add` was the checker's: a new box takes its site's `batch_bits`.
+- An alert that a round had decreased was right: the test's Prometheus had kept the data of an earlier fleet.
