@@ -7,6 +7,7 @@ scratch/ without fsync.
 import asyncio
 import enum
 import logging
+import math
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -15,6 +16,7 @@ from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_dig
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
 from hubfleet.model.layout import Layout
+from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, PlanBoard
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.durable import TEMPORARY_SUFFIX, CorruptionError, is_damage, seal_value, unseal_value
@@ -60,6 +62,7 @@ class Inbox:
         self,
         context: PeerContext,
         layout: Layout,
+        board: PlanBoard,
         report_error: Callable[[OSError], None],
         probe_disk: Callable[[], object],
     ) -> None:
@@ -71,6 +74,8 @@ class Inbox:
         self.layout = layout
         self._report_error = report_error
         self._probe_disk = probe_disk
+        self._board = board
+        self._commit_time = -math.inf
         self._file_count = 0
         self._spare_files = SpareFiles(
             context.disk, ORIGINAL_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False
@@ -217,6 +222,7 @@ class Inbox:
                     entry.is_complete = True
                     self.changed.notify()
                     if is_original and not entry.is_durable:
+                        await self._wait_for_phase_one()
                         await disk.run(sync_original)
             except OSError as error:
                 if not isinstance(error, CorruptionError):
@@ -226,6 +232,11 @@ class Inbox:
             finally:
                 timer.cancel()
         return None
+
+    async def _wait_for_phase_one(self) -> None:
+        """Leave the disk to the small syncs that follow a commit, which large ones delay (journal/round-speed.md)."""
+        deadline = self._commit_time + PHASE_ONE_HEARTBEATS * self._context.heartbeat_interval
+        await self._board.changed.wait_until(lambda: self._board.plan, deadline - get_time())
 
     async def is_stored(self, entry: Entry) -> bool:
         """Return whether entry is complete and, for an original, durable. Waits for a sync in progress."""
@@ -314,6 +325,7 @@ class Inbox:
             )
 
     def _on_ledger_changed(self) -> None:
+        self._commit_time = get_time()
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
 
 

@@ -14,9 +14,7 @@ from hubfleet.distribution.records import RecordExchange
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.spread import ModelSpread
 from hubfleet.ledger.record import EncodedRecord
-from hubfleet.runtime.tasks import Debouncer, Signal, get_time
-
-PROMISE_WAIT_HEARTBEATS = 0.25  # How long the answer to a roll call waits for the promise.
+from hubfleet.runtime.tasks import Signal, get_time
 
 
 class Voter:
@@ -50,7 +48,6 @@ class Voter:
         """The only acceptor state that reports may show: durable, and past the delay of rule S8."""
         self._last_report: Report | None = None
         self._report_time = -math.inf
-        self._report_timer = Debouncer(self.report_changes)
         self._changed = Signal(follower.pulsed, recovery.changed, records.changed, store.changed)
         follower.pulsed.subscribe(self._on_pulse)
         archive.confirmed_changed.subscribe(self.report_changes)
@@ -131,9 +128,7 @@ class Voter:
         last = self._last_report
         if last is None or (last.round, last.ballot) != (pulse.round, pulse.ballot):
             # One report can answer the roll call and carry the promise, if that is about to be given.
-            if self._may_accept(pulse) and not self._recovery.vote_delay:
-                self._report_timer.schedule(PROMISE_WAIT_HEARTBEATS * self._context.heartbeat_interval)
-            else:
+            if pulse.sequence > 2 or not self._may_accept(pulse) or self._recovery.vote_delay:
                 self.report_changes()
         elif get_time() - self._report_time > self._context.heartbeat_interval / 2:
             self._send(self._build_report(pulse), is_urgent=False)

@@ -10,6 +10,7 @@ from hubfleet.ledger.roster import PeerId, Roster
 from hubfleet.runtime.tasks import Signal
 
 MAX_SHARE = 4
+PHASE_ONE_HEARTBEATS = 0.5  # The longest that the syncs of updates give way to the promises of a new round.
 
 
 def compute_shares(hubs: Sequence[int], roster: Roster) -> tuple[int, ...]:

@@ -42,7 +42,7 @@ class Collection:
         self.open_time = parts.follower.open_time
         self.deadline = math.inf
         self.plan_id = 0
-        """0 until updates are being collected."""
+        """0 until phase 1 has shown that the ballot may choose its value."""
         self.content: RoundContent | None = None
         """The result, once the round is closed and combined."""
         self._parts = parts
@@ -87,15 +87,17 @@ class Collection:
         if self.open_time is None:
             self.open_time = get_time()
 
-    def advance(self, may_close: bool) -> None:
-        """Call after open. may_close says that the ballot may choose its value."""
+    def advance(self) -> None:
+        """Call after open, and only while the ballot may choose its value."""
         assert self.open_time is not None
         if not self.plan_id:
+            if self._hub_plan.should_wait_for_answers():
+                return
             self.deadline = self.open_time + self._context.settings.collect_timeout
             self._start_plan(limit=math.inf)
         if self._hub_plan.replace_lost_hubs():
             self._start_plan()
-        if may_close and self._combining is None and self._should_close() and not self._request_new_batches():
+        if self._combining is None and self._should_close() and not self._request_new_batches():
             self._combining = self._context.tasks.spawn(self._combine())
 
     def get_progress(self) -> tuple[int, int, bool]:

@@ -45,11 +45,6 @@ class Coordinator:
         self._promises = PromiseTally(context.roster)
         self._quorum_time = self._progress_time = get_time()
         self._is_outbid = False
-        self._may_choose = False
-        """A quorum has promised and reported no vote, so this ballot may choose its value."""
-        follower = parts.follower
-        self._collects_early = ballot[0] == 1 and follower.open_time is not None and follower.hears_quorum()
-        """Right after a commit, phase 1 is expected to succeed, so the updates travel while it runs."""
         self._archived_rounds: set[int] = set()
         self._hub_plan = HubPlan(parts, self._roll_call, previous)
         self._collection = Collection(parts, self._roll_call, self._hub_plan, self._changed)
@@ -194,19 +189,17 @@ class Coordinator:
         return not self._staged and get_time() > since + self._get_stall_timeout()
 
     def _advance(self) -> None:
-        collection, has_quorum = self._collection, self._promises.has_quorum
-        if self._proposal or not (has_quorum or self._collects_early):
+        if self._proposal or not self._promises.has_quorum:
             return
+        collection = self._collection
         collection.open()
-        if has_quorum and not self._may_choose and (vote := self._promises.latest_vote):
+        if not collection.plan_id and (vote := self._promises.latest_vote):
             self._proposal, self._progress_time = vote.record_hash, get_time()
-            return
-        self._may_choose = has_quorum
-        if collection.content:
+        elif collection.content:
             self._propose(collection.content)
         else:
             collection.deadline = min(collection.deadline, self._change_deadline)
-            collection.advance(may_close=has_quorum)
+            collection.advance()
 
     def _propose(self, content: RoundContent) -> None:
         """Propose the round's record, after staging it if it changes the membership (rule S1)."""

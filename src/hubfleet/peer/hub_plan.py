@@ -7,7 +7,7 @@ from hubfleet.consensus.messages import Pulse, Report
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.ledger.bitmap import has_bit, list_bits, make_bitmap
 from hubfleet.overlay.election import select_hubs
-from hubfleet.overlay.plan import compute_shares
+from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, compute_shares
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.exit_probe import is_refusing_connections
@@ -23,6 +23,7 @@ class HubPlan:
         self._context = context = parts.context
         self._ledger = context.ledger
         self._roll_call = roll_call
+        self._is_successor = previous is not None
         self._slow_peers = 0
         self._lost_hubs = 1 << previous.coordinator if previous and previous.plan_id else 0
         self.hubs = self._choose_first_hubs(previous)
@@ -64,6 +65,11 @@ class HubPlan:
         expected = self._ledger.record.present or self._ledger.roster.bitmap
         has_expired = get_time() - self.start_time > self._context.heartbeat_interval
         return has_expired or not expected & ~self._roll_call.ever_heard & ~self._lost_hubs
+
+    def should_wait_for_answers(self) -> bool:
+        """The first plan of a round releases the syncs of updates, which would delay the remaining promises."""
+        is_early = get_time() - self.start_time < PHASE_ONE_HEARTBEATS * self._context.heartbeat_interval
+        return is_early and not self._is_successor and not self.is_roll_call_over()
 
     def _list_hub_candidates(self) -> int:
         """Return the bitmap of the healthy peers, without the slow ones if enough remain."""

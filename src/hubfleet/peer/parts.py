@@ -34,7 +34,7 @@ class Parts:
         self.links = links = Links(context)
         self.board = board = PlanBoard()
 
-        self.inbox = inbox = Inbox(context, layout, state.report_error, state.request_save)
+        self.inbox = inbox = Inbox(context, layout, board, state.report_error, state.request_save)
         self.routes = routes = Routes(context, links, board)
         transfers = Transfers(context, inbox, layout, can_write=lambda: state.storage_error is None)
         uploader = Uploader(context, board, routes, inbox, transfers)

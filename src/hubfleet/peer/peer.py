@@ -330,15 +330,6 @@ class Peer:
         entries = self.parts.inbox.list_complete(Purpose.ORIGINAL)
         return sorted(entry.manifest.updates[0].id for entry in entries)
 
-    def _get_training_round(self) -> int:
-        """Return the latest round to train on, or -1. Unlike a reported one, its record may still be syncing."""
-        if (reported := self._get_reported()) is None:
-            return -1
-        commit = self._context.ledger.commit
-        has_model = self.parts.store.has_model(commit.round, commit.record.body.model.sha256)
-        is_next = commit.round == reported.round + 1 and self.parts.state.storage_error is None
-        return commit.round if has_model and is_next else reported.round
-
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on: above after_round, once no own update is unsettled."""
         while True:
@@ -347,9 +338,7 @@ class Peer:
             # training on the held round would make every later update late too. A site that is later still
             # is limited by its uplink, which should not idle during the download.
             is_one_round_late = self._context.ledger.round == after_round + 2
-            min_round = after_round + (2 if is_one_round_late else 1)
-            while (base_round := self._get_training_round()) < min_round:
-                await self._changed.wait()
+            base_round = await self.wait_for_round(after_round + (2 if is_one_round_late else 1))
             if not self.parts.courier.list_own() and self._context.ledger.settled.is_open(
                 (self._context.peer_id, base_round)
             ):
