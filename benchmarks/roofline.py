@@ -35,12 +35,12 @@ def measure_on_core(directory):
     return uvloop.run(measure_cpu_costs(directory, os.urandom(DATA_SIZE)))
 
 
-def measure_roofline(directory, peer_count):
+def measure_roofline(directory, peer_count, round_count):
     core_count = len(os.sched_getaffinity(0))
     with multiprocessing.get_context("fork").Pool(core_count) as pool:
         results = pool.map(measure_on_core, [directory / f"core{index}" for index in range(core_count)], 1)
     costs = {name: statistics.fmean(result[name] for result in results) for name in OPERATION_COUNTS}
-    disk_ms, write_cpu_ms = measure_durable_writes(directory, os.urandom(DATA_SIZE), peer_count)
+    disk_ms, write_cpu_ms = measure_durable_writes(directory, os.urandom(DATA_SIZE), peer_count, round_count)
     cpu_ms = write_cpu_ms + sum(count * costs[name] for name, count in OPERATION_COUNTS.items())
     return {
         **{f"{name}_cpu_ms": cost for name, cost in costs.items()},
@@ -56,16 +56,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--directory", help="a directory on the disk to measure (default: the temporary one)")
     parser.add_argument("--peers", type=int, default=100, help="processes that write at once (%(default)s)")
+    parser.add_argument("--rounds", type=int, default=6, help="timed rounds of writes (%(default)s)")
     parser.add_argument("--repeats", type=int, default=3, help="(%(default)s)")
     arguments = parser.parse_args()
-    if min(arguments.peers, arguments.repeats) < 1:
-        parser.error("--peers and --repeats must be at least 1")
+    if min(arguments.peers, arguments.rounds, arguments.repeats) < 1:
+        parser.error("--peers, --rounds and --repeats must be at least 1")
     limit_blas_threads()
     tune_allocator()
     runs = []
     for _ in range(arguments.repeats):
         with tempfile.TemporaryDirectory(dir=arguments.directory) as name:
-            runs.append(measure_roofline(Path(name), arguments.peers))
+            runs.append(measure_roofline(Path(name), arguments.peers, arguments.rounds))
     print(json.dumps({name: sorted(round(run[name], 3) for run in runs) for name in runs[0]}))
 
 

@@ -28,7 +28,6 @@ PAYLOAD_SIZE = 2**20
 HEADER = b"h" * 50
 SMALL_FILE_SIZE = 2000
 LARGE_FILE_COUNT = SMALL_FILE_COUNT = 3
-DISK_ROUND_COUNT = 4
 KEPT_FILE_COUNT = 6  # Four models and two updates. Sustained speed falls with the number of distinct blocks.
 
 
@@ -130,7 +129,7 @@ def write_round(disk, spare_files, data, paths):
         replace_file(disk, "state", lambda _: [data[:SMALL_FILE_SIZE]])
 
 
-def write_rounds(root, data, barrier, cpu_seconds):
+def write_rounds(root, data, round_count, barrier, cpu_seconds):
     disk = LocalDisk(root)
     spare_files = SpareFiles(disk, ".", 1, syncs_removal=False)
     paths = itertools.cycle(f"./{index}" for index in range(KEPT_FILE_COUNT))
@@ -138,20 +137,21 @@ def write_rounds(root, data, barrier, cpu_seconds):
         write_round(disk, spare_files, data, paths)  # Allocates the files that the timed rounds overwrite.
     barrier.wait()
     start = time.process_time()
-    for _ in range(DISK_ROUND_COUNT):
+    for _ in range(round_count):
         write_round(disk, spare_files, data, paths)
     with cpu_seconds.get_lock():
         cpu_seconds.value += time.process_time() - start
     barrier.wait()
 
 
-def measure_durable_writes(directory, data, process_count):
+def measure_durable_writes(directory, data, process_count, round_count):
     """Return the elapsed and the CPU milliseconds for the files that one peer writes in one round."""
     context = multiprocessing.get_context("fork")
     barrier, cpu_seconds = context.Barrier(process_count + 1, timeout=300), context.Value("d")
     roots = [directory / f"disk{index}" for index in range(process_count)]
     processes = [
-        context.Process(target=write_rounds, args=(root, data, barrier, cpu_seconds)) for root in roots
+        context.Process(target=write_rounds, args=(root, data, round_count, barrier, cpu_seconds))
+        for root in roots
     ]
     for process in processes:
         process.start()
@@ -162,5 +162,5 @@ def measure_durable_writes(directory, data, process_count):
     for process, root in zip(processes, roots, strict=True):
         process.join()
         check_result((root / "0").read_bytes() == data, "a durable write")
-    round_count = process_count * DISK_ROUND_COUNT
-    return seconds / round_count * 1e3, cpu_seconds.value / round_count * 1e3
+    total_count = process_count * round_count
+    return seconds / total_count * 1e3, cpu_seconds.value / total_count * 1e3
