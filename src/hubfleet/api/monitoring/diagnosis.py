@@ -103,7 +103,7 @@ def diagnose_fleet(observation: Observation) -> Health:
     problems = _list_own_problems(status)
     if phase not in ("locked_out", "joining"):
         problems += _list_fleet_problems(observation)
-    if phase == "roll_call" and status.state == "isolated":
+    if status.state == "isolated" and phase not in (*_STALLED_PHASES, "no_coordinator", "polling"):
         problems.append("no quorum has promised, so the disks may be slow")
     max_gap = max(MAX_COMMIT_GAP_SECONDS, roster.settings.round_period + roster.settings.collect_timeout)
     is_overdue = observation.idle_seconds > max_gap
