@@ -6,6 +6,7 @@ import sys
 
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.overlay import election
+from hubfleet.overlay.gateways import select_gateways
 
 MAX_CYCLE_COUNT = 20
 SEED_COUNT = 6
@@ -13,10 +14,11 @@ SEED_COUNT = 6
 
 def draw_links(roster, rng):
     links = {member.id: set() for member in roster.members}
+    gateways = [peer_id for site in roster.by_site.values() for peer_id in select_gateways(site, 0)]
     for member in roster.members:
         site = [peer_id for peer_id in roster.by_site[member.site] if peer_id != member.id]
-        others = [item.id for item in rng.sample(roster.members, 20) if item.site != member.site]
-        for peer_id in rng.sample(site, 2) + others[:3]:
+        others = [item for item in rng.sample(gateways, 20) if roster.by_id[item].site != member.site]
+        for peer_id in rng.sample(site, 2) + others[:3] if member.id in gateways else rng.sample(site, 3):
             links[member.id].add(peer_id)
             links[peer_id].add(member.id)
     return links

@@ -46,6 +46,7 @@ is at 1.14 times its bound, of which 1.045 is TCP and IP headers.
 The redesign was not kept. It still missed 1.2 M, and put 11 sites above it instead of 7, probably because importers with few remote
 neighbours stall and their site then imports twice. Its p99 was 35.6 s, though other jobs were running. Reaching the target needs gateway
 peers that hold all of a site's remote links, and a way to replace them. At 80 MB the same control bytes are a twentieth of the share.
+[Control traffic](control-traffic.md) describes the gateways that were built later.
 
 **Latency.** p99 was 26.9 s at first, 26.0 s with those changes and file reuse, and 25.7 s in the last run, against a target of
 25.6 s. The 1,000 peers share one disk, which wrote about 1.1 GB/s in a profile of 200 peers. A round writes 12 GB, much of it on the critical path.

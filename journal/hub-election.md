@@ -41,7 +41,7 @@ in enough caches to be promoted, and above the cap the seed decides.
 | 1,000, 75 | **2** | 7 | 1.00 | 1 |
 
 A share counts only peers whose whole list is the same. Without a cap, large fleets often agreed on the coordinator
-but almost never on all hubs.
+but almost never on all hubs. These runs predate the [gateways](control-traffic.md), which the script now models.
 
 Considered and not built: spreading each peer's highest count as a score. That converges in the graph's diameter,
 but the best-linked peers would win every round.

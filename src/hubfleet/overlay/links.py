@@ -58,12 +58,10 @@ class Links:
     def get_peer_ids(self) -> list[int]:
         return list(dict.fromkeys(channel.peer_id for channel in self.channels))
 
-    def broadcast(
-        self, message: Message, skipped: Channel | None = None, is_in_site_only: bool = False
-    ) -> None:
+    def broadcast(self, message: Message, skipped: Channel | None = None) -> None:
         header = encode_header(Kind.NOTIFICATION, 0, message)
         for channel in self.channels:
-            if channel is not skipped and (not is_in_site_only or self._context.is_in_site(channel.peer_id)):
+            if channel is not skipped:
                 channel.send_frame(header)
 
     def add_link(self, peer_id: int) -> None:
