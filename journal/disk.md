@@ -76,3 +76,12 @@ The first version synced only the directory that the file left. In 8 or more of 
 and brought the old name back with new content, so both directories are synced. A file with a second hard link is never reused.
 
 Later changes to the number of spare files, the renames and the order of the syncs are in [round-speed.md](round-speed.md).
+
+## A disk that hangs
+The third promise check froze the file systems of 2 or 3 of 9 peers. A hung write raises no error, so those peers answered each roll call from
+memory and stayed hubs, relays and second holders. Half of the rounds were empty, and healthy peers got no acknowledgement for minutes.
+
+A write of the state file that takes 30 s, or five failure timeouts if that is longer, now counts as a storage error, which a full disk already
+was. A slow write of a vector only starts a write of the state file. Timing the large writes themselves was rejected: a relay on slow flash
+syncs up to nine models at once, and refusing its senders would pass the same load to the next relay. With two hung hubs, every healthy peer
+was included again within 67 s (real processes, one run).

@@ -58,6 +58,28 @@ idle. The cause was not found.
 The virtual disk takes about 3 GB/s for a few GB, and then 0.5 to 0.8 GB/s. A round of 1,000 peers writes 12 GB. In the timelines, the
 1,000 model files alone took 4.5 to 6 s, with the cores idle. Slow promises then made a coordinator resign 1 to 4 times in 6 rounds.
 
+## Overlapping the disk with the cores: three failures
+At 500 peers the disk is idle for the first second of a round, and the cores for the next one. Three ways to close that gap were built.
+
+| change | by itself | kept |
+| --- | --- | --- |
+| The plan in a round's first pulse, no fsync waiting for it, and training during the record's fsync (commit `d78231f`) | 100 peers: 0.82, 0.87, 0.79 s against 0.89, 0.81, 0.79 s. 500 peers: 4.3, 4.7, 4.2 s against 3.5, 3.1, 4.5 s. | no |
+| That, with the trainer's thread at nice 10 | 400 peers on 20 cores, one run each: 3.8 s against 3.5 s | no |
+| A semaphore, shared by all peers of a machine, that admits 6 to 24 large fsyncs at a time | One run each, on a busy machine. 500 peers: 3.5 and 3.6 s against 4.3 s. 1,000 peers: 10.8 s against 8.0 s. | no |
+
+- The early plan looked like a gain of a fifth in one run on a busy machine. On an idle one the promises queued behind the updates' fsyncs, so the
+  commit had to wait for 4 GB of writes that it does not need. It also made a slow site contribute less often in the simulator.
+- The semaphore kept the promises quick, but the disk never reached its rate at 1,000 peers, probably because the holders wait for a core. A paused
+  peer would also hold its permit.
+- The gap is worth less than it looks. In the runs above, the disk took 3 GB/s in some rounds and about 1 GB/s in the next ones, so single rounds of one
+  run took 2.0 to 10.2 s. What it sustains decides the mean.
+
+Wrong guesses: that the small files load the disk (400 replacements at once take 0.1 s, and 400 large files 0.57 s); that `O_DIRECT` would be faster
+(0.74 s); and that the 20 ms delay of partial adverts slows the spread (with 2 ms, 70 peers took 0.52 s either way, with a fifth more messages).
+
+At 100 peers no step dominates: 0.22 s until the first relays have their updates, with all cores busy; 0.25 s more up the largest site's tree; 0.07 s
+to combine; 0.2 s to spread; and 0.05 s to sync and vote.
+
 ## Not built
 - **No fsync for an update that commits within a heartbeat.** The acknowledgement rule allows it, and it would remove two thirds of the
   bytes from these benchmarks. It gains nothing with 5-minute rounds, and the figures would no longer include the durability that a
@@ -65,4 +87,4 @@ The virtual disk takes about 3 GB/s for a few GB, and then 0.5 to 0.8 GB/s. A ro
 - **Vectors in memory instead of scratch files.** Estimated at under 3% of the CPU time, at the price of page faults on each new relay.
 - **The state in one sector, overwritten in place.** It would halve the small requests, but a torn write would have to fence the peer,
   and a fleet-wide power loss could then fence a majority.
-- **Writing the model while it downloads.** Estimated at 7% from the timeline. It is the next thing to try.
+- **Writing the model while it downloads.** Estimated at 3 to 7% from the timelines, and at nothing while the disk is throttled.
