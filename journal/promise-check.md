@@ -279,9 +279,9 @@ without failing did.
 | | finding | cause | fix |
 | --- | --- | --- | --- |
 | 1 | With 2 of 9 disks hung, half of the rounds were empty, and 3 intact peers had no update included in 150 s (P3, P5). The status said `healthy` | Only an error marked a disk as failing. The peer answered roll calls from memory, and stayed hub, relay and second holder | ea231e7. Every intact peer is then included within about 70 s |
-| 2 | With 4 s per `fsync` on every peer, no round committed for 562 s, until the fault was ended (P5) | A promise took longer than the failure timeout, so each coordinator resigned, and each new ballot needed a new promise. The timeout grew only after a ballot with a quorum | f1b94b6. Rounds then take 40 s, and 60 s with 6 s per `fsync` |
+| 2 | With 4 s per `fsync` on every peer, no round committed for 562 s, until the fault was ended (P5) | A promise took longer than the failure timeout, so each coordinator resigned, and each new ballot needed a new promise. The timeout grew only after a ballot with a quorum | f1b94b6. Rounds then take 40 s, 60 s with 6 s per `fsync`, and up to 126 s with 9 s |
 | 3 | The status said `healthy` during finding 2, beside the state `isolated` | The diagnosis counted heard peers, not promises | aaf2d83 |
-| 4 | The minority side sometimes heard "0 of 12 peers" (6 of 1,454 answers), and a peer with a full disk was at times "unreachable" | The diagnosis read a roll call that had just begun, and a record leaves out peers with a disk error | f5f7818 |
+| 4 | The minority side sometimes heard "0 of 12 peers" (6 of 1,454 answers were wrong), and a peer with a full disk was at times "unreachable" | The diagnosis read a roll call that had just begun, and a record leaves out peers with a disk error | f5f7818 |
 | 5 | `init` waited over 200 s for a busy file system that it did not write to | `sync` flushes every file system. `members add` and `recover` called it too | 920f66f |
 
 Finding 2 showed first by accident, as gaps of 150 to 307 s while another job saturated the disk. Delaying `fsync` made it repeatable.
@@ -313,12 +313,27 @@ bound, also while the coordinator or the hubs were killed. A period shortened by
 | 6-bit codes; an unweighted mean of metrics | The formula; the round's metrics |
 | A wrong gauge; no late updates on the dashboard | The metric; the dashboard's rounds |
 | Another wire version; 9 deferred updates; a `Client` without retries | P4 after the first upgrade; the status codes; the loop ended |
+| No detours and no carriers in other sites | No update of 6 peers while half of the pairs are cut. Without the detours alone, rounds slowed but the check passed |
 | In the record of separate machines: a removed update, a changed count, a report on the minority side, a changed stable path | One violation each |
 
 The checks of hung and slow disks and of the diagnosis failed on the code before their fixes.
+
+### Runs after the fixes
+
+| commit | seed | scenarios | passed |
+| --- | --- | --- | --- |
+| e841e0a | 114 | 11 of the new ones and 2 of the second check | 12. The rolling upgrade hit an error of the checker, given below |
+| e841e0a | 115 | The 17 of the first check, without the old spacing check | 17 |
+| d4fae29 | 116 | The rolling upgrade, 4 s per `fsync`, full disks, 8-bit batches, and 3 with trainers | 7 |
+
+These runs kept their stores on tmpfs, so `fsync` cost nothing unless it was delayed. Two earlier runs on the real disk missed P4, a
+rolling upgrade and a trial of the scripts for separate machines. Both ran before the fix of finding 2, while the disk was saturated.
+The trial was repeated on tmpfs, with 45 and 9 peers in 10 network namespaces and SIGKILL for each power loss. It found no violation.
 
 ### Wrong guesses
 
 - That 8-bit batches or a trainer's send before its own `fsync` would be the weak points. Neither failed.
 - A formula error after `members add` was the checker's: a new box takes its site's `batch_bits`.
+- A report on a minority side was the checker's too: it put a box that was added while one peer joined two halves on a side of its own.
+- The checker first refused the new 410 for a repeated update whose rounds were pruned.
 - An alert that a round had decreased was right: the test's Prometheus had kept the data of an earlier fleet.
