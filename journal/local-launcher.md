@@ -32,12 +32,12 @@ alone. That is the likely cause; the short round itself did not recur. Provision
 | One loop, 1,000 peers | 16.9 s | 51 s |
 | One loop, and the peers wait for its end, 1,000 peers | 10.6 s | not within 55 s |
 | One loop, 500 peers | 5.6, 7.7 s | 15.6, 17.0 s |
-| **Helpers fork in parallel, and the peers wait for them**, 500 peers | 1.9, 2.7, 1.3 s | 13.7, 15.5, 12.0 s |
+| **Intermediate processes fork in parallel, and the peers wait for them**, 500 peers | 1.9, 2.7, 1.3 s | 13.7, 15.5, 12.0 s |
 
 All runs had the `noop` trainer, 20 cores and a disk that other work also used. In the second, every peer answered the roll call and
 no quorum promised for 20 s, which points to slow fsyncs. It also left the cores idle for the 8 s of forking. The 500-peer runs were alternated.
 
-The helpers exit after their forks, and the launcher adopts the peers as a subreaper, which it is only for that moment. So the peers
+The intermediate processes exit after their forks, and the launcher adopts the peers as a subreaper, which it is only for that moment. So the peers
 are still its children, and still die with it.
 
 What remains is mostly the disk: each peer writes round 0 and then three models, all into new blocks. In a profile of the start, TLS

@@ -12,20 +12,20 @@ _PR_SET_CHILD_SUBREAPER = 36
 
 
 def fork_children(
-    names: Sequence[str], run_child: Callable[[str], NoReturn], helper_count: int, pids: dict[str, int]
+    names: Sequence[str], run_child: Callable[[str], NoReturn], forker_count: int, pids: dict[str, int]
 ) -> None:
     """Add a child for each name to pids, each in a process group of its own. Raises OSError if a fork fails.
 
-    Each of helper_count processes forks a share and exits, and this process adopts the orphans. They call
+    Each of forker_count processes forks a share and exits, and this process adopts the orphans. They call
     run_child together once that is done, or once this process has ended, which run_child must check.
     """
     shared_pids = memoryview(mmap.mmap(-1, 4 * len(names))).cast("i")
     read_end, write_end = os.pipe()
 
-    def run_helper(first_index: int) -> NoReturn:
+    def run_forker(first_index: int) -> NoReturn:
         try:
             os.close(write_end)
-            for index in range(first_index, len(names), helper_count):
+            for index in range(first_index, len(names), forker_count):
                 if (pid := os.fork()) == 0:
                     poller = select.poll()
                     poller.register(read_end, select.POLLIN)
@@ -38,13 +38,13 @@ def fork_children(
 
     try:
         with _adopt_orphans():
-            helper_pids: list[int] = []
+            forker_pids: list[int] = []
             try:
-                for first_index in range(helper_count):
-                    helper_pids.append(os.fork() or run_helper(first_index))
+                for first_index in range(forker_count):
+                    forker_pids.append(os.fork() or run_forker(first_index))
             finally:
-                for helper_pid in helper_pids:
-                    os.waitpid(helper_pid, 0)
+                for forker_pid in forker_pids:
+                    os.waitpid(forker_pid, 0)
     finally:
         pids.update((name, pid) for name, pid in zip(names, shared_pids, strict=True) if pid)
         os.write(write_end, b"\0")  # Closing is not enough: another thread's fork may have inherited it.

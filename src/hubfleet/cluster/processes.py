@@ -28,7 +28,7 @@ from hubfleet.service.signals import STOP_SIGNALS
 
 STOP_TIMEOUT_SECONDS = 10.0
 _LOG_TAIL_BYTES = 4096
-_PEERS_PER_FORK_HELPER = 16
+_PEERS_PER_FORKER = 16
 
 PeerTarget: TypeAlias = Callable[[Path, str | None], None]
 """Runs one peer in the child process, given its peer directory and the trainer spec."""
@@ -85,10 +85,10 @@ class ProcessGroup:
         Otherwise the first ones take the cores from the remaining forks, and commit a round without the last ones.
         """
         if names := [name for name in self.peer_directories if not self.is_running(name)]:
-            helper_count = min(len(os.sched_getaffinity(0)), math.ceil(len(names) / _PEERS_PER_FORK_HELPER))
+            forker_count = min(len(os.sched_getaffinity(0)), math.ceil(len(names) / _PEERS_PER_FORKER))
             run_child = partial(self._run_child, parent_pid=os.getpid())
             with _block_stop_signals(), self._lock:
-                fork_children(names, run_child, helper_count, self._pids)
+                fork_children(names, run_child, forker_count, self._pids)
 
     def kill(self, *names: str) -> None:
         """Send SIGKILL to the named peers and wait until they have exited."""
