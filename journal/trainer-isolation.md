@@ -19,7 +19,7 @@ float32 model, which saves a third buffer.
 
 The process adds two copies to the thread's copy and subtraction: the model into shared memory, and the vector out of
 it. The aim was one. Mapping the vector in the peer would save the second, but a thread left behind by the trainer could
-then change bytes that the peer had already hashed. At 14 ms against a 3 s fit, the copy stayed (`update-costs.md` makes it cheaper). Loading and exporting
+then change bytes that the peer had already hashed. At 14 ms against a 3 s fit, the copy stayed. Loading and exporting
 the 20M-parameter PyTorch example adds 6.6 ms.
 
 A `Client` pays more: `compute_delta` takes 102 ms at 80 MB and `submit_update` encodes for 91 ms. Nearly all of both

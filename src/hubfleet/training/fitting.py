@@ -7,8 +7,6 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
-import numpy as np
-
 from hubfleet.errors import HubfleetError, InvalidUpdateError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
 from hubfleet.model.layout import Layout
@@ -45,14 +43,10 @@ class Executor(Protocol):
         """Discard the trainer."""
 
 
-def copy_bytes(source: Buffer, target: memoryview) -> memoryview:
-    """Return target. Unlike an assignment to a memoryview, this releases the GIL."""
-    np.copyto(np.frombuffer(target, np.uint8), np.frombuffer(source, np.uint8))
-    return target
-
-
 def copy_model(model: Buffer) -> memoryview:
-    return copy_bytes(model, _model_buffers.allocate(len(model)))
+    copy = _model_buffers.allocate(len(model))
+    copy[:] = model
+    return copy
 
 
 def compute_update(

@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
-import mmap
 import os
 import signal
 import socket
@@ -17,11 +15,11 @@ import psutil
 import tomli_w
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.layout import Layout
-from hubfleet.model.recycling import BufferRecycler
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.training import worker_messages as messages
-from hubfleet.training.fitting import LocalUpdate, TrainerError, copy_bytes
+from hubfleet.training.fitting import LocalUpdate, TrainerError
 from hubfleet.training.loader import build_child_command
 from hubfleet.training.trainer import FitContext
 
@@ -49,26 +47,30 @@ class TrainerLimits(msgspec.Struct, frozen=True):
 
 
 class _SharedFile:
-    """A memfd file. Copying through a mapping takes half the time of write(2) and read(2).
+    """A memfd file. The peer never maps it, and so does not keep its pages resident.
 
     The descriptor is closed with the last reference, since a copying thread can outlive a cancelled task.
     """
 
     def __init__(self, name: str, size: int) -> None:
-        self.descriptor = os.memfd_create(name, os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        self.descriptor = os.memfd_create(name)
         weakref.finalize(self, os.close, self.descriptor)
         os.ftruncate(self.descriptor, size)
-        # A trainer that truncated the file would otherwise end the peer with SIGBUS.
-        fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
-        self._content = memoryview(mmap.mmap(self.descriptor, size))
-        self._buffers = BufferRecycler()
+        self._size = size
 
     def write(self, data: Buffer) -> None:
-        copy_bytes(data, self._content)
+        with open(self.descriptor, "wb", closefd=False) as file:
+            file.seek(0)
+            file.write(data)
 
     def read(self) -> Buffer:
         """Return a copy, which the trainer cannot change after the peer has hashed it."""
-        return copy_bytes(self._content, self._buffers.allocate(len(self._content)))
+        data = allocate_buffer(self._size)
+        with open(self.descriptor, "rb", closefd=False) as file:
+            file.seek(0)
+            if file.readinto(data) != self._size:
+                raise OSError(f"the shared file is shorter than {self._size} bytes")
+        return data
 
 
 class _Worker:

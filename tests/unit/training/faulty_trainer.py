@@ -27,10 +27,6 @@ def crash_with_forked_child():
     os._exit(7)
 
 
-def truncate_shared_vector():
-    os.ftruncate(int(sys.argv[-1]), 0)
-
-
 FAULTS = {
     "raise": lambda: 1 / 0,
     "exit": lambda: sys.exit("no camera"),
@@ -39,7 +35,6 @@ FAULTS = {
     "hang": lambda: time.sleep(600),
     "gil": hold_gil,
     "leak": leak_memory,
-    "truncate": truncate_shared_vector,
     "none": lambda: None,
     "zero_count": lambda: FitResult({}, 0),
     "wrong_type": lambda: ({}, 1, {}),

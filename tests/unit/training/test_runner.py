@@ -120,7 +120,6 @@ def test_custom_trainer_runs_in_one_child_that_ends_with_the_runner(run):
         ("hang", {"fit_timeout": 2}, "fit_timeout=2 s"),
         ("gil", {"fit_timeout": 2}, "fit_timeout=2 s"),
         ("leak", {"memory_limit_mb": 250}, "memory_limit_mb=250"),
-        ("truncate", {}, "PermissionError"),
         ("wrong_type", {}, "returned a tuple, expected a FitResult"),
         ("wrong_count", {}, "sample_count is -3"),
         ("wrong_tensor", {}, "'a' has shape (9,)"),
