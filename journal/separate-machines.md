@@ -58,7 +58,7 @@ acknowledged update was included in every run. The updates missing from `include
 **Reading old update states is slow.** A peer fetches the record from the archive for each id. 5,600 ids took up to 170 s per machine
 with 4 requests at a time, so the collection now sends 16.
 
-## Why 4,000 peers are slower
+## Why 4,000 peers were slower
 
 The machines are 50% to 60% busy, but each hub is one process that serves all 300 sites. Three hubs sampled with py-spy were active
 for 4.2 to 5.1 s of a 10 s round, about half of it in the TLS transport, with 300 new connections each. The batches reached the coordinator
@@ -72,4 +72,41 @@ Two guesses, each timed from one runner's log without the checker, did not help.
 | No dialling of the hubs ahead of the upload | 9.3 and 10.8, from 7 rounds each | Within the noise |
 | A first send window of up to 1 MiB from the inventory's rate, in place of 256 KiB, for fewer pieces per slice | 11.5, from 5 rounds | No gain, and a simulator test with overstated rates fails |
 
-Not tried: a smaller slice for the coordinator, and TLS session resumption.
+## Following the bottleneck
+
+A throwaway wrapper logged when each peer began and ended each step. These runs had no faults and no checker. Seconds after the
+previous commit, as medians over 5 rounds of `8a4856c`:
+
+| step | 1,000 peers | 4,000 peers |
+| --- | --- | --- |
+| half of the sites have their batch | 1.8 | 2.0 |
+| half of the batches are submitted | 3.3 | 6.2 |
+| the round closes | 4.8 | 8.9 |
+| the sums are gathered | 5.2 | 9.5 |
+| the commit | 7.2 | 12.0 |
+
+So the difference lay between the sites and the coordinator. Per round, a hub used 3.9 s of CPU and the coordinator 8.9 s. Each row
+below adds one change to the row above, and is the median of rounds 4 to 9 of one run. The last four ran on the same machines.
+
+| change | seconds per round | CPU of a hub / the coordinator, s | kept |
+| --- | --- | --- | --- |
+| none | 11.75 | 3.9 / 8.9 | |
+| Key exchange on P-256 | 10.81 | 2.5 / 6.7 | yes |
+| One signature verification at a time | 8.29 | 2.4 / 4.1 | yes |
+| Each site's next root dials the next hubs during the spread | 7.95 | 1.7 / 3.5 | no |
+| Pieces of at least 256 KiB, for slices and for sums | 7.69 | 1.4 / 3.2 | for sums |
+
+- **The handshake** was slow because of the host, not of the certificates. See [transport.md](transport.md#key-exchange).
+- **The thread was the regression.** Each `Submit` took its own worker, so up to 12 threads contended for the GIL, and the coordinator's
+  own slices waited for a free one. [credentials.md](credentials.md) had already measured that 4 threads verify more slowly than one.
+- **Dialling ahead** gains 4%, which is within the noise, and only when rounds are back to back.
+- **Gathering** took 0.28 s instead of 0.55 s with one piece per hub, since a hub opens 300 files for each piece. It now starts with a window
+  of 1 MiB. The upload did not gain from larger pieces.
+
+The last batches now come from carriers. A hub sends the update of a peer that is alone in its site, and sends the next such update only
+after the coordinator has verified the first. Letting batches of up to 8 updates skip the verification queue did not help: 8.36 s against 8.21 s.
+
+At 1,000 peers, about half of the rounds take 6 s, and the others up to 10 s. In the slow ones, a few importers need 3 to 6 s for the model, mostly from a single
+source that takes 0.3 to 0.5 s per chunk. The cause was not found.
+
+Not tried: a smaller slice for the coordinator. Session resumption cannot help, since a site's root and a hub rarely meet twice.

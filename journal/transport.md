@@ -73,6 +73,20 @@ on 32 cores (computed). OpenSSL adds the CA from the trust store by itself, and 
 `SSL_MODE_NO_AUTO_CHAIN`. Separate CAs for the client and server roles should avoid it, but would double
 every peer's certificates. Not built.
 
+## Key exchange
+The table above missed the largest cost. The OpenSSL configuration of these VMs lists P-384 first, which OpenSSL 3.0 computes slowly.
+Timing each step of a handshake showed it: the client spent 0.76 ms before it had seen any certificate. CPU of both ends over memory BIOs, in 4 alternating batches of 60:
+
+| group | ms |
+| --- | --- |
+| the host's default, P-384 | 4.8 to 5.3 |
+| **P-256** (chosen) | 1.4 to 1.9 |
+| X25519 | 1.3 to 2.0 |
+
+A host with OpenSSL's own default, X25519, gains nothing. P-256 has the strength of the certificates, and every TLS 1.3 server must support it.
+Only the client names it, so a peer of an earlier release needs no second round trip in either direction. From OpenSSL 3.5 on, the default is
+a post-quantum hybrid that naming a group would turn off, so the host's choice stays.
+
 ## Other decisions
 - **Wire version.** Each end sends an 8-byte preamble after the handshake and does not wait for the other's.
   ALPN was rejected because after a mismatch neither end could name the other's version.

@@ -1,0 +1,43 @@
+# Replacing a coordinator
+
+## Problem
+With every hub of 1,000 peers killed, the round was 10.04 s late, against a limit of 10 s. With 50 peers it was 10.4 s, so the cause
+was timers and not load. Read from the code:
+
+| wait | seconds |
+| --- | --- |
+| The coordinator's silence, from its last pulse | 6.5 |
+| The turns of the lost plan's first hubs, which are dead too | 0.5 each, up to 1.5 |
+| The successor's timeout for hubs that have not answered its roll call | 5 |
+
+The opposite error also existed. A coordinator resigned after 6.5 s without a quorum of promises, and its successor's ballot needed
+another fsync on every peer. Under a saturated disk that happened 1 to 4 times in 6 rounds. With 4 s added to each fsync of 7 real
+peers, no round committed in 164 s: the timeout grew only after the loss of a coordinator that had had a quorum.
+
+## Noticing an ended process
+The kernel closes a killed process's connections, and refuses new ones. A firewall can do both to one peer while the coordinator is
+healthy, and rule S5 says that such a peer must not unseat it. The first three options were rejected on paper.
+
+| option | outcome |
+| --- | --- |
+| A neighbour floods a resignation on the coordinator's behalf | One half-connected peer would end every ballot. |
+| The same, with two witnesses | A firewall in front of a site supplies many. |
+| The flood is a challenge, which the coordinator must answer in a second | About a second faster, but a coordinator of release 0.2.0 would not answer. |
+| **The flood shortens the timeout to 2.9 s** (chosen) | A live coordinator pulses every 2 s anyway. The full timeout returns after two pulses, and a ballot can be suspected only once. |
+
+The flood is the last pulse with one more field, because release 0.2.0 closes a link on an unknown message type and ignores a repeated
+pulse. Such peers keep the full timeout, and do not pass the flood on.
+
+A successor dials the hubs that it inherits. One that refuses, and has not answered the roll call, is replaced without the 5 s.
+The turns of dead hubs were left as they are. A power loss or a frozen process gives no refusal, and still takes the full timeouts.
+
+| real processes, both changes together | before | after |
+| --- | --- | --- |
+| `all-hubs`, 50 peers, 8-core VM, one run | 10.4 s late | 1.6 s |
+| `all-hubs-1000` on loopback; after: 20 cores of a busy machine | 10.04 s late | RESULT |
+
+## Slow promises
+The roll call does not wait for the disk, so it tells a slow quorum from a missing one. While a quorum of healthy peers answers, no other
+coordinator could do better, and this one waits as long as it would for a vote (65 s). A higher ballot still displaces it, and it still
+resigns 6.5 s after the answers stop counting as a quorum. Extending the timeout at each new promise was rejected: when all disks are
+equally slow, no promise arrives before the timeout.
