@@ -34,10 +34,13 @@ The turns of dead hubs were left as they are. A power loss or a frozen process g
 | real processes, both changes together | before | after |
 | --- | --- | --- |
 | `all-hubs`, 50 peers, 8-core VM, one run | 10.4 s late | 1.6 s |
-| `all-hubs-1000` on loopback; after: 20 cores of a busy machine | 10.04 s late | RESULT |
+| `all-hubs-1000` on loopback; after: 20 cores of a busy machine | 10.04 s late | 5.0 and 5.8 s |
+
+The other rounds of the two 1,000-peer runs took 6 to 21 s, so their delays are uncertain by seconds. The commit came 9.2 and 7.6 s after the kill.
 
 ## Slow promises
 The roll call does not wait for the disk, so it tells a slow quorum from a missing one. While a quorum of healthy peers answers, no other
 coordinator could do better, and this one waits as long as it would for a vote (65 s). A higher ballot still displaces it, and it still
 resigns 6.5 s after the answers stop counting as a quorum. Extending the timeout at each new promise was rejected: when all disks are
 equally slow, no promise arrives before the timeout.
+No coordinator resigned in the two 1,000-peer runs above.

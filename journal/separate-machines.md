@@ -109,4 +109,8 @@ after the coordinator has verified the first. Letting batches of up to 8 updates
 At 1,000 peers, about half of the rounds take 6 s, and the others up to 10 s. In the slow ones, a few importers need 3 to 6 s for the model, mostly from a single
 source that takes 0.3 to 0.5 s per chunk. The cause was not found.
 
+With the kept changes, by the method of [Runs](#runs) but with F1 only, `580e048` took 9.55 s at 4,000 peers, and 6.42, 6.47, 6.52 and 7.63 s at
+1,000: a ratio of **1.47**. All five passed the checker. Two traced runs of nearly the same code, on other machines, gave 8.95 against 7.41 s (1.21),
+and 8.21 against 6.46 s (1.27). The margin is smaller than the difference between runs.
+
 Not tried: a smaller slice for the coordinator. Session resumption cannot help, since a site's root and a hub rarely meet twice.
