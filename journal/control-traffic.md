@@ -26,7 +26,8 @@ in its site sends it across the link, which is 400 B/s. Also, peers that started
 | After a ballot's first pulse, pulses follow its tree, and the other links 0.15 to 0.3 heartbeats later unless the other end was first | With the gateways: 37 to 20 pulses at 100 peers | yes |
 | Adverts go at once only to neighbours that lack the chunks and, in other sites, only to importers and lagging peers | 46 to 21 at 100 peers, in rounds of 3.8 s | yes |
 | No announcement of a record or a commit to a neighbour that has announced it | 15.5 to 12.0 at 100 peers | yes |
-| A repeated offer omits the signatures | IDLE_OFFER | yes |
+| A repeated offer omits the signatures | 689 to 75 bytes. The worst idle site of 200 peers went only from 1,031 to 992 B/s, since another one then led | yes |
+| A peer waits up to a quarter of a heartbeat for its children's routine reports | Up to 6 reports per pulse at a relaying peer before. The worst idle site went from 992 to 646 B/s | yes |
 | Every importer's parent is in a fast site | Sites that imported chunks twice: 3.25 to 0.4 per round at 1,000 peers. The first run had a saturated disk | yes |
 | Caches wait if the neighbour has already chosen the new hubs | 22.0 and 22.6 to 19.8 and 18.2 at 200 peers | no: 4% of the messages, for a slower convergence in rare cases |
 | Caching the election's ranks | Not built: a whole cycle takes 83 µs, and a round has about 10 | no |

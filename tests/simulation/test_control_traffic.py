@@ -81,7 +81,7 @@ def test_site_contributes_after_losing_all_its_gateways(fault):
         simulation.finish()
 
 
-def test_idle_link_carries_each_pulse_about_once():
+def test_idle_link_carries_each_pulse_about_once_and_each_peer_sends_one_report():
     with create_simulation(create_sites(*[4] * 6), seed=0, round_period=300.0) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
@@ -91,6 +91,7 @@ def test_idle_link_carries_each_pulse_about_once():
         counts = count_messages(simulation, 20 * simulation.settings.heartbeat_interval)
 
         assert 0.9 < counts["Pulse"] / 20 / link_count < 1.35  # A plain flood has 1.8.
+        assert 0.9 < counts["Report"] / 20 / len(simulation.hosts) < 1.2
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -23,6 +23,7 @@ from hubfleet.transport.channel import Channel
 
 URGENT_REPORT_DELAY = 0.004
 ROUTINE_REPORT_HEARTBEATS = 0.03
+CHILD_WAIT_HEARTBEATS = 0.25
 LAZY_PULSE_HEARTBEATS = 0.3
 MAX_KNOWN_BALLOT_COUNT = 256
 TIMEOUT_GROWTH = 1.25
@@ -62,6 +63,10 @@ class Follower:
         self._pulses = LazyBroadcast(context, links, LAZY_PULSE_HEARTBEATS)
         self._lazy_links: set[Channel] = set()
         """The links whose other end has another parent: it sent a pulse of this ballot after its last report."""
+        self._children: set[Channel] = set()
+        """The links on which a report has arrived since the latest pulse."""
+        self._awaited_children: set[Channel] = set()
+        """Those of the pulse before that have not reported again. One routine report can then carry all."""
         self._echo_path = EchoPath(merge_reports, lambda report: self.deliver_report(report))
         context.messenger.subscribe(Pulse, self._on_pulse)
         context.messenger.subscribe(Report, self._on_report)
@@ -126,9 +131,8 @@ class Follower:
         pulse = self.pulse
         if pulse is None or (report.round, report.ballot) != (pulse.round, pulse.ballot):
             return
-        delay = (
-            URGENT_REPORT_DELAY if is_urgent else ROUTINE_REPORT_HEARTBEATS * self._context.heartbeat_interval
-        )
+        heartbeat_count = CHILD_WAIT_HEARTBEATS if self._awaited_children else ROUTINE_REPORT_HEARTBEATS
+        delay = URGENT_REPORT_DELAY if is_urgent else heartbeat_count * self._context.heartbeat_interval
         self._echo_path.add(report, delay)
         if pulse.proposal and pulse is self.pulse:
             voters = make_bitmap(entry >> FLAG_BIT_COUNT for entry in report.entries if entry & Flag.VOTED)
@@ -191,6 +195,10 @@ class Follower:
         if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
             del self._sequences[next(iter(self._sequences))]
         is_flood = pulse.is_resigning or channel is not self._echo_path.parent
+        is_routine = (
+            pulse.has_quorum and get_time() - self.heard_time > 0.75 * self._context.heartbeat_interval
+        )
+        self._awaited_children, self._children = self._children if is_routine else set(), set()
         self.pulse, self.heard_time, self._echo_path.parent = pulse, get_time(), channel
         is_new = self.heard_time < self._roll_call_end_time
         self.heard_peer_count = max(pulse.heard_peer_count, self.heard_peer_count if is_new else 0)
@@ -209,6 +217,8 @@ class Follower:
         pulse = self.pulse
         if pulse and (report.round, report.ballot) == (pulse.round, pulse.ballot):
             self._lazy_links.discard(channel)
+            self._awaited_children.discard(channel)
+            self._children.add(channel)
             for entry in report.entries:
                 self._routes[entry >> FLAG_BIT_COUNT] = channel.peer_id
             self.send_report(report, is_urgent=pulse.candidate is not None or pulse.sequence <= 2)
