@@ -35,7 +35,7 @@ The API still took 15 copies' time. Single operations on 80 MB showed where it w
 | Copy through a lasting mapping of that file | 7.7 |
 
 `BufferRecycler` keeps a buffer's pages when its last view is gone, so no caller has to release anything, and a user who keeps
-a model keeps its content. The peer now maps the two shared files, which are sealed against truncation. Medians in ms,
+a model keeps its content. The peer also mapped the two files that it shares with the trainer, which was undone (see below). Medians in ms,
 alternated on a busy machine, three runs before and four after:
 
 | step | before | after |
@@ -53,6 +53,20 @@ which took up to 247 and 421 ms before, and up to 77 and 117 ms now. The price i
 
 The API is now at the sum of a loopback transfer, the hash and the norm. The adapter is still four passes, not one: into shared
 memory, into the trainer's tensors, the subtraction, and out of the trainer's reach. Only giving up the isolation removes any.
+
+### Wrong guess: the mapping is free
+Its pages exist anyway, but they count as the peer's resident memory, and the limit is 500 MB. Peak RSS of the largest of 12 real
+peers over 4 rounds at 80 MB, one run each:
+
+| source of updates | MB |
+| --- | --- |
+| Trainer process, with the mapping and a recycled vector (cf57326) | 617 |
+| Trainer process, with `write` and `read` again | 378 |
+| HTTP client, with a recycled body | 459 |
+| Built-in trainer, with a recycled copy | 461 |
+
+So the mapping and the recycled vector are gone, and with them the adapter's gain: 96 and 101 ms for a plain trainer, alternated with
+65 to 96 ms for release 0.2.0. A third run did not end within its limit of 40 s.
 
 ## Tried and dropped
 - The norm and the hash in one pass of 512 KiB blocks: 21 ms against 24 at 80 MB, and 1.34 against 1.31 at 4 MB with cold caches.
