@@ -52,7 +52,7 @@ to one download was 16 s at the default, and 38 s at 10 s. So `init` and `member
 heartbeats exceeds 60 s. Refusing long heartbeats was rejected: with a small model they meet P4.
 
 A round that commits just after a return follows the download of the one before, so it arrives up to two downloads after its commit.
-The 42 s above is such a case. Dropping a download that is less than half done would make that 1.5 downloads, but a slow peer
+The 42 s above is such a case, and by its times so is the one miss at 10 s in docs/scale.md, which was not traced. Dropping a download that is less than half done would make that 1.5 downloads, but a slow peer
 under fast rounds must finish some. Not built.
 
 ## Archive repair
@@ -85,4 +85,5 @@ peer 130 dials a second, and the dials inside a minority succeed and cost a hand
 
 ## Pruning and renewal as random faults
 
-The simulator now prunes rounds and renews keys in a quarter of its seeds.
+The simulator now prunes rounds and renews keys in a quarter of its seeds. 1,800 such seeds of 5 to 20 peers (971100 to 972099 and
+973000 to 973799) pruned 2,980 rounds and revoked the keys of 4,270 peers, without a violation.
