@@ -51,8 +51,11 @@ A request on a connection from before the outage can wait for its timeout, which
 to one download was 16 s at the default, and 38 s at 10 s. So `init` and `members` warn when the download plus 10 s and 4
 heartbeats exceeds 60 s. Refusing long heartbeats was rejected: with a small model they meet P4.
 
+A later run at 10 s still missed P4 once in 760 catch-ups (seed 970052, peer p45, 7,138 to 7,200 s). It was not traced, and
+its delay exceeds those 38 s.
+
 A round that commits just after a return follows the download of the one before, so it arrives up to two downloads after its commit.
-The 42 s above is such a case, and by its times so is the one miss at 10 s in docs/scale.md, which was not traced. Dropping a download that is less than half done would make that 1.5 downloads, but a slow peer
+The 42 s above is such a case. Dropping a download that is less than half done would make that 1.5 downloads, but a slow peer
 under fast rounds must finish some. Not built.
 
 ## Archive repair
