@@ -302,6 +302,7 @@ every round opens on time: with a period of 5 s, pausing the fleet across one co
 Its replacement does not depend on the load. The fleet is paused until time T with a round due. The k-th round after the next one
 cannot open before T plus k periods, and an idle round closes one collect timeout later. Commits came 0.8 s or more after that
 bound, also while the coordinator or the hubs were killed. A period shortened by 15% fails it, which the old tolerance of 20% passed.
+An independent review found it sound, but a cumulative bound on an idle fleet: it can miss one short interval after a late opening.
 
 ### Can the checks fail?
 
