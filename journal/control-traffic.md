@@ -83,3 +83,9 @@ do not show how much of the gain is the code's.
 It had filled 24 GB in round 6. With a 4 MB model, the same 40 peers used a mean of 8.6 M each in round 7 and 12.4 M in round 26, and never
 more than 17 M, besides the archive. The growth is the spare files, which a peer gains when it first serves as a relay. It is within
 the documented 19 M and not a leak: 7 rounds at 80 MB need about 32 GB.
+
+## Still close or missed
+- `idle-sites-1000` sent 244 B/s per peer, and 922 B/s at the worst site. That is one run, with little margin. The worst sites have 1 to 6 peers,
+  all of them gateways.
+- F3 on 200 peers with 1M floats and a quarter of the rates: 2 of 10 sites were above 1.2 M per model, the worst at 1.39 M. The trace shows
+  1.13 M of chunks per model there, and 0.03 M of handshakes and polls; the rest was not traced. The count may include the start of the next download.
