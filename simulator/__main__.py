@@ -104,8 +104,10 @@ def _print_summary(results: list[SeedResult]) -> None:
         f"acknowledged updates: {sum(result.acknowledged_update_count for result in results)}, "
         f"of which included: {sum(result.included_update_count for result in results)}"
     )
-    longest_gap = max(result.longest_commit_gap for result in results)
-    print(f"longest commit gap with a connected majority: {longest_gap:.1f} s")
+    slowest = max(results, key=lambda result: result.longest_commit_gap)
+    print(
+        f"longest commit gap with a connected majority: {slowest.longest_commit_gap:.1f} s (seed {slowest.seed})"
+    )
     print(
         f"virtual time: {sum(result.virtual_seconds for result in results):.0f} s, CPU per seed: "
         f"mean {statistics.mean(cpu_times):.2f} s, median {statistics.median(cpu_times):.2f} s, "
