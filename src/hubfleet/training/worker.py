@@ -4,6 +4,7 @@ import contextlib
 import faulthandler
 import mmap
 import os
+import select
 import socket
 import sys
 import tomllib
@@ -31,8 +32,16 @@ def run_worker(parent_pid: int, socket_fd: int, model_fd: int, vector_fd: int) -
     try:
         _serve_requests(connection, model_fd, vector_fd)
     except BaseException as error:
-        traceback.print_exc()
-        connection.sendall(encode_message(Failed(describe_error(error))))
+        if not _has_peer_ended(connection):
+            traceback.print_exc()
+            connection.sendall(encode_message(Failed(describe_error(error))))
+
+
+def _has_peer_ended(connection: socket.socket) -> bool:
+    """The type of an error does not show this, since a trainer can raise a ConnectionError of its own."""
+    poller = select.poll()
+    poller.register(connection, select.POLLHUP)
+    return bool(poller.poll(0))
 
 
 def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) -> None:
