@@ -140,3 +140,21 @@ def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_had_an_out
 
         assert (list_rejected_ids(view), len(view.updates)) == ([0], 11)
         simulation.finish()
+
+
+def test_slow_site_does_not_extend_a_round_with_a_second_batch_past_the_limit_of_p5():
+    """An upload of the last site takes 640 s. The outlier is in the batch of a fast site."""
+    config = create_config(
+        (*[Site(3, 500.0, 500.0)] * 4, Site(1, 1.0, 100.0)),
+        settings=Settings(round_period=100.0, collect_timeout=80.0, max_staleness=0),
+        training_time=10.0,
+        scaled_model_bytes=80e6,
+    )
+    with Simulation(config, 1) as simulation:
+        simulation.workload.scale = 2.0**20
+        run_to_round(simulation, 1)
+        simulation.workload.scale, simulation.workload.faulty_host = 1.0, simulation.hosts[0]
+
+        view = run_to_round(simulation, 2)
+
+        assert (list_rejected_ids(view), len(view.updates)) == ([0], 11)

@@ -21,7 +21,7 @@ from hubfleet.transport.channel import RefusedError
 logger = logging.getLogger(__name__)
 
 EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the deadline, for an update in its last round.
-MAX_EXTENSION_SECONDS = 60.0  # How far the replacement of hubs can move the collect deadline.
+MAX_EXTENSION_SECONDS = 60.0  # How far the replacement of hubs, or of batches, can move the collect deadline.
 MAX_CORRUPT_BATCH_COUNT = 4  # With more, a hub is at fault, and the search for intact batches ends.
 
 
@@ -137,9 +137,9 @@ class Collection:
         outliers = collector.find_blocking_outliers(self._expiring_base_round)
         if not outliers or now >= self._rebatch_limit:
             return False
+        self._rebatch_limit = min(self._rebatch_limit, now + MAX_EXTENSION_SECONDS)  # Promise P5.
         ledger = self._ledger
         upload_seconds = 1.5 * ledger.record.body.model.size / ledger.roster.slowest_uplink_bytes_per_second
-        self._rebatch_limit = min(self._rebatch_limit, now + upload_seconds + MAX_EXTENSION_SECONDS)
         keys = (key for manifest in collector.accepted for key in manifest.keys)
         self._expiring_owners.update(owner for owner, base in keys if base == self._expiring_base_round)
         collector.rejected = {**collector.rejected, **outliers}
