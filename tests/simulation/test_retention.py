@@ -5,7 +5,8 @@ import pytest
 from hubfleet.distribution import history
 from hubfleet.distribution.archive_progress import MAX_CONFIRMATION_LAG
 from hubfleet.distribution.archive_space import MIN_RESERVE_BYTES
-from simulator import Simulation, store
+from hubfleet.ledger.roster import Settings
+from simulator import FleetConfig, Simulation, Site, store
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 
@@ -109,3 +110,28 @@ def test_old_record_is_fetched_once_for_all_of_its_updates(monkeypatch, cache_by
 
         assert simulation.call_peer(host, get_rounds) == [2] * 9
         assert request_sources.count(host.id) == (1 if is_fetched_once else 9)
+
+
+def test_repair_continues_soon_after_a_long_pause_of_its_process():
+    config = FleetConfig(
+        (Site(1, 1.0, 100.0),) * 9,
+        Settings(round_period=100.0, collect_timeout=50.0),
+        irregular_update_probability=0.0,
+        coordinates_per_peer=2**14,
+        chunk_count=16,
+    )
+    with Simulation(config) as simulation:
+        start_fleet(simulation, 8)
+        simulation.run_for(30.0)
+        host, *_ = simulation.list_other_hosts(simulation.list_round_holders(1))
+        commit = simulation.call_peer(host, lambda peer: peer.parts.history.fetch_commit(1))
+        repair = host.loop.create_task(host.peer.parts.history.fetch_model(commit, is_repair=True))
+        simulation.run_for(2.0)
+        assert not repair.done()
+
+        host.pause()
+        simulation.run_for(300.0)
+        host.resume()
+
+        simulation.run_until(repair.done, 60, "the repair")
+        assert commit.record.body.model.matches(repair.result())

@@ -187,7 +187,10 @@ class History:
             if not buffer.write(request, data):
                 await self.call(holder, VerifyRound(round_number), bool)
                 raise RefusedError(f"peer {holder} sent a damaged chunk of round {round_number}")
-            queue_seconds = get_time() - start_time - chunk_seconds - TARGET_DELAY / 2
+            # The elapsed time includes any pause of this process, so it needs a bound.
+            queue_seconds = min(
+                get_time() - start_time - chunk_seconds - TARGET_DELAY / 2, context.settings.request_timeout
+            )
             if is_repair and queue_seconds > 0 and not buffer.is_complete:
                 # Peers that paused equally long would leave the link idle, and then queue again.
                 await asyncio.sleep(REPAIR_BACKOFF_FACTOR * queue_seconds * context.rng.uniform(0, 2))
