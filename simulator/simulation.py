@@ -158,9 +158,7 @@ class Simulation(Fleet):
             try:
                 return await peer.get_update(update_id)
             except PrunedError:
-                if self.membership.is_pruned(
-                    exactly_once.acknowledgements[update_id].submission.base_round + 1
-                ):
+                if exactly_once.is_outcome_pruned(exactly_once.acknowledgements[update_id].submission):
                     return None
                 raise
 

@@ -83,7 +83,7 @@ class ExactlyOnceChecker(Checker):
         if isinstance(error, ConflictError):
             is_justified = len(self.history.submissions[submission.peer, submission.base_round]) > 1
         elif isinstance(error, PrunedError):
-            is_justified = self.fleet.membership.is_pruned(submission.base_round + 1)
+            is_justified = self.is_outcome_pruned(submission)
         else:
             is_in_future = submission.base_round > host.reported_round
             is_justified = (
@@ -91,6 +91,15 @@ class ExactlyOnceChecker(Checker):
             )
         if not is_justified:
             self.report_violation(f"the valid {submission} was refused: {error!r}")
+
+    def is_outcome_pruned(self, submission: Submission) -> bool:
+        """Return whether a pruned round could have settled submission, and no retained round has."""
+        is_pruned = self.fleet.membership.is_pruned
+        if included_id := self._included_ids.get((submission.peer, submission.base_round)):
+            return is_pruned(self.included_rounds[included_id])
+        if rejection := self.rejections.get(submission.update_id or ""):
+            return is_pruned(rejection[0])
+        return is_pruned(submission.base_round + 1)
 
     def check_new_round(self, round_number: int) -> None:
         previous = self.history.reports.get(round_number - 1)

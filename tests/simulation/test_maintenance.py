@@ -6,6 +6,7 @@ import pytest
 
 from hubfleet.distribution.archive import Archive
 from hubfleet.distribution.history import History
+from hubfleet.errors import PrunedError
 from hubfleet.ledger.roster import Settings
 from simulator import Violation
 from simulator.faults.changes import ChangeFaults
@@ -66,3 +67,27 @@ def test_revoked_key_is_locked_out_and_the_renewed_one_is_not():
 
         assert "superseded" in outdated.get_status().denial_reason
         assert renewed.get_status().denial_reason is None
+
+
+def test_update_of_a_retained_round_that_is_reported_as_pruned_is_a_violation():
+    with run_fleet(3, 3, settings=SETTINGS, is_audited=False) as simulation:
+        host, checker = simulation.hosts[0], simulation.monitor.exactly_once
+        host.pause()
+        simulation.wait_for_round(simulation.history.latest_round + 1)
+        host.resume()
+        simulation.wait_for_round(8, simulation.hosts)
+        round_number, update = next(
+            (view.round, update)
+            for view in simulation.history.views.values()
+            for update in view.updates
+            if update.base_round + 1 < view.round
+        )
+        commit_change(simulation, host, pruned_round_count=round_number)
+        assert (
+            simulation.call_peer(host, lambda peer: peer.get_update(update.update_id)).round == round_number
+        )
+
+        with pytest.raises(Violation, match="was refused"):
+            submission = checker.acknowledgements[update.update_id].submission
+            checker.check_refusal(host, submission, PrunedError("pruned"), host.reported_round)
+            simulation.run_for(1.0)

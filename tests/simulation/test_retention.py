@@ -18,7 +18,13 @@ def count_copies(simulation, rounds, hosts):
     return sum(host in hosts for number in rounds for host in simulation.list_round_holders(number))
 
 
-def test_unreachable_round_does_not_stop_deletion_and_is_archived_when_a_copy_returns():
+def flip_last_bit(data):
+    """The same bit in every copy, since a repair joins the intact chunks of different copies."""
+    return bytes(data[:-1]) + bytes([data[-1] ^ 1])
+
+
+@pytest.mark.parametrize("corrupt_data", [flip_last_bit, lambda data: bytes(len(data))], ids=["bit", "zeros"])
+def test_unreachable_round_does_not_stop_deletion_and_is_archived_when_a_copy_returns(corrupt_data):
     with Simulation(create_config(*[1] * 9)) as simulation:
         start_fleet(simulation, 3)
         for host in simulation.hosts:  # The archive cannot confirm round 4 before its copies are damaged.
@@ -30,8 +36,7 @@ def test_unreachable_round_does_not_stop_deletion_and_is_archived_when_a_copy_re
             del host.peer.parts.archive._holders.is_first_holder
             for path in store.get_model_paths(4, simulation.history.reports[4].model_hash):
                 if inode := host.disk.files.find_inode(path):
-                    # A repair would join the intact chunks of copies with different flipped bits.
-                    host.corrupt_file(path, bytes(len(inode.data)))
+                    host.corrupt_file(path, corrupt_data(inode.data))
 
         simulation.wait_for_round(MAX_CONFIRMATION_LAG + 10, others)
 
