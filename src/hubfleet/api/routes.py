@@ -27,7 +27,7 @@ from hubfleet.api.schema import (
 )
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
-from hubfleet.model.recycling import BufferRecycler
+from hubfleet.model.recycling import allocate_small_pages
 from hubfleet.peer.peer import Peer
 
 PUBLIC_PATHS = frozenset({"/v1/status", "/metrics"})
@@ -46,7 +46,6 @@ class Routes:
         self._registry = registry
         self._upload_slots = asyncio.Semaphore(MAX_CONCURRENT_BODIES)
         self._download_slots = asyncio.Semaphore(MAX_CONCURRENT_BODIES)
-        self._body_buffers = BufferRecycler()
         # Twice the valid size, so that float64 sent for float32 gets the error that names the tensor.
         self._max_body_bytes = 2 * (peer.layout.vector_size + len(peer.layout.header)) + 2**20
 
@@ -138,7 +137,7 @@ class Routes:
 
     async def _read_body(self, request: web.Request) -> memoryview:
         """Read a body with or without Content-Length, up to the size limit."""
-        body, size = self._body_buffers.allocate(request.content_length or self._max_body_bytes), 0
+        body, size = memoryview(allocate_small_pages(request.content_length or self._max_body_bytes)), 0
         try:
             while True:
                 async with asyncio.timeout(STALL_TIMEOUT_SECONDS):

@@ -9,14 +9,12 @@ from typing import Protocol
 
 from hubfleet.errors import HubfleetError, InvalidUpdateError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
+from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.layout import Layout
-from hubfleet.model.recycling import BufferRecycler
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.training.trainer import FitContext, FitResult, Trainer
 
 MAX_ERROR_LENGTH = 1000
-
-_model_buffers = BufferRecycler()
 
 
 class TrainerError(Exception):
@@ -44,7 +42,7 @@ class Executor(Protocol):
 
 
 def copy_model(model: Buffer) -> memoryview:
-    copy = _model_buffers.allocate(len(model))
+    copy = allocate_buffer(len(model))
     copy[:] = model
     return copy
 
