@@ -338,3 +338,27 @@ The trial was repeated on tmpfs, with 45 and 9 peers in 10 network namespaces an
 - A report on a minority side was the checker's too: it put a box that was added while one peer joined two halves on a side of its own.
 - The checker first refused the new 410 for a repeated update whose rounds were pruned.
 - An alert that a round had decreased was right: the test's Prometheus had kept the data of an earlier fleet.
+
+## The check of release 0.2.1
+Another checker ran the third check's scripts on de651cf, with fresh seeds and real processes. Nothing violated P1 to P5.
+
+| part | seed | passed | rounds | acknowledged updates | longest gap / catch-up, s |
+| --- | --- | --- | --- | --- | --- |
+| 37 small scenarios, on tmpfs | 9184 | 36 | 2,876 | 21,446 | 46 / 8 |
+| The first check's 17, on disk | 9184 | 17 | 265 | 1,485 | 27 / 3 |
+| 1,000 peers with 1M floats: F1 to F3, roster changes and a renewal | 91841 | yes | 23 | 20,387 | 23 / 12 |
+| 1,000 peers on 9 machines: 6 power losses and 2 partitions | 9184 | yes | 123 | 114,267 | 30 / 24 |
+| 9 peers on the same machines | 9184 | yes | 310 | 2,563 | 15 / 19 |
+
+- The rolling upgrade failed on a traceback in a log: a trainer process reported the end of its peer as its own failure. Fixed in bdbc79d.
+- In an extra run, `procedures` expected the state `isolated` 15 s after a cut, and it came after 18.2 s. A cut-off coordinator counts its last
+  promises for one more failure timeout. The documented 13 s was wrong for that side, and now reads 19.5 s.
+- The relay phase of `hung_disks` found no relay, and so tested nothing.
+
+A review and a benchmark found three regressions that this check had not:
+
+| regression | fix |
+| --- | --- |
+| The wait for a batch without an outlier followed the roster's slowest uplink. One 1 Mbit/s site then broke P5 (simulated) | 8a9083f limits it to 60 s. A second upload of more than 92 s can still expire |
+| An archive repair counted a pause of its process as queueing time, and waited up to 6 times as long (simulated) | 44d12c0 |
+| Idle recycled buffers took a peer to 571 MB at 80 MB | d40f006 |

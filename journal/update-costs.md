@@ -68,6 +68,10 @@ peers over 4 rounds at 80 MB, one run each:
 So the mapping and the recycled vector are gone, and with them the adapter's gain: 96 and 101 ms for a plain trainer, alternated with
 65 to 96 ms for release 0.2.0. A third run did not end within its limit of 40 s.
 
+Twelve peers were too few. In the `memory` scenario, with 40 peers and relays on two levels, the recycled copy took the peak to 571 MB, and
+without it the peak is 457 MB (both less the benchmark's noise table). So the peer now recycles nothing, which also gives up the API's gain. Only
+the `Client` and `compute_delta` recycle, in the user's process.
+
 ## Tried and dropped
 - The norm and the hash in one pass of 512 KiB blocks: 21 ms against 24 at 80 MB, and 1.34 against 1.31 at 4 MB with cold caches.
   The hash is bound by computation. Copy, noise and subtraction take 0.5, 0.7 and 0.3 ms of a 4 MB update on one core.
