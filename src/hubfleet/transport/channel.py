@@ -101,7 +101,9 @@ class Channel:
             raise ConnectionError(f"the connection to peer {self.peer_id} is closed")
         loop = asyncio.get_running_loop()
         self._last_request_id = request_id = self._last_request_id + 1
-        self._pending[request_id] = future = loop.create_future()
+        # No variable holds the future. Its reply, or its error with the callers' frames, would be in a reference
+        # cycle, and a model that those frames refer to would stay in memory until a full collection.
+        self._pending[request_id] = loop.create_future()
         hard_deadline = loop.time() + HARD_TIMEOUT_FACTOR * timeout
 
         timer: asyncio.TimerHandle
@@ -111,7 +113,7 @@ class Channel:
             remaining = min(self.received_time + timeout, hard_deadline) - loop.time()
             if remaining > 0.001:
                 timer = loop.call_later(remaining, check_timeout)
-            elif not future.done():
+            elif not (future := self._pending[request_id]).done():
                 future.set_exception(TimeoutError(f"peer {self.peer_id} did not answer in {timeout:.1f} s"))
                 # Another request may allow more time, for a large reply that this one was queued behind.
                 self.has_timed_out = True
@@ -121,7 +123,7 @@ class Channel:
         timer = loop.call_later(timeout, check_timeout)
         try:
             self.send_frame(encode_header(Kind.REQUEST, request_id, request), payload)
-            body, response_payload = await future
+            body, response_payload = await self._pending[request_id]
         finally:
             timer.cancel()
             del self._pending[request_id]
