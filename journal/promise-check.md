@@ -361,4 +361,13 @@ A review and a benchmark found three regressions that this check had not:
 | --- | --- |
 | The wait for a batch without an outlier followed the roster's slowest uplink. One 1 Mbit/s site then broke P5 (simulated) | 8a9083f limits it to 60 s. A second upload of more than 92 s can still expire |
 | An archive repair counted a pause of its process as queueing time, and waited up to 6 times as long (simulated) | 44d12c0 |
-| Idle recycled buffers took a peer to 571 MB at 80 MB | d40f006 |
+| Idle recycled buffers took a peer to 571 MB at 80 MB | d40f006, and 6df961e for a reference cycle in each call, which 0.2.0 had too |
+
+### After those fixes
+On d40f006 with seed 52706, 35 of the 37 small scenarios passed, as did the first check's 17 and the 1,000 peers. **Both failures are open:**
+
+- `gray_peers`: 2 of 9 boxes dropped every large packet. Five of ten rounds were empty, and a healthy peer in the site of one of them had no update
+  included for 105 s, with a collect timeout of 2 s. Nothing was lost. The likely cause is that such a box answers the roll call, so it is never replaced as a
+  hub, and is tried again as a relay. Senders would have to report a hub that takes no slice. The same scenario passed with seed 9184.
+- `procedures` failed as before, with the coordinator on the cut-off side. The check still allows 15 s. Dating the last quorum from the promises
+  themselves would make that side `isolated` after 13 s too.
