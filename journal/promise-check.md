@@ -366,7 +366,7 @@ A review and a benchmark found three regressions that this check had not:
 ### After those fixes
 On d40f006 with seed 52706, 35 of the 37 small scenarios passed, as did the first check's 17 and the 1,000 peers. **Both failures are open:**
 
-- `gray_peers`: 2 of 9 boxes dropped every large packet. Five of ten rounds were empty, and a healthy peer in the site of one of them had no update
+- `gray_peers`: 2 of 9 boxes dropped every large packet. The 6 of 11 rounds with one of them as a hub were empty, and a healthy peer in the site of one of them had no update
   included for 105 s, with a collect timeout of 2 s. Nothing was lost. The likely cause is that such a box answers the roll call, so it is never replaced as a
   hub, and is tried again as a relay. Senders would have to report a hub that takes no slice. The same scenario passed with seed 9184.
 - `procedures` failed as before, with the coordinator on the cut-off side. The check still allows 15 s. Dating the last quorum from the promises
