@@ -371,3 +371,12 @@ On d40f006 with seed 52706, 35 of the 37 small scenarios passed, as did the firs
   hub, and is tried again as a relay. Senders would have to report a hub that takes no slice. The same scenario passed with seed 9184.
 - `procedures` failed as before, with the coordinator on the cut-off side. The check still allows 15 s. Dating the last quorum from the promises
   themselves would make that side `isolated` after 13 s too.
+
+On 6df961e with seed 61918, the same two failed and the other 52 passed. In `gray_peers`, a healthy peer was also refused three times for lack of a second
+copy, although two peers of its site were intact. Whether an update can expire under that fault with a small `--max-staleness` is untested. The large runs passed:
+
+| fleet | rounds | acknowledged updates | longest gap / catch-up, s |
+| --- | --- | --- | --- |
+| 1,000 peers on one machine | 22 | 19,533 | 22 / 10 |
+| 1,000 peers on 9 machines: 6 power losses and 2 partitions | 114 | 102,802 | 29 / 23 |
+| 9 peers on the same machines | 271 | 2,220 | 15 / 17 |
