@@ -157,10 +157,7 @@ class History:
             await self.call(peer_id, probe, bool)
             return peer_id
 
-        def is_slow(peer_id: int) -> bool:
-            member = context.roster.by_id.get(peer_id)
-            return not member or member.uplink_bytes_per_second < context.roster.min_source_bytes_per_second
-
+        is_slow = context.roster.is_slow_source
         likely = [*hints, *self._select_present_holders(round_number)]
         hints = sorted((peer_id for peer_id in likely if peer_id != context.peer_id), key=is_slow)
         if holders := await self._search(round_number, hints, ask_for_byte, 1):

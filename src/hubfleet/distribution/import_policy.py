@@ -60,17 +60,14 @@ def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int 
         for site, peer_ids in roster.by_site.items()
         if site != origin.site and any(has_bit(record.present, peer_id) for peer_id in peer_ids)
     }
-
-    def is_slow(peer_id: int) -> bool:
-        return roster.by_id[peer_id].uplink_bytes_per_second < roster.min_source_bytes_per_second
-
-    order = sorted(shuffle_peers(sites, record.round), key=is_slow)
+    order = sorted(shuffle_peers(sites, record.round), key=roster.is_slow_source)
     index = next((index for index, item in enumerate(order) if member.id in sites[item]), None)
     if index is None:
         return None
     if index < IMPORT_FAN_OUT:
         return origin.id
-    parent_index, fast_count = index // IMPORT_FAN_OUT - 1, sum(not is_slow(peer_id) for peer_id in order)
+    parent_index = index // IMPORT_FAN_OUT - 1
+    fast_count = sum(not roster.is_slow_source(peer_id) for peer_id in order)
     if fast_count <= parent_index and len(order) <= MAX_IMPORT_FAN_OUT * fast_count:
         parent_index = index % fast_count  # A slow parent would be asked only after a stall.
     return find_importer(sites[order[parent_index]], record.round, record.present)
@@ -149,7 +146,6 @@ class ImportPolicy:
         self, sources: dict[int, int], missing: int, avoided: Collection[int], now: float
     ) -> tuple[dict[int, int], dict[int, int]]:
         """Return the chunks to take from each neighbour in the site, and from each one outside it."""
-        by_id = self._roster.by_id  # A source may have been enrolled or removed since the download began.
         local = {peer_id: chunks for peer_id, chunks in sources.items() if peer_id in self._site_peers}
         remote = {
             peer_id: chunks
@@ -174,11 +170,9 @@ class ImportPolicy:
         if self._is_stalled:
             return local, remote
         missing &= ~local_chunks
-        minimum_rate = self._roster.min_source_bytes_per_second
         remote = {
             peer_id: chunks & missing
             for peer_id, chunks in remote.items()
-            if peer_id not in avoided
-            and (peer_id not in by_id or by_id[peer_id].uplink_bytes_per_second >= minimum_rate)
+            if peer_id not in avoided and not self._roster.is_slow_source(peer_id)
         }
         return local, remote

@@ -198,9 +198,16 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return min(member.uplink_bytes_per_second for member in self.members)
 
     @cached_property
-    def min_source_bytes_per_second(self) -> float:
-        """A site with a slower uplink needs it for its own batch, and serves other sites only as a last resort."""
+    def _min_source_bytes_per_second(self) -> float:
         return statistics.median_low(member.uplink_bytes_per_second for member in self.members) / 2
+
+    def is_slow_source(self, peer_id: int) -> bool:
+        """Return whether peer_id serves other sites only as a last resort, since its batch needs its uplink.
+
+        A peer that is not enrolled has no known rate, and is not slow.
+        """
+        member = self.by_id.get(peer_id)
+        return member is not None and member.uplink_bytes_per_second < self._min_source_bytes_per_second
 
     @cached_property
     def encoded(self) -> bytes:
