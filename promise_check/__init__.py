@@ -1,0 +1,1 @@
+"""A black-box check of hubfleet's promises."""

@@ -1,0 +1,130 @@
+"""Reads back what the fleet committed: records, models, update states and the archive."""
+
+import asyncio
+import hashlib
+import time
+
+import safetensors.numpy
+
+from promise_check.clients import RETRY_CODES, Clients, wait_until
+from promise_check.workload import compute_formula_error, create_initial_weights, hash_weights
+
+RECORD_SOURCE_COUNT = 3
+FINAL_STATE_SAMPLE_SIZE = 3000
+AUDIT_TIMEOUT = 60
+AUDIT_CONCURRENCY = 32
+
+
+class Auditor:
+    def __init__(self, clients: Clients) -> None:
+        self.clients, self.recorder, self.random = clients, clients.recorder, clients.random
+        self.verified_round = -1
+        self.included_base_rounds: dict[str, int] = {}  # The highest of each peer.
+        clients.start_task(self._follow_ledger())
+        self.sampler = clients.start_task(self._sample_update_states())
+
+    async def _fetch_round(self, number: int, suffix: str = ""):
+        """Return a round's record or model from a random peer that holds it or a later round."""
+        while True:
+            if peers := self.clients.list_active_peers(number):
+                path = f"rounds/{number}{suffix}"
+                code, body = await self.clients.send_request(self.random.choice(peers), path, timeout=5)
+                if code == 200:
+                    return body
+            await asyncio.sleep(0.05)
+
+    async def _follow_ledger(self) -> None:
+        models = {-1: create_initial_weights(self.clients.settings.parameter_count)}
+        while True:
+            number = self.verified_round + 1
+            content = await self._fetch_round(number, "/model")
+            records = await asyncio.gather(*(self._fetch_round(number) for _ in range(RECORD_SOURCE_COUNT)))
+            models[number] = safetensors.numpy.load(content)
+            error = await asyncio.to_thread(
+                compute_formula_error, records[0], models, self.clients.trainer_peers
+            )
+            for record in records:
+                self.recorder.append("round", **record)
+            self.recorder.append(
+                "model",
+                round=number,
+                model_hash=hashlib.sha256(content).hexdigest(),
+                weights_hash=hash_weights(models[number]),
+                formula_error=error,
+            )
+            for update in records[0]["updates"]:
+                self.clients.rounds_by_id[update["update_id"]] = number
+                previous = self.included_base_rounds.get(update["peer"], -1)
+                self.included_base_rounds[update["peer"]] = max(previous, update["base_round"])
+            if not self.clients.trainer_peers:
+                del models[number - 1]
+            self.verified_round = number
+
+    async def _query_update_state(self, peer: str, update_id: str, timeout: float) -> bool:
+        code, body = await self.clients.send_request(peer, f"updates/{update_id}", timeout=timeout)
+        if code not in RETRY_CODES:
+            self.recorder.append("update_state", peer=peer, update_id=update_id, code=code, body=body)
+        return code not in RETRY_CODES
+
+    async def _sample_update_states(self) -> None:
+        """Ask any peer, faulty ones included, about recent updates."""
+        while True:
+            await asyncio.sleep(0.1)
+            peers = list(self.clients.statuses)
+            if recent_ids := list(self.clients.base_rounds)[-5 * len(peers) :]:
+                await self._query_update_state(self.random.choice(peers), self.random.choice(recent_ids), 1)
+
+    async def _audit_update(self, peers: list[str], update_id: str, deadline: float) -> None:
+        while not await self._query_update_state(self.random.choice(peers), update_id, 30):
+            if time.monotonic() > deadline:
+                self.recorder.append("error", message=f"no peer reports the state of {update_id}")
+                return
+            await asyncio.sleep(1)
+
+    async def _audit_round(self, peers: list[str], number: int, deadline: float) -> None:
+        while True:
+            peer = self.random.choice(peers)
+            # The holders come first, because fetching the model could add a copy.
+            holders = (await self.clients.send_request(peer, f"rounds/{number}/holders"))[1].get(
+                "holders", []
+            )
+            code, content = await self.clients.send_request(peer, f"rounds/{number}/model")
+            if (
+                code not in (*RETRY_CODES, 200)
+                or (code == 200 and len(holders) >= 5)
+                or time.monotonic() > deadline
+            ):
+                break
+            await asyncio.sleep(2)
+        model_hash = hashlib.sha256(content).hexdigest() if code == 200 else None
+        self.recorder.append("archive", round=number, code=code, model_hash=model_hash, holders=holders)
+
+    async def finish_run(self) -> None:
+        """End the load, wait for the updates to settle, and audit the updates and every round."""
+        clients = self.clients
+        clients.is_submitting = False
+        self.recorder.append("load_end")
+        self.sampler.cancel()
+        last_round = clients.latest_round
+        await wait_until(lambda: self.verified_round >= last_round + 2, 2 * AUDIT_TIMEOUT)
+        await wait_until(
+            lambda: all(
+                clients.is_settled(update_id, self.verified_round) for update_id in clients.base_rounds
+            ),
+            AUDIT_TIMEOUT,
+        )
+        update_ids = list(clients.base_rounds)
+        sample = set(self.random.sample(update_ids, min(len(update_ids), FINAL_STATE_SAMPLE_SIZE)))
+        sample |= clients.base_rounds.keys() - clients.rounds_by_id.keys()
+        peers = clients.list_active_peers(last_round) or list(clients.statuses)
+        deadline = time.monotonic() + AUDIT_TIMEOUT
+        audits = [self._audit_round(peers, number, deadline) for number in range(last_round + 1)]
+        audits += [self._audit_update(peers, update_id, deadline) for update_id in sample]
+
+        async def run_audits() -> None:
+            while audits:
+                await audits.pop()
+
+        await asyncio.gather(*(run_audits() for _ in range(AUDIT_CONCURRENCY)))
+        await wait_until(lambda: self.verified_round >= clients.latest_round, AUDIT_TIMEOUT)
+        await clients.close()

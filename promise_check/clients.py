@@ -1,0 +1,157 @@
+"""One HTTP client per peer: it watches the status, submits an update per round, and records both."""
+
+import asyncio
+import json
+import random
+import time
+import tomllib
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+
+import aiohttp
+import safetensors.numpy
+
+from promise_check.record import Recorder
+from promise_check.settings import Settings
+from promise_check.workload import SAMPLE_COUNTS, create_delta
+
+DOWN_STATUS = {"state": "down", "round": None, "model_hash": None, "is_voter": False, "fence_reason": None}
+RETRY_CODES = (None, 503)
+MAX_UNSETTLED_COUNT = 6  # Below the 8 deferred updates at which a 503 is documented.
+REPETITION_SHARE = 0.05
+
+
+async def wait_until(predicate: Callable[[], object], timeout: float) -> bool:
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        if time.monotonic() > deadline:
+            return False
+        await asyncio.sleep(0.05)
+    return True
+
+
+class Clients:
+    def __init__(self, settings: Settings, recorder: Recorder, seed: int) -> None:
+        self.settings, self.recorder, self.random = settings, recorder, random.Random(seed)
+        self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=5))
+        self.endpoints: dict[str, tuple[str, str]] = {}
+        self.statuses: dict[str, dict] = {}
+        self.trainer_peers: set[str] = set()
+        self.latest_round = 0
+        self.on_new_round: Callable[[dict], None] = lambda status: None
+        self.base_rounds: dict[str, int] = {}  # By the id of each acknowledged update.
+        self.rounds_by_id: dict[str, int] = {}  # Filled by the auditor.
+        self.is_submitting = True
+        self.tasks: list[asyncio.Task] = []
+
+    def start_task(self, coroutine: Coroutine) -> asyncio.Task:
+        def record_failure(task: asyncio.Task) -> None:
+            if not task.cancelled() and task.exception():
+                self.recorder.append("error", message=f"{coroutine.__name__} raised {task.exception()!r}")
+
+        self.tasks.append(asyncio.create_task(coroutine))
+        self.tasks[-1].add_done_callback(record_failure)
+        return self.tasks[-1]
+
+    def connect_peer(self, peer_directory: Path) -> None:
+        """Start the client of a peer, or reload the token of a replaced one."""
+        peer = peer_directory.name
+        address = tomllib.loads((peer_directory / "peer.toml").read_text())["api_address"]
+        self.endpoints[peer] = address, (peer_directory / "api.token").read_text().strip()
+        if peer not in self.statuses:
+            self.statuses[peer] = DOWN_STATUS
+            self.start_task(self._watch_status(peer))
+            if peer not in self.trainer_peers:
+                self.start_task(self._submit_updates(peer))
+
+    async def close(self) -> None:
+        for task in self.tasks:
+            task.cancel()
+        await asyncio.gather(*self.tasks, return_exceptions=True)
+        await self.session.close()
+
+    async def send_request(
+        self, peer: str, path: str, body: bytes | None = None, timeout: float = 60
+    ) -> tuple:
+        """Return the status code, or None without a response, and the decoded JSON or the bytes."""
+        address, token = self.endpoints[peer]
+        try:
+            async with self.session.request(
+                "GET" if body is None else "POST",
+                f"http://{address}/v1/{path}",
+                data=body,
+                headers={"Authorization": f"Bearer {token}"},
+                timeout=aiohttp.ClientTimeout(total=timeout),
+            ) as response:
+                content = await response.read()
+                is_json = response.content_type == "application/json"
+                return response.status, json.loads(content) if is_json else content
+        except (aiohttp.ClientError, OSError) as error:
+            return None, {"message": repr(error)}
+
+    def get_round(self, peer: str) -> int:
+        """Return the round that `peer` reports, or -1."""
+        number = self.statuses[peer]["round"]
+        return -1 if number is None else number
+
+    def list_active_peers(self, min_round: int = 0) -> list[str]:
+        return [
+            peer
+            for peer, status in self.statuses.items()
+            if status["state"] == "active" and status["is_voter"] and self.get_round(peer) >= min_round
+        ]
+
+    def is_settled(self, update_id: str, as_of_round: int) -> bool:
+        last_round = self.base_rounds[update_id] + 1 + self.settings.max_staleness
+        return self.rounds_by_id.get(update_id, last_round) <= as_of_round
+
+    async def _watch_status(self, peer: str) -> None:
+        interval = self.settings.poll_interval
+        while True:
+            previous = self.statuses[peer]
+            query = (
+                "" if previous is DOWN_STATUS else f"?min_round={self.get_round(peer) + 1}&wait={interval}"
+            )
+            code, body = await self.send_request(peer, f"status{query}", timeout=5 + 10 * interval)
+            status = self.statuses[peer] = body if code == 200 else DOWN_STATUS
+            if any(status[field] != previous[field] for field in DOWN_STATUS):
+                self.recorder.append("status", peer=peer, **{field: status[field] for field in DOWN_STATUS})
+            if self.get_round(peer) > self.latest_round:
+                self.latest_round = status["round"]
+                self.on_new_round(status)
+            if code != 200:
+                await asyncio.sleep(interval)
+
+    async def _submit_updates(self, peer: str) -> None:
+        base_round, unsettled_ids = -1, []
+        while True:
+            await asyncio.sleep(self.random.uniform(0.1, 2) * self.settings.poll_interval)
+            if not self.is_submitting:
+                return
+            number = self.get_round(peer)
+            unsettled_ids = [
+                update_id for update_id in unsettled_ids if not self.is_settled(update_id, number)
+            ]
+            if number <= base_round or len(unsettled_ids) >= MAX_UNSETTLED_COUNT:
+                continue
+            base_round = number
+            key = {"peer": peer, "base_round": base_round, "sample_count": self.random.choice(SAMPLE_COUNTS)}
+            self.recorder.append("send", **key)
+            while (answer := await self._post_update(key))["code"] in RETRY_CODES and self.is_submitting:
+                await asyncio.sleep(2 * self.settings.poll_interval)
+                await wait_until(lambda: self.statuses[peer] is not DOWN_STATUS, 600)
+            if answer["code"] == 202:
+                unsettled_ids.append(answer["update_id"])
+                if self.random.random() < REPETITION_SHARE:
+                    await self._post_update(key)
+
+    async def _post_update(self, key: dict) -> dict:
+        start = time.monotonic()
+        delta = safetensors.numpy.save(create_delta(self.settings.parameter_count, **key))
+        path = f"updates?base_round={key['base_round']}&sample_count={key['sample_count']}"
+        code, body = await self.send_request(key["peer"], path, delta)
+        answer = {"code": code, "update_id": body.get("update_id"), "message": body.get("message")}
+        self.recorder.append("answer", **key, **answer, duration=time.monotonic() - start)
+        if code == 202:
+            self.base_rounds[body["update_id"]] = key["base_round"]
+        return answer

@@ -1,0 +1,185 @@
+"""Faults of processes, links and disks. Each raises `ScenarioError` unless it took effect."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import AsyncIterator, Iterable
+
+import psutil
+
+from promise_check.clients import wait_until
+from promise_check.fleet import Fleet, ScenarioError, require_condition
+from promise_check.liveness import LARGE_PACKET_FAULT
+from promise_check.network import run_program
+
+DISK_BYTES = 700 << 20
+
+
+def _has_exited(process: psutil.Process) -> bool:
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+    except psutil.NoSuchProcess:
+        return True
+
+
+async def kill_peers(fleet: Fleet, peers: list[str], signal_number: int = signal.SIGKILL) -> None:
+    processes = fleet.find_processes(peers)
+    require_condition(peers and not any(map(_has_exited, processes)), f"not all of {peers} were running")
+    fleet.stopped.update(peers)
+    with fleet.change_conditions(signal.Signals(signal_number).name, peers):
+        for process in processes:
+            process.send_signal(signal_number)
+    require_condition(await wait_until(lambda: all(map(_has_exited, processes)), 30), f"{peers} did not exit")
+
+
+async def pause_peers(fleet: Fleet, peers: list[str]) -> None:
+    processes = fleet.find_processes(peers)
+    fleet.paused.update(peers)
+    with fleet.change_conditions("SIGSTOP", peers):
+        for process in processes:
+            process.suspend()
+    is_paused = await wait_until(
+        lambda: all(process.status() == psutil.STATUS_STOPPED for process in processes), 30
+    )
+    require_condition(peers and is_paused, f"{peers} were not paused")
+
+
+def cut_links(fleet: Fleet, pairs: Iterable[tuple[str, str]], action: str, peers: Iterable[str] = ()) -> None:
+    host_pairs = {(fleet.get_host(first), fleet.get_host(second)) for first, second in pairs}
+    host_pairs |= {(second, first) for first, second in host_pairs}
+    fleet.blocked_host_pairs |= host_pairs
+    with fleet.change_conditions(action, peers):
+        fleet.network.drop_packets(host_pairs)
+
+
+async def partition_peers(fleet: Fleet, peers: list[str]) -> None:
+    cut_links(fleet, itertools.product(peers, fleet.list_other_members(peers)), "partition", peers)
+
+
+def drop_large_packets(fleet: Fleet, groups: list[list[str]], directions: tuple[str, ...]) -> None:
+    """Put an MTU black hole between each group and all other peers."""
+    outbound = [
+        pair for group in groups for pair in itertools.product(group, fleet.list_other_members(group))
+    ]
+    pairs = {"outbound": outbound, "inbound": [pair[::-1] for pair in outbound]}
+    fleet.impaired.update(*groups)
+    with fleet.change_conditions(f"{LARGE_PACKET_FAULT} {'+'.join(directions)}", fleet.impaired):
+        fleet.network.drop_packets([pair for name in directions for pair in pairs[name]], only_large=True)
+
+
+def heal_faults(fleet: Fleet, expects_drops: bool = True) -> None:
+    """Restore every link, resume the paused peers and start the stopped members."""
+    paused_processes = fleet.find_processes(fleet.paused)
+    fleet.paused, fleet.impaired, fleet.blocked_host_pairs = set(), set(), set()
+    with fleet.change_conditions("heal"):
+        drop_counts = fleet.network.remove_rules()
+        for process in paused_processes:
+            process.resume()
+    if stopped := fleet.stopped.intersection(fleet.members):
+        fleet.start_peers(stopped)
+    require_condition(all(drop_counts) or not expects_drops, f"a rule dropped no packet: {drop_counts}")
+
+
+async def get_status(fleet: Fleet, peer: str) -> dict:
+    code, status = await fleet.clients.send_request(peer, "status")
+    require_condition(code == 200, f"{peer} answered GET /v1/status with {code}: {status}")
+    return status
+
+
+async def find_role(fleet: Fleet, role: str, min_held_update_count: int = 0) -> dict:
+    """Return the status of an intact hub that itself reports `role` and enough unsettled updates."""
+    deadline = time.monotonic() + 120
+    while time.monotonic() < deadline:
+        hubs = (await get_status(fleet, fleet.clients.random.choice(sorted(fleet.intact))))["hubs"]
+        for hub in fleet.intact.intersection(hubs):
+            status = await get_status(fleet, hub)
+            if role in status["roles"] and status["held_update_count"] >= min_held_update_count:
+                return status
+        await asyncio.sleep(0.05)
+    raise ScenarioError(f"no {role} held {min_held_update_count} updates in 120 s")
+
+
+def _record_disk_loss(fleet: Fleet, peer: str) -> None:
+    def list_update_ids(name: str) -> set[str]:
+        return {path.name.split(".")[0] for path in fleet.get_data_directory(name).glob("updates/*")}
+
+    update_ids = list_update_ids(peer)
+    last_copy_ids = update_ids.difference(*map(list_update_ids, fleet.list_other_members([peer])))
+    fleet.recorder.append(
+        "disk_loss", peer=peer, update_ids=sorted(update_ids), last_copy_ids=sorted(last_copy_ids)
+    )
+
+
+def wipe_disk(fleet: Fleet, peer: str) -> None:
+    _record_disk_loss(fleet, peer)
+    shutil.rmtree(fleet.get_data_directory(peer))
+
+
+def restore_disk(fleet: Fleet, peer: str) -> None:
+    wipe_disk(fleet, peer)
+    shutil.copytree(fleet.directory / "fleet" / "backups" / peer, fleet.get_data_directory(peer))
+
+
+def back_up_disk(fleet: Fleet, peer: str) -> None:
+    backup_directory = fleet.directory / "fleet" / "backups" / peer
+    shutil.rmtree(backup_directory, ignore_errors=True)
+    shutil.copytree(fleet.get_data_directory(peer), backup_directory)
+
+
+def damage_disk(fleet: Fleet, peer: str) -> None:
+    """Flip a bit in the state file, and in about half of the records, models and updates."""
+    _record_disk_loss(fleet, peer)
+    data_directory, random = fleet.get_data_directory(peer), fleet.clients.random
+    paths = [path for path in data_directory.glob("*/*") if path.is_file() and random.random() < 0.5]
+    for path in [data_directory / "state", *paths]:
+        if content := bytearray(path.read_bytes()):
+            content[random.randrange(len(content))] ^= 1 << random.randrange(8)
+            path.write_bytes(content)
+
+
+async def start_fenced_peers(fleet: Fleet, peers: list[str], fenced_peers: list[str]) -> None:
+    """Start `peers`, and require each of `fenced_peers` to log a fence, which can end between two polls."""
+    offsets = {path: path.stat().st_size for path in map(fleet.get_log_path, fenced_peers)}
+    fleet.start_peers(peers)
+    is_fenced = await wait_until(
+        lambda: all(b"fence" in path.read_bytes()[offset:].lower() for path, offset in offsets.items()), 60
+    )
+    require_condition(is_fenced, f"not all of {fenced_peers} were fenced after the loss of their stores")
+
+
+def mount_disk(fleet: Fleet, peer: str) -> None:
+    """Move the unused `data/` of `peer` to a file system of its own."""
+    image, data_directory = fleet.get_peer_directory(peer) / "disk.img", fleet.get_data_directory(peer)
+    run_program("truncate", "--size", DISK_BYTES, image)
+    run_program("mkfs.ext4", "-q", "-m", "0", "-d", data_directory, image)
+    run_program("mount", "-o", "loop,noatime", image, data_directory)
+
+
+@contextlib.asynccontextmanager
+async def fail_disks(fleet: Fleet, peers: list[str], mode: str) -> AsyncIterator[None]:
+    """Make the writes of `peers` hang (`mode` "hang") or fail for lack of space ("fill")."""
+    directories = list(map(fleet.get_data_directory, peers))
+    fleet.impaired.update(peers)
+    try:
+        with fleet.change_conditions(f"{mode} disks", peers):
+            for directory in directories:
+                # The second program of "fill" takes the blocks that the first one leaves.
+                fill = f"fallocate --length {DISK_BYTES} ballast; cat /dev/zero > ballast-tail"
+                script = "fsfreeze --freeze ." if mode == "hang" else fill
+                await asyncio.to_thread(
+                    subprocess.run, ["sh", "-c", script], cwd=directory, capture_output=True
+                )
+        statuses = fleet.clients.statuses
+        errors = [wait_until(lambda peer=peer: statuses[peer].get("storage_error"), 90) for peer in peers]
+        require_condition(
+            all(await asyncio.gather(*errors)), f"not all of {peers} reported storage_error in 90 s"
+        )
+        yield
+    finally:
+        for directory in directories:
+            script = "fsfreeze --unfreeze ." if mode == "hang" else "rm ballast ballast-tail"
+            subprocess.run(["sh", "-c", script], cwd=directory)

@@ -1,0 +1,207 @@
+"""A fleet of real processes on this machine, and the conditions that the scenario has put it in."""
+
+import asyncio
+import contextlib
+import hashlib
+import itertools
+import json
+import os
+import random
+import subprocess
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import psutil
+
+from promise_check.auditor import Auditor
+from promise_check.clients import Clients, wait_until
+from promise_check.network import Network, run_program
+from promise_check.provisioning import provision_fleet, start_record
+from promise_check.record import RUN_DIRECTORY_VARIABLE
+from promise_check.settings import Settings, compute_quorum_size
+
+TRAINER_SPEC = "promise_check.trainer:RecordingTrainer"
+
+
+class ScenarioError(Exception):
+    """A fault had no effect, or the fleet did not reach a state that the scenario needs."""
+
+
+def require_condition(condition: object, message: str) -> None:
+    if not condition:
+        raise ScenarioError(message)
+
+
+class Fleet:
+    """A small fleet has one host per peer. A large one has one per site, run by `hubfleet cluster start`."""
+
+    def __init__(
+        self, settings: Settings, directory: Path, seed: int, command: list[str], old_command: list[str]
+    ):
+        self.settings, self.directory, self.random = (
+            settings,
+            directory,
+            random.Random(f"{directory.name}/{seed}"),
+        )
+        self.command, self.old_command = command, old_command
+        self.sites = settings.assign_sites()
+        self.members = list(self.sites)
+        self.old_release_peers = set(self.members if settings.starts_on_old_release else [])
+        self.stopped, self.paused, self.impaired = set(self.members), set(), set()
+        self.intact, self.cut_off = set(), set()  # As last recorded.
+        self.blocked_host_pairs: set[tuple[str, str]] = set()
+        self.processes: dict[str, psutil.Popen] = {}
+        self.network = Network()
+        addresses = {peer: self.network.add_host(self.get_host(peer)) for peer in self.members}
+        provision_fleet(old_command if self.old_release_peers else command, settings, addresses, directory)
+        self.recorder = start_record(directory, settings, seed)
+        self.clients = Clients(settings, self.recorder, seed)
+        self.clients.trainer_peers = set(self.members[::2] if settings.has_trainers else [])
+        self.clients.on_new_round = self._record_copies
+        self.auditor = Auditor(self.clients)
+        (directory / "logs").mkdir()
+
+    def get_host(self, peer: str) -> str:
+        return self.sites[peer] if self.settings.is_large else peer
+
+    def get_peer_directory(self, peer: str) -> Path:
+        return self.directory / "fleet" / "peers" / peer
+
+    def get_data_directory(self, peer: str) -> Path:
+        return self.get_peer_directory(peer) / "data"
+
+    def get_log_path(self, name: str) -> Path:
+        return self.directory / "logs" / f"{name}.log"
+
+    def list_other_members(self, peers: Iterable[str]) -> list[str]:
+        return sorted(set(self.members) - set(peers))
+
+    def _record_copies(self, status: dict) -> None:
+        def has_copy(peer: str) -> bool:
+            for name in ("rounds", "archive"):
+                path = (
+                    self.get_data_directory(peer)
+                    / name
+                    / f"{status['round']:010}-{status['model_hash']}.safetensors"
+                )
+                with contextlib.suppress(FileNotFoundError):
+                    return hashlib.sha256(path.read_bytes()).hexdigest() == status["model_hash"]
+            return False
+
+        copies = list(itertools.islice(filter(has_copy, self.sites), 5))
+        self.recorder.append("copies", round=status["round"], copy_count=len(copies))
+
+    def _find_quorum_component(self, peers: set[str]) -> set[str]:
+        """Return those of `peers` that are connected to a quorum of them, directly or through each other."""
+        hosts = set(map(self.get_host, peers))
+        while hosts:
+            component = [hosts.pop()]
+            for host in component:
+                neighbours = {other for other in hosts if (host, other) not in self.blocked_host_pairs}
+                hosts -= neighbours
+                component += neighbours
+            connected = {peer for peer in peers if self.get_host(peer) in component}
+            if len(connected) >= compute_quorum_size(len(self.members)):
+                return connected
+        return set()
+
+    def classify_peers(self) -> tuple[set[str], set[str]]:
+        """Return the intact and the cut-off peers."""
+        running = set(self.members) - self.stopped - self.paused
+        return self._find_quorum_component(running - self.impaired), running - self._find_quorum_component(
+            running
+        )
+
+    @contextlib.contextmanager
+    def change_conditions(self, action: str, peers: Iterable[str] = ()) -> Iterator[None]:
+        """Record the fleet's attributes as the new conditions, which the body then puts into effect.
+
+        While the body runs, a peer is intact or cut off only if it is so both before and after.
+        """
+        peers = sorted(peers)
+        name = " ".join([action, *(peers if len(peers) <= 8 else [f"{len(peers)} peers"])])
+        intact, cut_off = self.classify_peers()
+        self.recorder.append(
+            "condition",
+            name=name,
+            intact=sorted(intact & self.intact),
+            cut_off=sorted(cut_off & self.cut_off),
+        )
+        yield
+        self.intact, self.cut_off = intact, cut_off
+        self.recorder.append("condition", name=name, intact=sorted(intact), cut_off=sorted(cut_off))
+
+    def start_peers(self, peers: Iterable[str]) -> None:
+        peers = sorted(peers)
+        self.stopped -= set(peers)
+        with self.change_conditions("start", peers):
+            for host, group in itertools.groupby(peers, self.get_host):
+                self._start_process(host, list(group))
+
+    def _start_process(self, host: str, peers: list[str]) -> None:
+        directories = list(map(self.get_peer_directory, peers))
+        arguments = ["run", *directories]
+        if self.settings.is_large:
+            arguments = ["cluster", "start", *directories, "--log-directory", self.directory / "logs"]
+        if peers[0] in self.clients.trainer_peers:
+            arguments += ["--trainer", TRAINER_SPEC]
+        command = self.old_command if peers[0] in self.old_release_peers else self.command
+        with self.get_log_path(host).open("ab") as log:
+            process = psutil.Popen(
+                [*self.network.get_command_prefix(host), *command, *arguments],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                cwd=Path(__file__).parent.parent,
+                env={**os.environ, RUN_DIRECTORY_VARIABLE: str(self.directory)},
+            )
+        for directory in directories:
+            self.processes[directory.name] = process
+            self.clients.connect_peer(directory)
+
+    def find_processes(self, peers: Iterable[str]) -> list[psutil.Process]:
+        """Return the peers' own processes. Under a launcher, a peer's stderr is its log."""
+        if not self.settings.is_large:
+            return [self.processes[peer] for peer in peers]
+        by_log = {os.path.realpath(f"/proc/{process.pid}/fd/2"): process for process in psutil.process_iter()}
+        return [by_log[str(self.get_log_path(peer))] for peer in peers]
+
+    async def run_command(self, *arguments: str, command: list[str] | None = None) -> dict:
+        """Run an operator's command through a random intact peer, and return its JSON result."""
+        peer = self.random.choice(sorted(self.intact.intersection(self.clients.list_active_peers())))
+        output = await asyncio.to_thread(
+            run_program,
+            *(command or self.command),
+            *arguments,
+            f"--peer-directory={self.get_peer_directory(peer)}",
+            f"--admin-directory={self.directory / 'fleet' / 'admin'}",
+            "--timeout=90",
+            "--json",
+        )
+        return json.loads(output.splitlines()[-1])
+
+    async def wait_for_progress(self) -> None:
+        """Wait until every intact peer votes, holds a new round and has a new update included."""
+        number = self.clients.latest_round + 1
+
+        def list_lagging_peers() -> list[str]:
+            active, included = set(self.clients.list_active_peers(number)), self.auditor.included_base_rounds
+            return [peer for peer in self.intact if peer not in active or included.get(peer, -1) < number]
+
+        timeout = 2 * self.settings.inclusion_limit
+        has_progress = await wait_until(lambda: not list_lagging_peers(), timeout)
+        require_condition(has_progress, f"{sorted(list_lagging_peers())[:9]} made no progress in {timeout} s")
+
+    def shut_down(self) -> None:
+        """Record each traceback in a log, and kill the processes that this one started."""
+        for path in sorted((self.directory / "logs").iterdir()):
+            _, marker, remainder = path.read_text(errors="replace").partition(
+                "Traceback (most recent call last)"
+            )
+            if marker:
+                self.recorder.append("error", message=f"{path.name} has a traceback: {remainder[:300]!r}")
+        children = psutil.Process().children(recursive=True)
+        for process in children:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+        psutil.wait_procs(children, timeout=30)

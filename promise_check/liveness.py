@@ -1,0 +1,132 @@
+"""Checks of the time limits. Each yields one message per violation."""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from promise_check.record import History, get_update_key
+
+# Seconds after a change of the conditions in which a 503 or an empty round is not a violation.
+DETECTION_TIME = 30
+MAX_EMPTY_ROUND_SHARE = 0.25
+LARGE_PACKET_FAULT = "drop large packets"
+
+Delay = tuple[float, float, str]  # Duration, start time and subject.
+
+
+def _list_gaps(times: list[float], start: float, end: float, subject: str) -> Iterator[Delay]:
+    for earlier, later in itertools.pairwise([start, *(time for time in times if start < time < end), end]):
+        yield later - earlier, earlier, subject
+
+
+def measure_commit_gaps(history: History) -> Iterator[Delay]:
+    """Yield the times without a commit, within the intervals that have an intact quorum."""
+    start = None
+    for condition in [*history.events["condition"], {"time": history.load_end, "intact": []}]:
+        if condition["intact"] and start is None:
+            start = condition["time"]
+        elif not condition["intact"] and start is not None:
+            yield from _list_gaps(history.commit_times, start, condition["time"], "no round committed")
+            start = None
+
+
+def measure_catch_ups(history: History) -> Iterator[Delay]:
+    """Yield the longest time for which a peer lacked a committed round, in each of its intact intervals."""
+    for peer, intervals in history.intact_intervals.items():
+        statuses = history.statuses[peer]
+        for start, end in intervals:
+            delays, held_round = [], None
+            for status in [
+                *(status for status in statuses if status["time"] < end),
+                {"time": end, "round": 0},
+            ]:
+                behind_since = max(
+                    start, history.get_commit_time(0 if held_round is None else held_round + 1)
+                )
+                delays.append(
+                    (status["time"] - behind_since, behind_since, f"{peer} lacked a committed round")
+                )
+                if status["round"] is not None or status["time"] < start:
+                    held_round = status["round"]
+            yield max(delays)
+
+
+def measure_inclusion_delays(history: History) -> Iterator[Delay]:
+    """Yield, for intact peers, the times between included updates and the wait of each acknowledged one."""
+    inclusion_times = defaultdict(list)
+    for update in history.included:
+        inclusion_times[update["peer"]].append(history.get_commit_time(update["round"]))
+    for peer, intervals in history.intact_intervals.items():
+        for start, end in intervals:
+            yield from _list_gaps(inclusion_times[peer], start, end, f"{peer} had no update included")
+    for answer in history.acknowledgements:
+        if number := history.rounds_by_id.get(answer["update_id"]):
+            for start, end in history.intact_intervals.get(answer["peer"], []):
+                start, end = max(start, answer["time"]), min(end, history.get_commit_time(number))
+                yield end - start, start, f"{get_update_key(answer)} stayed deferred"
+
+
+def measure_isolation_delays(history: History) -> Iterator[Delay]:
+    """Yield the time after which a cut-off peer stayed `isolated`. A restarted one may be `recovering`."""
+    for peer, intervals in history.cut_off_intervals.items():
+        for start, end in intervals:
+            isolation_time, expected_states = start, {"isolated", "recovering", "down"}
+            for status, following in itertools.pairwise([*history.statuses[peer], {"time": math.inf}]):
+                if (
+                    following["time"] > start
+                    and status["time"] < end
+                    and status["state"] not in expected_states
+                ):
+                    isolation_time, expected_states = min(following["time"], end), {"isolated"}
+            yield isolation_time - start, start, f"cut-off {peer} was not isolated"
+
+
+def _report_delays(history: History, delays: Iterator[Delay], limit: float) -> Iterator[str]:
+    for duration, start, subject in sorted((delay for delay in delays if delay[0] > limit), reverse=True):
+        yield f"{subject} for {duration:.1f} s from {history.format_time(start)}, limit {limit} s"
+
+
+def check_commit_gap(history: History) -> Iterator[str]:
+    return _report_delays(history, measure_commit_gaps(history), history.settings.commit_gap_limit)
+
+
+def check_catch_up(history: History) -> Iterator[str]:
+    return _report_delays(history, measure_catch_ups(history), history.settings.catch_up_limit)
+
+
+def check_inclusion(history: History) -> Iterator[str]:
+    return _report_delays(history, measure_inclusion_delays(history), history.settings.inclusion_limit)
+
+
+def check_isolation(history: History) -> Iterator[str]:
+    return _report_delays(history, measure_isolation_delays(history), history.settings.isolation_limit)
+
+
+def check_availability(history: History) -> Iterator[str]:
+    """An intact peer acknowledges under stable conditions, and at any time while others drop large packets."""
+    for answer in history.events["answer"]:
+        start = answer["time"] - answer["duration"]
+        if answer["code"] != 202 and history.is_intact(answer["peer"], start, answer["time"]):
+            condition = history.get_condition(answer["time"])
+            if condition["name"].startswith(LARGE_PACKET_FAULT) or start > condition["time"] + DETECTION_TIME:
+                yield (
+                    f"{get_update_key(answer)}, sent to an intact peer at {history.format_time(start)}, "
+                    f"got status {answer['code']} after {answer['duration']:.1f} s: {answer['message']}"
+                )
+
+
+def check_empty_rounds(history: History) -> Iterator[str]:
+    """Empty rounds do not satisfy P5 while intact peers submit updates."""
+    for condition, following in itertools.pairwise(
+        [*history.events["condition"], {"time": history.load_end}]
+    ):
+        records = [
+            record
+            for number, record in history.rounds.items()
+            if condition["time"] + DETECTION_TIME < history.get_commit_time(number) < following["time"]
+        ]
+        empty_count = sum(not record["updates"] for record in records)
+        if empty_count > max(1, MAX_EMPTY_ROUND_SHARE * len(records)):
+            start = history.format_time(condition["time"] + DETECTION_TIME)
+            yield f"{empty_count} of {len(records)} rounds from {start} are empty"

@@ -1,0 +1,70 @@
+"""One network namespace per host, routed through the checker's own namespace.
+
+Faults are nftables rules on the forward hook, so they never affect the clients' requests.
+"""
+
+import json
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+
+MAX_SMALL_PACKET_BYTES = 1400
+
+
+def run_program(*arguments: object, input_text: str | None = None) -> str:
+    result = subprocess.run(list(map(str, arguments)), input=input_text, capture_output=True, text=True)
+    if result.returncode:
+        raise RuntimeError(f"{arguments} exited with code {result.returncode}: {result.stderr[-500:]}")
+    return result.stdout
+
+
+class Network:
+    """Requires new network and mount namespaces, whose end removes everything that it creates."""
+
+    def __init__(self) -> None:
+        if run_program("ip", "route").strip():
+            raise RuntimeError("a scenario needs an empty network namespace: use the command `run`")
+        self.addresses: dict[str, str] = {}
+        Path("/run/netns").mkdir(exist_ok=True)
+        run_program("mount", "-t", "tmpfs", "tmpfs", "/run/netns")
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        run_program("ip", "link", "set", "lo", "up")
+        run_program(
+            "nft", "add table ip faults; add chain ip faults links {type filter hook forward priority 0;}"
+        )
+
+    def add_host(self, host: str) -> str:
+        """Return the address of `host`, and create its namespace if it is new."""
+        if host not in self.addresses:
+            subnet, device = f"10.200.{len(self.addresses)}", f"veth{len(self.addresses)}"
+            router_commands = f"""netns add {host}
+                link add name {device} type veth peer name eth0 netns {host}
+                address add {subnet}.1/24 dev {device}
+                link set {device} up"""
+            host_commands = f"""link set lo up
+                address add {subnet}.2/24 dev eth0
+                link set eth0 up
+                route add default via {subnet}.1"""
+            run_program("ip", "-batch", "-", input_text=router_commands)
+            run_program(*self.get_command_prefix(host), "ip", "-batch", "-", input_text=host_commands)
+            self.addresses[host] = f"{subnet}.2"
+        return self.addresses[host]
+
+    def get_command_prefix(self, host: str) -> list[str]:
+        return ["nsenter", f"--net=/run/netns/{host}"]
+
+    def drop_packets(self, host_pairs: Iterable[tuple[str, str]], only_large: bool = False) -> None:
+        """Drop the packets from the first to the second host of each pair."""
+        pairs = ", ".join(
+            {f"{self.addresses[source]} . {self.addresses[target]}" for source, target in host_pairs}
+        )
+        length_match = f"meta length > {MAX_SMALL_PACKET_BYTES}" if only_large else ""
+        rule = f"add rule ip faults links ip saddr . ip daddr {{ {pairs} }} {length_match} counter drop\n"
+        run_program("nft", "-f", "-", input_text=rule)
+
+    def remove_rules(self) -> list[int]:
+        """Remove every rule, and return the number of packets that each one dropped."""
+        entries = json.loads(run_program("nft", "--json", "list chain ip faults links"))["nftables"]
+        run_program("nft", "flush chain ip faults links")
+        expressions = [item for entry in entries if "rule" in entry for item in entry["rule"]["expr"]]
+        return [item["counter"]["packets"] for item in expressions if "counter" in item]

@@ -1,0 +1,50 @@
+"""Creates a fleet with `hubfleet init`, and the first events of its record."""
+
+import dataclasses
+from pathlib import Path
+
+import safetensors.numpy
+
+from promise_check.network import run_program
+from promise_check.record import Recorder
+from promise_check.settings import Settings
+from promise_check.workload import create_initial_weights
+
+FIRST_PORT = 8000
+
+
+def format_addresses(host_address: str, peer_index: int) -> tuple[str, str]:
+    """Return a peer's `address` and `api_address`."""
+    port = FIRST_PORT + 2 * peer_index
+    return f"{host_address}:{port}", f"{host_address}:{port + 1}"
+
+
+def provision_fleet(
+    command: list[str], settings: Settings, host_addresses: dict[str, str], directory: Path
+) -> None:
+    """Write `peers.csv` and `fleet/` in `directory`. `host_addresses` has each peer's host name or IP address."""
+    rows = [
+        ",".join([peer, site, *format_addresses(host_addresses[peer], index)])
+        for index, (peer, site) in enumerate(settings.assign_sites().items())
+    ]
+    (directory / "peers.csv").write_text("\n".join(["name,site,address,api_address", *rows, ""]))
+    safetensors.numpy.save_file(
+        create_initial_weights(settings.parameter_count), directory / "initial.safetensors"
+    )
+    run_program(
+        *command,
+        "init",
+        f"--inventory={directory / 'peers.csv'}",
+        f"--model={directory / 'initial.safetensors'}",
+        f"--output-directory={directory / 'fleet'}",
+        f"--round-period={settings.round_period}",
+        f"--collect-timeout={settings.collect_timeout}",
+        f"--max-staleness={settings.max_staleness}",
+    )
+
+
+def start_record(directory: Path, settings: Settings, seed: int) -> Recorder:
+    recorder = Recorder(directory)
+    recorder.append("settings", settings=dataclasses.asdict(settings), seed=seed)
+    recorder.append("roster", round=-1, members=list(settings.assign_sites()), removed=[])
+    return recorder

@@ -1,0 +1,108 @@
+"""The record of a run: one JSON event per line, each with a `kind` and a Unix `time`.
+
+| kind | meaning |
+| --- | --- |
+| settings | The run's `Settings` |
+| roster, prune | What an operator's command printed: `members` after `round`, or `oldest_round` |
+| condition | From now on, `intact` peers are healthy and connected to a quorum, and `cut_off` ones run without one |
+| disk_loss | The store of `peer` was wiped, restored or damaged, with its copies of `update_ids` |
+| status | A change in a peer's `GET /v1/status`. The state is `down` if it does not answer |
+| send, answer, fit | An update's first request, the result of each request, and a call of a trainer |
+| round, model, copies | A round's record, its recomputed model, and its files when it was first reported |
+| update_state, archive | An answer of `GET /v1/updates/ID`, and a round's availability at the end |
+| load_end, error | The end of the submissions, and a failure of the scenario or of a peer process |
+"""
+
+import json
+import math
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from promise_check.settings import Settings
+
+RECORD_NAME = "record.jsonl"
+RUN_DIRECTORY_VARIABLE = "PROMISE_CHECK_RUN_DIRECTORY"
+
+
+class Recorder:
+    """Appends each event with one write, so that several processes can share a record."""
+
+    def __init__(self, run_directory: Path) -> None:
+        self.file = (run_directory / RECORD_NAME).open("ab", buffering=0)
+
+    def append(self, kind: str, **fields) -> None:
+        self.file.write(json.dumps({"kind": kind, "time": time.time(), **fields}).encode() + b"\n")
+
+
+def load_events(run_directory: Path) -> list[dict]:
+    with (run_directory / RECORD_NAME).open() as file:
+        return [json.loads(line) for line in file]
+
+
+def get_update_key(update: dict) -> tuple[str, int, int]:
+    return update["peer"], update["base_round"], update["sample_count"]
+
+
+class History:
+    """A record indexed for the checks, with times in seconds since its first event."""
+
+    def __init__(self, events: list[dict]) -> None:
+        events = sorted(events, key=lambda event: event["time"])
+        self.events: dict[str, list[dict]] = defaultdict(list)
+        for event in events:
+            self.events[event["kind"]].append({**event, "time": event["time"] - events[0]["time"]})
+        self.settings = Settings(**self.events["settings"][0]["settings"])
+        duration = events[-1]["time"] - events[0]["time"]
+        self.load_end = min((event["time"] for event in self.events["load_end"]), default=duration)
+        self.rounds = {event["round"]: event for event in self.events["round"]}
+        self.sends = {
+            get_update_key(event): event for event in (self.events["send"] + self.events["fit"])[::-1]
+        }
+        self.acknowledgements = [event for event in self.events["answer"] if event["code"] == 202]
+        self.included = [
+            {**update, "round": number}
+            for number, record in self.rounds.items()
+            for update in record["updates"]
+        ]
+        self.rounds_by_id = {update["update_id"]: update["round"] for update in self.included}
+        self.statuses: dict[str, list[dict]] = defaultdict(list)
+        self.commit_times: list[float] = []  # By round: when any peer first reported it or a later one.
+        for status in self.events["status"]:
+            self.statuses[status["peer"]].append(status)
+            if status["round"] is not None:
+                self.commit_times += [status["time"]] * (status["round"] + 1 - len(self.commit_times))
+        self.intact_intervals = self._find_intervals("intact")
+        self.cut_off_intervals = self._find_intervals("cut_off")
+
+    def _find_intervals(self, field: str) -> dict[str, list[tuple[float, float]]]:
+        """Return, by peer, the maximal intervals under load in which the conditions list it in `field`."""
+        intervals, starts = defaultdict(list), {}
+        conditions = [event for event in self.events["condition"] if event["time"] < self.load_end]
+        for condition in [*conditions, {"time": self.load_end, field: []}]:
+            for peer in starts.keys() - set(condition[field]):
+                intervals[peer].append((starts.pop(peer), condition["time"]))
+            for peer in condition[field]:
+                starts.setdefault(peer, condition["time"])
+        return dict(intervals)
+
+    def get_commit_time(self, round_number: float) -> float:
+        return self.commit_times[round_number] if round_number < len(self.commit_times) else math.inf
+
+    def get_condition(self, at_time: float) -> dict:
+        earlier = [event for event in self.events["condition"] if event["time"] <= at_time]
+        return earlier[-1] if earlier else {"time": 0, "name": "start"}
+
+    def get_members(self, round_number: int) -> set[str]:
+        """Return the roster that decides `round_number`."""
+        return set([event for event in self.events["roster"] if event["round"] < round_number][-1]["members"])
+
+    def get_oldest_round(self) -> int:
+        return max((event["oldest_round"] for event in self.events["prune"]), default=0)
+
+    def is_intact(self, peer: str, start: float, end: float) -> bool:
+        end = min(end, self.load_end)
+        return any(first <= start and end <= last for first, last in self.intact_intervals.get(peer, []))
+
+    def format_time(self, at_time: float) -> str:
+        return f"t={at_time:.1f} ({self.get_condition(at_time)['name']})"

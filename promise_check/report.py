@@ -1,0 +1,52 @@
+"""Runs every check on a record, and summarizes the result."""
+
+from collections.abc import Iterator
+
+from promise_check import liveness, safety
+from promise_check.record import History
+
+PRINTED_VIOLATION_COUNT = 4
+
+
+def check_scenario(history: History) -> Iterator[str]:
+    for event in history.events["error"]:
+        yield f"{history.format_time(event['time'])}: {event['message']}"
+    if not (history.events["load_end"] and history.intact_intervals and history.acknowledgements):
+        yield "the record lacks the end of the load, the conditions or an acknowledged update"
+
+
+CHECKS = {
+    name.removeprefix("check_"): function
+    for name, function in {**vars(safety), **vars(liveness), "check_scenario": check_scenario}.items()
+    if name.startswith("check_")
+}
+MEASUREMENTS = {
+    "longest_gap": liveness.measure_commit_gaps,
+    "longest_catch_up": liveness.measure_catch_ups,
+    "longest_inclusion": liveness.measure_inclusion_delays,
+    "longest_isolation": liveness.measure_isolation_delays,
+}
+
+
+def create_report(events: list[dict]) -> dict:
+    history = History(events)
+    figures = {
+        "rounds": max(history.rounds, default=0),
+        "empty_rounds": sum(not record["updates"] for number, record in history.rounds.items() if number),
+        "acknowledged": len({answer["update_id"] for answer in history.acknowledgements}),
+        "included": len(history.included),
+    }
+    for name, measure in MEASUREMENTS.items():
+        figures[name] = round(max([0, *(delay[0] for delay in measure(history))]), 1)
+    violations = {name: messages for name, check in CHECKS.items() if (messages := list(check(history)))}
+    return {"figures": figures, "violations": violations}
+
+
+def format_report(name: str, report: dict) -> str:
+    figures = " ".join(f"{key}={value}" for key, value in report["figures"].items())
+    lines = [f"{'FAIL' if report['violations'] else 'PASS'} {name}: {figures}"]
+    for check_name, messages in report["violations"].items():
+        lines += [f"  {check_name}: {message}" for message in messages[:PRINTED_VIOLATION_COUNT]]
+        if len(messages) > PRINTED_VIOLATION_COUNT:
+            lines.append(f"  {check_name}: {len(messages) - PRINTED_VIOLATION_COUNT} more")
+    return "\n".join(lines)

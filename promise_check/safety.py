@@ -1,0 +1,208 @@
+"""Checks that no answer was wrong and that nothing was lost. Each yields one message per violation."""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from promise_check.record import History, get_update_key
+from promise_check.settings import compute_quorum_size
+from promise_check.workload import compute_update_weight
+
+FORMULA_TOLERANCE = 1e-7  # One rounding to float32 is a relative error of up to 6e-8.
+SMALL_MAX_STALENESS = 12
+
+
+def check_agreement(history: History) -> Iterator[str]:
+    values = defaultdict(set)
+    for kind in ("status", "round", "model", "archive"):
+        for event in history.events[kind]:
+            for field in ("model_hash", "record_hash", "parent_hash", "updates", "rejected"):
+                if event.get(field) is not None:
+                    values[event["round"], field].add(str(event[field]))
+    for (number, field), variants in values.items():
+        if len(variants) > 1:
+            yield f"round {number} has {len(variants)} values of {field}"
+
+
+def check_chain(history: History) -> Iterator[str]:
+    for number in range(1, max(2, len(history.commit_times))):
+        record, parent = history.rounds.get(number), history.rounds.get(number - 1)
+        if record is None or parent is None:
+            yield f"the record of round {number} or of its parent was never served"
+        elif record["parent_hash"] != parent["record_hash"]:
+            yield f"parent_hash of round {number} is not record_hash of round {number - 1}"
+        elif not record["updates"] and record["model_hash"] != parent["model_hash"]:
+            yield f"round {number} has no update, but changes model_hash"
+
+
+def check_quorum(history: History) -> Iterator[str]:
+    for record in history.events["round"]:
+        if record["round"] > 0:
+            members, voters = history.get_members(record["round"]), set(record["voters"])
+            if not voters <= members or len(voters) < compute_quorum_size(len(members)):
+                yield f"the {len(voters)} voters of round {record['round']} are no quorum of its roster"
+
+
+def check_minority(history: History) -> Iterator[str]:
+    """A cut-off peer may learn of a round decided before the cut, but not of one with a later update."""
+    send_times = defaultdict(float)
+    for update in history.included:
+        if send := history.sends.get(get_update_key(update)):
+            send_times[update["round"]] = max(send_times[update["round"]], send["time"])
+    for peer, intervals in history.cut_off_intervals.items():
+        for start, end in intervals:
+            # One round may be decided but unreported at the cut, and the next may already have its votes.
+            limit = sum(commit_time <= start for commit_time in history.commit_times) + 2
+            limit = min([limit, *(number for number, send_time in send_times.items() if send_time > start)])
+            for status in history.statuses[peer]:
+                if start < status["time"] < end and (status["round"] or 0) >= limit:
+                    yield f"{peer}, cut off at {history.format_time(start)}, reported round {status['round']}"
+
+
+def check_copies(history: History) -> Iterator[str]:
+    for event in history.events["copies"]:
+        if event["copy_count"] < 3:
+            yield f"round {event['round']} was reported with {event['copy_count']} verified model files"
+
+
+def check_archive(history: History) -> Iterator[str]:
+    events = {event["round"]: event for event in history.events["archive"]}
+    members = set(history.events["roster"][-1]["members"])
+    for number in range(sum(commit_time <= history.load_end for commit_time in history.commit_times)):
+        expected_code = 410 if number < history.get_oldest_round() else 200
+        event = events.get(number, {"code": None})
+        if event["code"] != expected_code:
+            yield f"the model of round {number} got status {event['code']}, expected {expected_code}"
+        elif expected_code == 200 and len(members.intersection(event["holders"])) < min(5, len(members)):
+            yield f"round {number} has only the holders {event['holders']}"
+
+
+def check_ledger(history: History) -> Iterator[str]:
+    for key, count in Counter((update["peer"], update["base_round"]) for update in history.included).items():
+        if count > 1:
+            yield f"{count} updates of {key} are included"
+    for update in history.included:
+        key, number = get_update_key(update), update["round"]
+        if key not in history.sends:
+            yield f"round {number} includes {key}, which no client sent"
+        if not 0 <= number - 1 - update["base_round"] <= history.settings.max_staleness:
+            yield f"round {number} includes {key} outside max_staleness"
+        if not math.isclose(update["weight"], compute_update_weight(number, update), rel_tol=1e-9):
+            yield f"round {number} gives {key} the weight {update['weight']}"
+    for number, record in history.rounds.items():
+        for rejection in record["rejected"]:
+            if rejection["update_id"] in history.rounds_by_id or rejection["reason"].startswith("outlier"):
+                yield f"round {number} rejects an included or ordinary update: {rejection}"
+
+
+def check_formula(history: History) -> Iterator[str]:
+    errors = {event["round"]: event["formula_error"] for event in history.events["model"]}
+    for number in history.rounds:
+        if not errors.get(number, math.nan) <= FORMULA_TOLERANCE:
+            yield f"the model of round {number} differs from the formula by {errors.get(number)}"
+
+
+def _may_expire(history: History, send: dict) -> bool:
+    """Whether a small window ended while the sender was faulty, or the client sent in its last round."""
+    last_round = send["base_round"] + 1 + history.settings.max_staleness
+    is_late = history.get_commit_time(last_round - 1) < send["time"]
+    is_intact = history.is_intact(send["peer"], send["time"], history.get_commit_time(last_round))
+    return history.settings.max_staleness <= SMALL_MAX_STALENESS and (is_late or not is_intact)
+
+
+def check_acknowledged(history: History) -> Iterator[str]:
+    """An update is excused only if the scenario destroyed two of its copies and left none."""
+    losses = history.events["disk_loss"]
+    loss_counts = Counter(update_id for event in losses for update_id in event["update_ids"])
+    last_copy_ids = {update_id for event in losses for update_id in event["last_copy_ids"]}
+    keys = {update["update_id"]: get_update_key(update) for update in history.included}
+    for answer in history.acknowledgements:
+        update_id, key = answer["update_id"], get_update_key(answer)
+        is_destroyed = update_id in last_copy_ids and loss_counts[update_id] >= 2
+        if keys.get(update_id) != key and not is_destroyed and not _may_expire(history, history.sends[key]):
+            yield f"{key}, acknowledged as {update_id} at {history.format_time(answer['time'])}, is in no round"
+
+
+def check_trainers(history: History) -> Iterator[str]:
+    """`fit` gets its base round's weights, and is called again only after its last update is settled."""
+    weights_hashes = {event["round"]: event["weights_hash"] for event in history.events["model"]}
+    included_keys = {(update["peer"], update["base_round"]) for update in history.included}
+    previous_fits = {}
+    for fit in history.events["fit"]:
+        if fit["base_round"] not in weights_hashes:
+            continue
+        if fit["weights_hash"] != weights_hashes[fit["base_round"]]:
+            yield f"the fit {get_update_key(fit)} got other weights than its base round's"
+        if previous := previous_fits.get((fit["peer"], fit["process_id"])):
+            if previous["base_round"] >= fit["base_round"]:
+                yield f"the fit {get_update_key(fit)} follows one for base round {previous['base_round']}"
+            if (fit["peer"], previous["base_round"]) not in included_keys and not _may_expire(
+                history, previous
+            ):
+                yield f"the trainer's update {get_update_key(previous)} is in no round"
+        previous_fits[fit["peer"], fit["process_id"]] = fit
+
+
+def check_update_states(history: History) -> Iterator[str]:
+    """Each answer must equal the state that the ledger gives as of the answer's `as_of_round`."""
+    base_rounds = {answer["update_id"]: answer["base_round"] for answer in history.acknowledgements}
+    for event in history.events["update_state"]:
+        body, base_round = event["body"], base_rounds[event["update_id"]]
+        number = history.rounds_by_id.get(event["update_id"])
+        last_round = base_round + 1 + history.settings.max_staleness
+        if event["code"] != 200:
+            is_correct = event["code"] == 410 and (number or base_round + 1) < history.get_oldest_round()
+        elif body["state"] == "committed":
+            is_correct = body["round"] == number
+        elif body["state"] == "deferred":
+            is_correct = body["as_of_round"] < (number or last_round)
+        else:
+            is_correct = number is None and body["reason"] == "expired" and body["as_of_round"] >= last_round
+        if not is_correct:
+            yield f"{event['peer']} answered {body} for {event['update_id']}, whose round is {number}"
+
+
+def check_answers(history: History) -> Iterator[str]:
+    """A valid update gets 202 or 503, or 422 once it has expired or its peer has been removed."""
+    removed = {peer for event in history.events["roster"] for peer in event["removed"]}
+    for answer in history.events["answer"]:
+        last_round = answer["base_round"] + 1 + history.settings.max_staleness
+        is_expired = history.get_commit_time(last_round) < answer["time"] + 1
+        if not (
+            answer["code"] in (None, 202, 503)
+            or (answer["code"] == 422 and (is_expired or answer["peer"] in removed))
+            or (answer["code"] == 410 and answer["base_round"] + 1 < history.get_oldest_round())
+        ):
+            yield f"{get_update_key(answer)} got status {answer['code']}: {answer['message']}"
+
+
+def check_monotonic(history: History) -> Iterator[str]:
+    for peer, statuses in history.statuses.items():
+        reports = [status for status in statuses if status["round"] is not None]
+        for earlier, later in itertools.pairwise(reports):
+            if later["round"] < earlier["round"]:
+                yield f"{peer} went back to round {later['round']} at {history.format_time(later['time'])}"
+
+
+def check_fencing(history: History) -> Iterator[str]:
+    """A peer may be fenced only between a loss of its store and its next report as a voter."""
+    for peer, statuses in history.statuses.items():
+        loss_times = [event["time"] for event in history.events["disk_loss"] if event["peer"] == peer]
+        voter_time = -math.inf
+        for status in statuses:
+            if status["fence_reason"] and not any(voter_time < time < status["time"] for time in loss_times):
+                yield f"intact {peer} is fenced at {history.format_time(status['time'])}: {status['fence_reason']}"
+                break
+            if status["is_voter"] and status["state"] == "active":
+                voter_time = status["time"]
+
+
+def check_lock_out(history: History) -> Iterator[str]:
+    for roster in history.events["roster"]:
+        for peer in set(roster["removed"]) - set(roster["members"]):
+            if any((status["round"] or 0) > roster["round"] for status in history.statuses[peer]):
+                yield f"{peer} reported a round after its removal in round {roster['round']}"
+            for key in (get_update_key(update) for update in history.included if update["peer"] == peer):
+                if key in history.sends and history.sends[key]["time"] > roster["time"]:
+                    yield f"{key} was sent after its peer's removal, and is included"

@@ -1,0 +1,301 @@
+"""The scenarios. Each starts with a fleet that commits rounds under load, and heals its faults."""
+
+import asyncio
+import itertools
+import signal
+from functools import partial
+
+from promise_check import faults
+from promise_check.clients import wait_until
+from promise_check.fleet import Fleet, ScenarioError, require_condition
+from promise_check.provisioning import format_addresses
+from promise_check.settings import Settings, compute_quorum_size, create_large_settings
+
+GRAY_DURATION = 120
+BOTH_DIRECTIONS = ("inbound", "outbound")
+OUTAGES = (faults.kill_peers, faults.pause_peers, faults.partition_peers)
+
+
+def get_minority_size(fleet: Fleet) -> int:
+    return len(fleet.members) - compute_quorum_size(len(fleet.members))
+
+
+def extend_sample(fleet: Fleet, peers: list[str], size: int) -> list[str]:
+    """Return `peers` and random other members, `size` in all."""
+    return [*peers, *fleet.random.sample(fleet.list_other_members(peers), size - len(peers))]
+
+
+async def hold_and_heal(fleet: Fleet, duration: float) -> None:
+    """Keep the faults for `duration` seconds and until any intact peers make progress, then heal them."""
+    await asyncio.gather(asyncio.sleep(duration), fleet.wait_for_progress())
+    faults.heal_faults(fleet)
+    await fleet.wait_for_progress()
+
+
+async def impair_coordinator(fleet: Fleet, apply_fault) -> None:
+    """Apply a network fault to the coordinator, again if the role moved before the fault was in effect."""
+    for _ in range(10):
+        coordinator = (await faults.find_role(fleet, "coordinator"))["peer"]
+        await apply_fault(coordinator)
+        if "coordinator" in (await faults.get_status(fleet, coordinator))["roles"]:
+            return
+        faults.heal_faults(fleet, expects_drops=False)
+        await fleet.wait_for_progress()
+    raise ScenarioError("the fault missed the coordinator 10 times")
+
+
+async def run_gray_peers(fleet: Fleet, directions: tuple[str, ...] = BOTH_DIRECTIONS) -> None:
+    victims = [
+        f"s{site_index}-p{fleet.random.randrange(3)}" for site_index in fleet.random.sample(range(3), 2)
+    ]
+    faults.drop_large_packets(fleet, [[peer] for peer in victims], directions)
+    await hold_and_heal(fleet, GRAY_DURATION)
+
+
+async def run_gray_coordinator(fleet: Fleet) -> None:
+    async def apply_fault(directions: tuple[str, ...], coordinator: str) -> None:
+        faults.drop_large_packets(fleet, [[coordinator]], directions)
+
+    for directions in (BOTH_DIRECTIONS, ("inbound",), ("outbound",)):
+        await impair_coordinator(fleet, partial(apply_fault, directions))
+        await hold_and_heal(fleet, GRAY_DURATION / 2)
+
+
+async def run_gray_site(fleet: Fleet) -> None:
+    site = (await faults.find_role(fleet, "hub"))["site"]
+    faults.drop_large_packets(
+        fleet, [[peer for peer in fleet.members if fleet.sites[peer] == site]], BOTH_DIRECTIONS
+    )
+    await hold_and_heal(fleet, GRAY_DURATION)
+
+
+async def run_isolation(fleet: Fleet) -> None:
+    async def apply_fault(side_size: int, coordinator: str) -> None:
+        await faults.partition_peers(fleet, extend_sample(fleet, [coordinator], side_size))
+
+    for side_size in (4, 5, 1, 4, 2):  # Of 9 peers, on the coordinator's side.
+        await asyncio.sleep(fleet.random.uniform(0, fleet.settings.round_period))
+        await impair_coordinator(fleet, partial(apply_fault, side_size))
+        await hold_and_heal(fleet, 24)
+
+
+async def run_f1(fleet: Fleet) -> None:
+    """A hub dies while it holds the updates of a fifth of the peers."""
+    hub = await faults.find_role(fleet, "hub", max(2, len(fleet.members) // 5))
+    await faults.kill_peers(fleet, [hub["peer"]])
+    await hold_and_heal(fleet, 5)
+
+
+async def run_f2(fleet: Fleet) -> None:
+    """A partition cuts off whole sites with up to 45% of the peers, among them some hubs but not all."""
+    hub_sites = [fleet.sites[hub] for hub in (await faults.find_role(fleet, "coordinator", 1))["hubs"]]
+    other_sites = sorted(set(fleet.sites.values()) - set(hub_sites))
+    side = []
+    for site in hub_sites[: len(hub_sites) // 2] + fleet.random.sample(other_sites, len(other_sites)):
+        peers = [peer for peer in fleet.members if fleet.sites[peer] == site]
+        if len(side) + len(peers) <= 0.45 * len(fleet.members):
+            side += peers
+    cut_hub_count = len({fleet.sites[peer] for peer in side}.intersection(hub_sites))
+    require_condition(0 < cut_hub_count < len(set(hub_sites)), f"no partition splits the hubs in {hub_sites}")
+    await faults.partition_peers(fleet, side)
+    await hold_and_heal(fleet, 30)
+
+
+async def run_f3(fleet: Fleet) -> None:
+    """30% of the peers restart at once after missing rounds, some with wiped disks."""
+    victims = extend_sample(
+        fleet, [(await faults.find_role(fleet, "hub", 1))["peer"]], len(fleet.members) * 3 // 10
+    )
+    await faults.kill_peers(fleet, victims)
+    wiped = victims[: 1 + len(victims) // 100]
+    for peer in wiped:
+        faults.wipe_disk(fleet, peer)
+    await fleet.wait_for_progress()
+    await faults.start_fenced_peers(fleet, victims, wiped)
+    await fleet.wait_for_progress()
+
+
+async def run_defining_failures(fleet: Fleet, repetition_count: int = 1) -> None:
+    for run_failure in (run_f1, run_f2, run_f3) * repetition_count:
+        await run_failure(fleet)
+
+
+async def run_all_hubs(fleet: Fleet) -> None:
+    for apply_outage in OUTAGES * 2:
+        await apply_outage(fleet, (await faults.find_role(fleet, "hub", 2))["hubs"])
+        await hold_and_heal(fleet, 5)
+
+
+async def run_fleet_restart(fleet: Fleet) -> None:
+    for signal_number in (signal.SIGKILL, signal.SIGKILL, signal.SIGTERM) * 2:
+        await asyncio.sleep(fleet.random.uniform(0, 2))
+        await faults.kill_peers(fleet, fleet.members, signal_number)
+        await hold_and_heal(fleet, 1)
+
+
+async def lose_store(fleet: Fleet, apply_loss) -> None:
+    """One peer loses its store, and returns while as many others are out as the quorum allows."""
+    victim, *others = extend_sample(fleet, [], get_minority_size(fleet))
+    if apply_loss is faults.restore_disk:
+        await faults.kill_peers(fleet, [victim])
+        faults.back_up_disk(fleet, victim)
+        await hold_and_heal(fleet, 0)
+    await faults.kill_peers(fleet, [victim])
+    apply_loss(fleet, victim)
+    await fleet.random.choice(OUTAGES)(fleet, others)
+    await faults.start_fenced_peers(fleet, [victim], [victim])
+    await hold_and_heal(fleet, 5)
+
+
+async def overlap_outages(fleet: Fleet, is_brief: bool) -> None:
+    """Two outages hit a minority with the coordinator. Brief ones end around the failure timeout."""
+    victims = extend_sample(
+        fleet, [(await faults.find_role(fleet, "coordinator"))["peer"]], get_minority_size(fleet)
+    )
+    split_index = fleet.random.randrange(1, len(victims))
+    for group in (victims[:split_index], victims[split_index:]):
+        await fleet.random.choice(OUTAGES)(fleet, group)
+        await asyncio.sleep(fleet.random.uniform(2.5, 5))
+    if is_brief:
+        faults.heal_faults(fleet)
+    await hold_and_heal(fleet, 0)
+
+
+async def lose_majority(fleet: Fleet) -> None:
+    """Three groups fail separately, so that no quorum is left."""
+    victims = extend_sample(fleet, [], compute_quorum_size(len(fleet.members)))
+    for index in range(3):
+        await fleet.random.choice(OUTAGES)(fleet, victims[index::3])
+    await hold_and_heal(fleet, fleet.random.uniform(5, 22))
+
+
+async def cut_partial_links(fleet: Fleet, has_bridge: bool) -> None:
+    """Cut the links between two halves that one peer still joins, or else half of all links."""
+    bridge, *others = extend_sample(fleet, [], len(fleet.members))
+    if has_bridge:
+        faults.cut_links(
+            fleet, itertools.product(others[::2], others[1::2]), "join two halves through", [bridge]
+        )
+    else:
+        pairs = list(itertools.combinations(fleet.members, 2))
+        faults.cut_links(fleet, fleet.random.sample(pairs, len(pairs) // 2), "cut half of all links")
+    await hold_and_heal(fleet, 15)
+
+
+RANDOM_STEPS = [
+    *(
+        partial(lose_store, apply_loss=loss)
+        for loss in (faults.wipe_disk, faults.restore_disk, faults.damage_disk)
+    ),
+    *(partial(overlap_outages, is_brief=is_brief) for is_brief in (False, True)),
+    *(partial(cut_partial_links, has_bridge=has_bridge) for has_bridge in (False, True)),
+    lose_majority,
+]
+
+
+async def run_random_faults(fleet: Fleet) -> None:
+    for run_step in fleet.random.sample(RANDOM_STEPS, len(RANDOM_STEPS)):
+        await asyncio.sleep(fleet.random.uniform(0, 2))
+        await run_step(fleet)
+
+
+async def change_roster(fleet: Fleet, action: str, peer: str, *options: str) -> None:
+    """Run `members ACTION PEER`. A removed peer keeps running and submitting, and a new one stays stopped."""
+    if action == "remove":
+        fleet.members.remove(peer)
+    with fleet.change_conditions(f"members {action}", [peer]):
+        result = await fleet.run_command("members", action, peer, *options)
+    require_condition(result["round"] is not None, f"members {action} {peer} changed nothing")
+    if action == "add":
+        fleet.members.append(peer)
+        fleet.stopped.add(peer)
+    removed = [] if action == "add" else [peer]
+    fleet.recorder.append("roster", round=result["round"], members=fleet.members, removed=removed)
+
+
+async def run_roster_changes(fleet: Fleet) -> None:
+    for index, apply_outage in enumerate(fleet.random.sample(OUTAGES, len(OUTAGES))):
+        peer, site = f"added-p{index}", fleet.random.choice(["s0", "added"])
+        address, api_address = format_addresses(fleet.network.add_host(peer), len(fleet.sites))
+        fleet.sites[peer] = site
+        await apply_outage(fleet, [(await faults.find_role(fleet, "coordinator"))["peer"]])
+        await change_roster(
+            fleet, "add", peer, f"--site={site}", f"--address={address}", f"--api-address={api_address}"
+        )
+        fleet.start_peers([peer])
+        await fleet.wait_for_progress()
+        await change_roster(fleet, "remove", (await faults.find_role(fleet, "hub"))["peer"])
+        await hold_and_heal(fleet, 5)
+    victim = fleet.random.choice(fleet.members)
+    await faults.kill_peers(fleet, [victim])
+    await change_roster(fleet, "replace", victim)
+    await hold_and_heal(fleet, 0)
+    result = await fleet.run_command("certificates", "renew", "--older-than=0")
+    require_condition(set(result["renewed"]) == set(fleet.members), f"certificates renew printed {result}")
+    await faults.kill_peers(fleet, fleet.members)
+    await hold_and_heal(fleet, 1)
+
+
+async def run_prune(fleet: Fleet) -> None:
+    """Prune past the latest round of peers that are out."""
+    keep_count = fleet.settings.max_staleness + 2
+    for apply_outage in OUTAGES:
+        await apply_outage(fleet, extend_sample(fleet, [], 2))
+        number = fleet.clients.latest_round
+        await wait_until(
+            lambda last_round=number + keep_count + 2: fleet.auditor.verified_round > last_round, 180
+        )
+        oldest_round = (await fleet.run_command("prune", f"--keep={keep_count}", "--yes"))["oldest_round"]
+        fleet.recorder.append("prune", oldest_round=oldest_round)
+        require_condition(oldest_round > number, f"oldest_round {oldest_round} is not past round {number}")
+        await hold_and_heal(fleet, 0)
+        reported = {status.get("oldest_round") for status in fleet.clients.statuses.values()}
+        require_condition(reported == {oldest_round}, f"oldest_round is {reported}, expected {oldest_round}")
+
+
+async def run_rolling_upgrade(fleet: Fleet) -> None:
+    async def switch_releases(peers: list[str]) -> None:
+        for peer in peers:
+            await faults.kill_peers(fleet, [peer], signal.SIGTERM)
+            fleet.old_release_peers ^= {peer}
+            fleet.start_peers([peer])
+            await fleet.wait_for_progress()
+
+    order = extend_sample(fleet, [], len(fleet.members))
+    await switch_releases([*order[:5], order[0]])  # The first peer is rolled back.
+    await run_random_faults(fleet)
+    await switch_releases(sorted(fleet.old_release_peers))
+
+
+async def run_failing_disks(fleet: Fleet, mode: str) -> None:
+    for role in ("coordinator", "hub"):
+        victims = extend_sample(fleet, [(await faults.find_role(fleet, role))["peer"]], 2)
+        async with faults.fail_disks(fleet, victims, mode):
+            await asyncio.gather(asyncio.sleep(40), fleet.wait_for_progress())
+        faults.heal_faults(fleet)
+        await fleet.wait_for_progress()
+
+
+SCENARIOS = {
+    "rolling_upgrade": (run_rolling_upgrade, Settings(starts_on_old_release=True, has_trainers=True)),
+    "random_5": (run_random_faults, Settings((1,) * 5, 1000, round_period=0, collect_timeout=0.5)),
+    "random_7": (run_random_faults, Settings((4, 2, 1), 1_000_000, round_period=3, collect_timeout=5)),
+    "random_16": (run_random_faults, Settings((10, 3, 2, 1))),
+    "random_staleness": (run_random_faults, Settings((5,), max_staleness=2)),
+    "trainers": (run_random_faults, Settings(has_trainers=True)),
+    "gray_coordinator": (run_gray_coordinator, Settings()),
+    "gray_peers": (run_gray_peers, Settings()),
+    "gray_inbound": (partial(run_gray_peers, directions=("inbound",)), Settings()),
+    "gray_outbound": (partial(run_gray_peers, directions=("outbound",)), Settings()),
+    "gray_site": (run_gray_site, Settings()),
+    "gray_staleness": (run_gray_peers, Settings(max_staleness=2)),
+    "isolation": (run_isolation, Settings(round_period=5)),
+    "hung_disks": (partial(run_failing_disks, mode="hang"), Settings(has_own_disks=True, inclusion_limit=90)),
+    "full_disks": (partial(run_failing_disks, mode="fill"), Settings(has_own_disks=True)),
+    "prune": (run_prune, Settings(max_staleness=8)),
+    "roster_changes": (run_roster_changes, Settings((3, 2, 2))),
+    "f1_f2_f3": (partial(run_defining_failures, repetition_count=2), Settings((5, 4, 3, 2, 1, 1))),
+    "all_hubs": (run_all_hubs, Settings()),
+    "fleet_restart": (run_fleet_restart, Settings((3, 2, 2), has_trainers=True)),
+    "large": (run_defining_failures, create_large_settings(1000, 1_000_000, collect_timeout=20)),
+}

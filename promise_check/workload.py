@@ -1,0 +1,62 @@
+"""Reproducible deltas, and the aggregation formula of the HTTP API's documentation."""
+
+import functools
+import hashlib
+import math
+import zlib
+
+import numpy as np
+
+Weights = dict[str, np.ndarray]
+
+OFFSET_COUNT = 1 << 20
+BIAS_SIZE = 10
+SAMPLE_COUNTS = range(50, 1500)
+
+
+@functools.cache
+def _create_value_pool(parameter_count: int) -> np.ndarray:
+    return np.random.default_rng(0).normal(0, 0.05, parameter_count + OFFSET_COUNT).astype(np.float32)
+
+
+def create_delta(parameter_count: int, peer: str, base_round: int, sample_count: int) -> Weights:
+    """Return a delta that depends only on fields which a round's record lists for the update."""
+    offset = zlib.crc32(f"{peer}/{base_round}/{sample_count}".encode()) % OFFSET_COUNT
+    values = _create_value_pool(parameter_count)[offset : offset + parameter_count]
+    return {"bias": values[:BIAS_SIZE], "kernel": values[BIAS_SIZE:].reshape(-1, BIAS_SIZE)}
+
+
+def create_initial_weights(parameter_count: int) -> Weights:
+    return create_delta(parameter_count, "initial", 0, 0)
+
+
+def hash_weights(weights: Weights) -> str:
+    return hashlib.sha256(b"".join(weights[name].tobytes() for name in sorted(weights))).hexdigest()
+
+
+def compute_update_weight(round_number: int, update: dict) -> float:
+    return update["sample_count"] / math.sqrt(max(1, round_number - update["base_round"]))
+
+
+def compute_formula_error(record: dict, models: dict[int, Weights], trainer_peers: set[str]) -> float:
+    """Return the largest |actual - expected| / (1 + |expected|) in the model of `record`.
+
+    `models` has that round, the previous one, and the base rounds of the updates of `trainer_peers`.
+    """
+    previous, actual = models[record["round"] - 1], models[record["round"]]
+    parameter_count = sum(tensor.size for tensor in previous.values())
+    total_sample_count = sum(update["sample_count"] for update in record["updates"])
+    expected = {name: tensor.astype(np.float64) for name, tensor in previous.items()}
+    for update in record["updates"]:
+        factor = np.float64(compute_update_weight(record["round"], update) / total_sample_count)
+        delta = create_delta(parameter_count, update["peer"], update["base_round"], update["sample_count"])
+        for name, tensor in delta.items():
+            if update["peer"] in trainer_peers:
+                # The trainer adds the delta in float32, and its peer subtracts the base again.
+                base = models[update["base_round"]][name]
+                tensor = (base + tensor) - base
+            expected[name] += factor * tensor
+    errors = [
+        np.max(np.abs(actual[name] - tensor) / (1 + np.abs(tensor))) for name, tensor in expected.items()
+    ]
+    return float(np.max(errors))
