@@ -44,3 +44,26 @@ coordinator could do better, and this one waits as long as it would for a vote (
 resigns 6.5 s after the answers stop counting as a quorum. Extending the timeout at each new promise was rejected: when all disks are
 equally slow, no promise arrives before the timeout.
 No coordinator resigned in the two 1,000-peer runs above.
+
+## Dating the last quorum
+A cut-off coordinator counts its last promises for one failure timeout, and followers dated the quorum from each such pulse. That side
+of a partition therefore became `isolated` up to 6.5 s later than any other. The pulse now carries the age of the oldest promise that
+its quorum needs. `has_quorum`, and with it rule S5, is unchanged.
+
+Simulated with 16 peers, 8 seeds, and a different time between two pulses for each. In the failover, all 4 hubs lose power and the
+survivors' disks have 2.5 s of extra latency.
+
+| the follower subtracts the age | 7 peers with the coordinator are `isolated` after | failovers with a survivor `isolated` |
+| --- | --- | --- |
+| never (before) | 16.9 to 18.6 s | 0 of 8 |
+| always | not measured | 5 of 8 |
+| **above 1.75 heartbeats** (chosen) | 10.8 to 12.6 s | 0 of 8 |
+
+Promises answer the previous pulse, so they are one heartbeat old in a healthy fleet, and always subtracting takes 2 s from a failover's
+13 s. With the threshold, nothing changes until a quorum has missed a renewal.
+
+A minority without the coordinator takes 11.4 to 13.4 s. It was expected to stay within 13 s, but a pulse that crossed just before the
+cut can wait up to 0.6 s on each lazy link. The 19.5 s remain behind a coordinator or a forwarding peer of release 0.2.1, which omit the age.
+
+`hears_quorum` and `is_connected` were not merged. The first counts promises and decides the state: fenced peers answer the roll call, and
+must not make a stalled fleet `active`. The second counts answers and decides whether to dial more links, which does not help slow disks.

@@ -25,6 +25,7 @@ URGENT_REPORT_DELAY = 0.004
 ROUTINE_REPORT_HEARTBEATS = 0.03
 CHILD_WAIT_HEARTBEATS = 0.25
 LAZY_PULSE_HEARTBEATS = 0.3
+OVERDUE_PROMISE_HEARTBEATS = 1.75
 MAX_KNOWN_BALLOT_COUNT = 256
 TIMEOUT_GROWTH = 1.25
 MAX_TIMEOUT_FACTOR = 4.0
@@ -107,6 +108,7 @@ class Follower:
         return self._echo_path.parent
 
     def hears_quorum(self) -> bool:
+        """Return whether a quorum has recently promised or voted. Fenced peers and failing disks do not count."""
         return get_time() - self.quorum_time < 2 * self._context.settings.failure_timeout
 
     def is_connected(self) -> bool:
@@ -205,13 +207,22 @@ class Follower:
         if pulse.heard_peer_count >= self._context.roster.quorum_size:
             self._connected_time = self.heard_time
         if pulse.has_quorum:
-            self.quorum_time = self.heard_time
+            self.quorum_time = self.heard_time - self._get_overdue_promise_age(pulse)
             open_time = self.heard_time - pulse.open_milliseconds / 1000
             self.open_time = open_time if self.open_time is None else min(self.open_time, open_time)
         self._pulses.send(
             pulse, lambda link: link is not channel and (is_flood or link not in self._lazy_links)
         )
         self.pulsed.notify()
+
+    def _get_overdue_promise_age(self, pulse: Pulse) -> float:
+        """Return the age of the pulse's promises if they have missed a renewal, as after a partition, or else 0.
+
+        Promises answer the previous pulse, so they are normally one heartbeat old. Counting that age too would
+        shorten the time that a failover may take before the peers report `isolated`.
+        """
+        age = pulse.quorum_age_milliseconds / 1000
+        return age if age > OVERDUE_PROMISE_HEARTBEATS * self._context.heartbeat_interval else 0.0
 
     def _on_report(self, channel: Channel, report: Report) -> None:
         pulse = self.pulse

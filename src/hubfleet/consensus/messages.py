@@ -59,6 +59,8 @@ class Pulse(Message, frozen=True):
     """A record that changes the membership. Peers store its model, but do not vote yet (rule S1)."""
     is_suspected: bool = False
     """Set by a peer whose connections the coordinator refuses. Release 0.2.0 sees a repeated pulse."""
+    quorum_age_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """With has_quorum, the age of the oldest promise that the quorum needs. Releases up to 0.2.1 omit it."""
 
     def __post_init__(self) -> None:
         if not self.hubs or len(self.hubs) != len(self.shares):

@@ -1,6 +1,7 @@
 """The coordinator's view of who is alive, built from reports. No I/O: time is an argument."""
 
 from collections import deque
+from collections.abc import Callable
 
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
 
@@ -44,6 +45,15 @@ class FreshSet:
             bitmap |= bucket
         return bitmap
 
+    def get_quorum_age(self, is_quorum: Callable[[int], bool], now: float) -> float | None:
+        """Return the seconds within which a quorum was added, or None if the fresh peers are no quorum."""
+        bitmap = 0
+        for start_time, bucket in reversed(self._buckets):
+            bitmap |= bucket
+            if now - start_time <= self._timeout and is_quorum(bitmap):
+                return now - start_time
+        return None
+
 
 class RollCall:
     def __init__(self, timeout: float) -> None:
@@ -74,3 +84,7 @@ class RollCall:
 
     def get_promised(self, now: float) -> int:
         return self._promised.get_bitmap(now)
+
+    def get_promise_age(self, is_quorum: Callable[[int], bool], now: float) -> float | None:
+        """Return the seconds within which a quorum has promised, or None if that exceeds the timeout."""
+        return self._promised.get_quorum_age(is_quorum, now)

@@ -241,7 +241,8 @@ class Coordinator:
 
     def _send_pulse(self, is_resigning: bool = False) -> None:
         now, last = get_time(), self._pulse
-        has_quorum = self._has_quorum()
+        quorum_age = self._roll_call.get_promise_age(self._ledger.roster.is_quorum, now)
+        has_quorum = quorum_age is not None
         is_unchanged = last and (last.has_quorum, last.plan_id, last.proposal, last.staged) == (
             has_quorum,
             self._collection.plan_id,
@@ -273,5 +274,6 @@ class Coordinator:
             proposal=self._proposal,
             is_resigning=is_resigning,
             staged=self._staged,
+            quorum_age_milliseconds=math.ceil(1000 * (quorum_age or 0.0)),
         )
         self._parts.follower.send_pulse(self._pulse)

@@ -44,3 +44,13 @@ def test_report_without_a_promise_does_not_renew_the_promise():
     roll_call.add((create_entry(0, Flag.PROMISED),), now=0.0)
     roll_call.add((create_entry(0, Flag.HEALTHY),), now=5.0)
     assert (roll_call.get_heard(9.0), roll_call.get_promised(9.0)) == (1, 0)
+
+
+def test_promise_age_is_that_of_the_oldest_promise_that_the_quorum_needs():
+    def is_quorum(bitmap):
+        return bitmap.bit_count() >= 2
+
+    roll_call = RollCall(TIMEOUT)
+    for peer_id, now in [(0, 0.0), (1, 2.0), (2, 4.0), (2, 6.0)]:
+        roll_call.add((create_entry(peer_id, Flag.PROMISED), create_entry(3, Flag.HEALTHY)), now)
+    assert [roll_call.get_promise_age(is_quorum, now) for now in (7.0, 10.0, 10.1)] == [5.0, 8.0, None]
