@@ -2,7 +2,7 @@
 
 import pytest
 
-from hubfleet.consensus.follower import LAZY_PULSE_HEARTBEATS
+from hubfleet.consensus.pulse_tree import LAZY_PULSE_HEARTBEATS
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
 

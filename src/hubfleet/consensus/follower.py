@@ -1,8 +1,4 @@
-"""Follows one coordinator: passes its pulses on, and merges reports back towards it (rules S4 and S5).
-
-The first pulse of a ballot floods every link, and its paths form a tree. Later pulses follow that tree at
-once and the other links after a delay, which repairs the tree wherever it has failed or become slow.
-"""
+"""Chooses the coordinator to follow, times it out, and tallies the votes that pass (rules S4 and S5)."""
 
 import asyncio
 import math
@@ -10,21 +6,16 @@ from collections.abc import Callable
 
 import msgspec
 
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Pulse, Report, Votes, merge_reports
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Pulse, Report, Votes
 from hubfleet.consensus.paxos import Vote, VoteTally
+from hubfleet.consensus.pulse_tree import PulseTree
 from hubfleet.context import PeerContext
 from hubfleet.distribution.records import RecordExchange
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
-from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
-from hubfleet.overlay.wave import EchoPath
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel
 
-URGENT_REPORT_DELAY = 0.004
-ROUTINE_REPORT_HEARTBEATS = 0.03
-CHILD_WAIT_HEARTBEATS = 0.25
-LAZY_PULSE_HEARTBEATS = 0.3
 OVERDUE_PROMISE_HEARTBEATS = 1.75
 MAX_KNOWN_BALLOT_COUNT = 256
 TIMEOUT_GROWTH = 1.25
@@ -60,22 +51,13 @@ class Follower:
         self._early_pulse: tuple[Channel, Pulse] | None = None
         self._suspected_pulse: Pulse | None = None
         self._votes = VoteTally()
-        self._routes: dict[int, int] = {}
-        self._pulses = LazyBroadcast(context, links, LAZY_PULSE_HEARTBEATS)
-        self._lazy_links: set[Channel] = set()
-        """The links whose other end has another parent: it sent a pulse of this ballot after its last report."""
-        self._children: set[Channel] = set()
-        """The links on which a report has arrived since the latest pulse."""
-        self._awaited_children: set[Channel] = set()
-        """Those of the pulse before that have not reported again. One routine report can then carry all."""
-        self._echo_path = EchoPath(merge_reports, lambda report: self.deliver_report(report))
+        self._tree = PulseTree(context, links, lambda report: self.deliver_report(report))
         context.messenger.subscribe(Pulse, self._on_pulse)
         context.messenger.subscribe(Report, self._on_report)
         context.messenger.subscribe(Votes, self._on_votes)
-        context.messenger.find_next_hop = self._find_next_hop
+        context.messenger.find_next_hop = self._tree.find_next_hop
         context.ledger_changed.subscribe(self._on_ledger_changed)
         links.up_callbacks.append(self._on_link_up)
-        links.down_callbacks.append(self._lazy_links.discard)
         records.changed.subscribe(self._commit_if_decided)
 
     @property
@@ -105,7 +87,7 @@ class Follower:
     @property
     def parent(self) -> Channel | None:
         """The link towards the coordinator, or None at the coordinator."""
-        return self._echo_path.parent
+        return self._tree.parent
 
     def hears_quorum(self) -> bool:
         """Return whether a quorum has recently promised or voted. Fenced peers and failing disks do not count."""
@@ -133,9 +115,7 @@ class Follower:
         pulse = self.pulse
         if pulse is None or (report.round, report.ballot) != (pulse.round, pulse.ballot):
             return
-        heartbeat_count = CHILD_WAIT_HEARTBEATS if self._awaited_children else ROUTINE_REPORT_HEARTBEATS
-        delay = URGENT_REPORT_DELAY if is_urgent else heartbeat_count * self._context.heartbeat_interval
-        self._echo_path.add(report, delay)
+        self._tree.forward_report(report, is_urgent)
         if pulse.proposal and pulse is self.pulse:
             voters = make_bitmap(entry >> FLAG_BIT_COUNT for entry in report.entries if entry & Flag.VOTED)
             self._add_votes(Vote(pulse.ballot, pulse.proposal), voters)
@@ -161,9 +141,7 @@ class Follower:
         elif pulse.round == self._round:
             self._consider(channel, pulse)
             if self.pulse and self.pulse.ballot == pulse.ballot:
-                self._lazy_links.add(channel)
-                if pulse.sequence == self.pulse.sequence:
-                    self._pulses.skip_link(channel)
+                self._tree.record_pulse_sender(channel, pulse.sequence == self.pulse.sequence)
         elif pulse.round > self._round:
             early = self._early_pulse[1] if self._early_pulse else None
             if early is None or (pulse.round, pulse.ballot, pulse.sequence) > (
@@ -188,20 +166,16 @@ class Follower:
             if pulse.is_resigning or (self.is_live and is_weaker):
                 return
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live
-            self._echo_path.clear()
-            self._routes.clear()
-            self._lazy_links.clear()
+            self._tree.start_ballot()
             end_time = get_time() + 0.9 * self._context.heartbeat_interval
             self._roll_call_end_time = max(self._roll_call_end_time, end_time)
         self._sequences[pulse.ballot] = pulse.sequence
         if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
             del self._sequences[next(iter(self._sequences))]
-        is_flood = pulse.is_resigning or channel is not self._echo_path.parent
         is_routine = (
             pulse.has_quorum and get_time() - self.heard_time > 0.75 * self._context.heartbeat_interval
         )
-        self._awaited_children, self._children = self._children if is_routine else set(), set()
-        self.pulse, self.heard_time, self._echo_path.parent = pulse, get_time(), channel
+        self.pulse, self.heard_time = pulse, get_time()
         is_new = self.heard_time < self._roll_call_end_time
         self.heard_peer_count = max(pulse.heard_peer_count, self.heard_peer_count if is_new else 0)
         if pulse.heard_peer_count >= self._context.roster.quorum_size:
@@ -210,9 +184,7 @@ class Follower:
             self.quorum_time = self.heard_time - self._get_overdue_promise_age(pulse)
             open_time = self.heard_time - pulse.open_milliseconds / 1000
             self.open_time = open_time if self.open_time is None else min(self.open_time, open_time)
-        self._pulses.send(
-            pulse, lambda link: link is not channel and (is_flood or link not in self._lazy_links)
-        )
+        self._tree.forward_pulse(channel, pulse, is_routine)
         self.pulsed.notify()
 
     def _get_overdue_promise_age(self, pulse: Pulse) -> float:
@@ -227,23 +199,8 @@ class Follower:
     def _on_report(self, channel: Channel, report: Report) -> None:
         pulse = self.pulse
         if pulse and (report.round, report.ballot) == (pulse.round, pulse.ballot):
-            self._lazy_links.discard(channel)
-            self._awaited_children.discard(channel)
-            self._children.add(channel)
-            for entry in report.entries:
-                self._routes[entry >> FLAG_BIT_COUNT] = channel.peer_id
+            self._tree.record_child(channel, report)
             self.send_report(report, is_urgent=pulse.candidate is not None or pulse.sequence <= 2)
-
-    def _find_next_hop(self, target: int) -> int | None:
-        """Route down the branch from which target reported, or else up towards the coordinator."""
-        parent = self._echo_path.parent
-        neighbours = [peer_id for peer_id in self._links.get_peer_ids() if peer_id != target]
-        for next_hop in (self._routes.get(target), parent.peer_id if parent else None):
-            if next_hop in neighbours:
-                return next_hop
-        # If the route ended in a link to target that is now cut, any other neighbour may still have one.
-        is_cut = target in self._routes or (parent is not None and parent.peer_id == target)
-        return self._context.rng.choice(neighbours) if is_cut and neighbours else None
 
     def _on_votes(self, channel: Channel, message: Votes) -> None:
         if message.round == self._round:
@@ -277,8 +234,7 @@ class Follower:
         self.pulse, self.highest_ballot_number, self._failure_count = None, 0, 0
         self._sequences.clear()
         self._votes = VoteTally()
-        self._echo_path.clear()
-        self._pulses.clear()
+        self._tree.drop_unsent_messages()
         asyncio.get_running_loop().call_soon(self._retry_early_pulse)
 
     def _retry_early_pulse(self) -> None:
