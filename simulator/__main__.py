@@ -25,6 +25,9 @@ ChangesOption = Annotated[
 MaintenanceOption = Annotated[
     float, typer.Option(min=0, max=1, help="The share of those that also renew keys and prune rounds.")
 ]
+BlackHolesOption = Annotated[
+    bool, typer.Option("--black-holes", help="Add paths that drop only large frames.")
+]
 
 
 @app.command("run")
@@ -34,6 +37,7 @@ def run_seeds(
     peers: PeersOption = "5:50",
     changes: ChangesOption = CHANGE_PROBABILITY,
     maintenance: MaintenanceOption = MAINTENANCE_PROBABILITY,
+    black_holes: BlackHolesOption = False,
 ) -> None:
     """Run many seeds, print each violation and a summary, and exit with 1 if there was a violation."""
     seed_range = range(*_parse_range(seeds, "--seeds"))
@@ -44,6 +48,7 @@ def run_seeds(
         peer_range=_parse_peer_range(peers),
         change_probability=changes,
         maintenance_probability=maintenance,
+        has_black_holes=black_holes,
     )
     start_time = time.monotonic()
     results = []
@@ -65,9 +70,10 @@ def replay_seed(
     peers: PeersOption = "5:50",
     changes: ChangesOption = CHANGE_PROBABILITY,
     maintenance: MaintenanceOption = MAINTENANCE_PROBABILITY,
+    black_holes: BlackHolesOption = False,
 ) -> None:
     """Run one seed, and print its timeline of faults and commits."""
-    result = run_seed(seed, _parse_peer_range(peers), sys.stdout, log, changes, maintenance)
+    result = run_seed(seed, _parse_peer_range(peers), sys.stdout, log, changes, maintenance, black_holes)
     print(result.violation_traceback or "", end="")
     _print_summary([result])
     print(f"trace digest: {result.trace_digest}")

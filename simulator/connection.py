@@ -35,6 +35,7 @@ class VirtualConnection:
 
     remote: "VirtualConnection"
     key_generation = 0
+    answers_probes = True
 
     def __init__(self, interface: "NetworkInterface", peer_id: int) -> None:
         network = interface.network
@@ -165,7 +166,7 @@ class VirtualConnection:
             return
         if self._stalled:
             self._stalled.append(frame)
-        elif self._network.blocked[self._local_id] >> self.peer_id & 1:
+        elif not self._network.can_send(self._local_id, self.peer_id, frame[2]):
             self._stalled.append(frame)
             deadline = self._scheduler.now + self._network.connection_timeout
             self._scheduler.call_later(
@@ -179,9 +180,9 @@ class VirtualConnection:
     def _retransmit(self, interval: float, deadline: float) -> None:
         if not self._stalled:
             return
-        if self._network.can_send(self._local_id, self.peer_id):
-            while self._stalled:
-                self._deliver(self._stalled.popleft())
+        while self._stalled and self._network.can_send(self._local_id, self.peer_id, self._stalled[0][2]):
+            self._deliver(self._stalled.popleft())
+        if not self._stalled:
             self._transmit_unsent()
         elif self._scheduler.now >= deadline:
             self.sever()

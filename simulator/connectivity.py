@@ -33,13 +33,14 @@ class Connectivity:
 
     def update(self) -> None:
         now, blocked = self._network.scheduler.now, self._network.blocked
+        fully_blocked = self._network.fully_blocked
         majority = self._find_majority(
             [host.id for host in self._hosts if host.is_healthy and host.is_enrolled],
             lambda left, right: not (blocked[left] >> right | blocked[right] >> left) & 1,
         )
         is_quorum_possible = majority or self._find_majority(
             [host.id for host in self._hosts if host.is_running and host.is_enrolled],
-            lambda left, right: not blocked[left] >> right & blocked[right] >> left & 1,
+            lambda left, right: not fully_blocked[left] >> right & fully_blocked[right] >> left & 1,
         )
         self.quorum_impossible_since = (
             math.inf if is_quorum_possible else min(self.quorum_impossible_since, now)

@@ -92,17 +92,17 @@ class Fleet:
         self._loops.append(VirtualLoop(self.scheduler, name, clock_offset, clock_rate))
         return self._loops[-1]
 
-    def partition(self, *sides: Iterable[Host], is_one_way: bool = False) -> int:
-        """Black-hole the traffic between sides, and return a cut id for heal_partition.
-
-        A host on no side reaches all. With is_one_way, only traffic to a later side is lost.
-        """
+    def partition(self, *sides: Iterable[Host], is_one_way: bool = False, is_black_hole: bool = False) -> int:
+        """Call VirtualNetwork.partition with the ids of sides, and return a cut id for heal_partition."""
         host_lists = [sorted(side, key=lambda host: host.id) for side in sides]
         cut_id = self.network.partition(
-            *([host.id for host in hosts] for hosts in host_lists), is_one_way=is_one_way
+            *([host.id for host in hosts] for hosts in host_lists),
+            is_one_way=is_one_way,
+            is_black_hole=is_black_hole,
         )
         separator = " -/-> " if is_one_way else " | "
-        self.record_fault("network", f"cut {cut_id}: {separator.join(map(str, host_lists))}")
+        scope = " of large frames" if is_black_hole else ""
+        self.record_fault("network", f"cut {cut_id}{scope}: {separator.join(map(str, host_lists))}")
         return cut_id
 
     def heal_partition(self, cut_id: int) -> None:

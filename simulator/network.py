@@ -16,6 +16,7 @@ from simulator.connection import VirtualConnection
 from simulator.loop import Scheduler, VirtualLoop
 
 LAN_LATENCY_SECONDS = 0.0002
+BLACK_HOLE_MTU_BYTES = 1400
 SYN_RETRY_SECONDS = (1, 2, 4, 8, 16, 32, 64)
 
 Tap = Callable[[int, int, bytes, Buffer], None]
@@ -52,7 +53,9 @@ class VirtualNetwork:
         self.taps: list[Tap] = []
         self.interfaces: dict[int, NetworkInterface] = {}
         self.blocked = [0] * len(config.site_indexes)
-        """For each source id, the bitmap of the destinations that its packets do not reach."""
+        """For each source id, the bitmap of the destinations that its large packets do not reach."""
+        self.fully_blocked = list(self.blocked)
+        """The part of blocked that small packets do not reach either."""
         self.addresses: dict[int, str] = {}
         """The peers that have moved, and can be dialled only at this address."""
         self.on_change: Callable[[], None] = lambda: None
@@ -64,6 +67,7 @@ class VirtualNetwork:
             for site in config.sites
         ]
         self._cuts: dict[int, list[tuple[int, int]]] = {}
+        self._black_hole_ids: set[int] = set()
         self._cut_ids = itertools.count()
         self.is_batching = False
 
@@ -84,18 +88,22 @@ class VirtualNetwork:
             counters += pairs[0][0].wan_sent, pairs[0][1].wan_received
         return counters
 
-    def can_send(self, source_id: int, destination_id: int) -> bool:
-        return not self.blocked[source_id] >> destination_id & 1
+    def can_send(self, source_id: int, destination_id: int, frame_size: float = 0) -> bool:
+        blocked = self.blocked if frame_size > BLACK_HOLE_MTU_BYTES else self.fully_blocked
+        return not blocked[source_id] >> destination_id & 1
 
-    def partition(self, *sides: Iterable[int], is_one_way: bool = False) -> int:
-        """Black-hole the traffic between sides of peer ids, and return a cut id for heal.
+    def partition(self, *sides: Iterable[int], is_one_way: bool = False, is_black_hole: bool = False) -> int:
+        """Drop the traffic between sides of peer ids, and return a cut id for heal.
 
-        A peer on no side reaches all. With is_one_way, only traffic to a later side is lost. Cuts add up.
+        A peer on no side reaches all. With is_one_way, only traffic to a later side is lost. With
+        is_black_hole, only frames above BLACK_HOLE_MTU_BYTES are. Cuts add up.
         """
         bitmaps = [_make_side_bitmap(side) for side in sides]
         pairs = itertools.combinations(bitmaps, 2) if is_one_way else itertools.permutations(bitmaps, 2)
         cut_id = next(self._cut_ids)
         self._cuts[cut_id] = list(pairs)
+        if is_black_hole:
+            self._black_hole_ids.add(cut_id)
         self._update_blocked()
         return cut_id
 
@@ -157,14 +165,20 @@ class VirtualNetwork:
     def _update_blocked(self) -> None:
         if self.is_batching:
             return
+        self.blocked = self.fully_blocked = self._merge_cuts(self._cuts)
+        if self._black_hole_ids:
+            self.fully_blocked = self._merge_cuts(self._cuts.keys() - self._black_hole_ids)
+        self.on_change()
+
+    def _merge_cuts(self, cut_ids: Iterable[int]) -> list[int]:
         merged: dict[int, int] = {}  # The cuts of all hosts without power have the same sources.
-        for sources, destinations in itertools.chain.from_iterable(self._cuts.values()):
+        for sources, destinations in (pair for cut_id in cut_ids for pair in self._cuts[cut_id]):
             merged[sources] = merged.get(sources, 0) | destinations
-        self.blocked = [0] * len(self.blocked)
+        blocked = [0] * len(self.blocked)
         for sources, destinations in merged.items():
             for source_id in list_bits(sources):
-                self.blocked[source_id] |= destinations & ~(1 << source_id)
-        self.on_change()
+                blocked[source_id] |= destinations & ~(1 << source_id)
+        return blocked
 
 
 def _make_side_bitmap(side: Iterable[int]) -> int:

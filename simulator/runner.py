@@ -14,6 +14,7 @@ from simulator.config import add_spares, generate_config
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
 from simulator.faults.injector import FaultInjector, get_change_weights
+from simulator.faults.links import drop_large_frames
 from simulator.operator import CHANGE_TIMEOUT_SECONDS
 from simulator.simulation import Simulation
 from simulator.violation import Violation
@@ -51,10 +52,12 @@ def run_seed(
     has_peer_logs: bool = False,
     change_probability: float = CHANGE_PROBABILITY,
     maintenance_probability: float = MAINTENANCE_PROBABILITY,
+    has_black_holes: bool = False,
 ) -> SeedResult:
     """change_probability is the share of seeds in which an operator also changes the roster.
 
     maintenance_probability is the share of those in which the operator also renews keys and prunes rounds.
+    has_black_holes adds paths that drop only large frames.
     """
     start_time = time.process_time()
     config = generate_config(random.Random(f"{seed}/config"), *peer_range)
@@ -78,6 +81,8 @@ def run_seed(
             change_context = FaultContext(simulation, "changes")
             weights = get_change_weights(ChangeFaults(change_context, simulation.operator), has_maintenance)
             injectors.append(FaultInjector(change_context, weights))
+        if has_black_holes:
+            injectors.append(FaultInjector(FaultContext(simulation, "black holes"), {drop_large_frames: 1}))
         try:
             _run_phases(simulation, context, injectors)
         except Exception as error:

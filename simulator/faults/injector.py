@@ -51,7 +51,7 @@ class FaultInjector:
         self.started_faults: list[str] = []
         self._context = context
         share = context.rng.choice((0.15, 0.4, 1.0))
-        faults = context.rng.sample(list(weights), max(2, round(share * len(weights))))
+        faults = context.rng.sample(list(weights), max(min(2, len(weights)), round(share * len(weights))))
         self._weights = {fault: weights[fault] for fault in faults}
 
     def start(self, mean_interval: float) -> None:

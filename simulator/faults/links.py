@@ -54,6 +54,14 @@ def split_with_bridge(context: FaultContext) -> Steps:
     yield from _hold_partition(context, hosts[: len(hosts) // 2], hosts[len(hosts) // 2 :])
 
 
+def drop_large_frames(context: FaultContext) -> Steps:
+    """An MTU black hole, in one direction or both, between the targets and all others or one site."""
+    targets = context.select_targets()
+    others = context.select_site() if context.rng.random() < 0.3 else context.fleet.hosts
+    sides = context.rng.sample([targets, [host for host in others if host not in targets]], 2)
+    yield from _hold_partition(context, *sides, is_one_way=context.rng.random() < 0.6, is_black_hole=True)
+
+
 def flap_targets(context: FaultContext) -> Steps:
     fleet, targets = context.fleet, context.select_targets()
     max_interval = context.heartbeat * context.rng.choice((0.5, 3.0, 6.0))
@@ -126,8 +134,8 @@ def _shuffle_hosts(context: FaultContext) -> list[Host]:
     return hosts
 
 
-def _hold_partition(context: FaultContext, *sides: list[Host], is_one_way: bool = False) -> Steps:
-    cut_id = context.fleet.partition(*sides, is_one_way=is_one_way)
+def _hold_partition(context: FaultContext, *sides: list[Host], **options: bool) -> Steps:
+    cut_id = context.fleet.partition(*sides, **options)
     yield context.draw_duration() + context.draw_duration()
     context.fleet.heal_partition(cut_id)
 

@@ -1,0 +1,68 @@
+"""A path with a wrong MTU passes roll calls and offers, but no update or model."""
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from simulator import FleetConfig, Simulation, create_sites
+
+FAULTY_ROUND_COUNT = 12
+
+
+def create_config(**settings):
+    return FleetConfig(
+        create_sites(3, 3, 3, 3),
+        settings=Settings(round_period=0.0, **settings),
+        training_time=0.5,
+        irregular_update_probability=0.0,
+        scaled_model_bytes=1e6,
+    )
+
+
+def select_sides(simulation, target):
+    """Return the sides of the black hole, and the hosts that stay connected to a quorum."""
+    (coordinator,) = simulation.find_hosts_with_role("coordinator")
+    hub = next(host for host in simulation.find_hosts_with_role("hub") if host is not coordinator)
+    hub_site, coordinator_site = (
+        [host for host in simulation.hosts if host.site == item.site] for item in (hub, coordinator)
+    )
+    if target == "tunnel":
+        return [hub_site, coordinator_site], simulation.hosts
+    faulty = {
+        "coordinator": [coordinator],
+        "hub": [hub],
+        "site-mates": hub_site[:2],
+        "site": hub_site,
+    }[target]
+    others = simulation.list_other_hosts(faulty)
+    return [faulty, others], others
+
+
+@pytest.mark.parametrize("direction", ["both", "inbound", "outbound"])
+@pytest.mark.parametrize("target", ["coordinator", "hub", "site-mates", "site", "tunnel"])
+@pytest.mark.parametrize("max_staleness", [1, 288])
+def test_updates_of_connected_peers_are_included(max_staleness, target, direction, seed=0):
+    with Simulation(create_config(collect_timeout=2.0, max_staleness=max_staleness), seed) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(3, simulation.hosts)
+        simulation.run_until(lambda: len(simulation.find_hosts_with_role("coordinator")) == 1, 10, "a plan")
+        sides, connected = select_sides(simulation, target)
+        names, checker = {host.name for host in connected}, simulation.monitor.exactly_once
+        fault_time = simulation.now
+
+        sides = sides[::-1] if direction == "inbound" else sides
+        simulation.partition(*sides, is_one_way=direction != "both", is_black_hole=True)
+        simulation.run_for(60)
+        acknowledged = {
+            update_id: item
+            for update_id, item in checker.acknowledgements.items()
+            if item.submission.peer in names and item.time > fault_time
+        }
+        first_round = simulation.history.latest_round + 1
+        seconds = simulation.wait_for_round(first_round + FAULTY_ROUND_COUNT, connected)
+
+        assert {item.submission.peer for item in acknowledged.values()} == names
+        assert acknowledged.keys() <= checker.included_rounds.keys()
+        assert seconds < 10 * FAULTY_ROUND_COUNT
+        for round_number in range(first_round, first_round + FAULTY_ROUND_COUNT):
+            assert set(simulation.history.views[round_number].hubs) <= names
+        simulation.finish()
