@@ -45,6 +45,8 @@ class PeerContext:
         self.is_halted: Callable[[], bool] = lambda: False
         """Whether a recovery has removed this peer, whose rounds may then belong to an abandoned history."""
         self.messenger.admission.get_access = self._get_access
+        self.messenger.black_holes.is_in_site = self.is_in_site
+        self.messenger.black_holes.get_name = lambda peer_id: self.roster.get_name(peer_id)
         self.roster_changed.subscribe(self.messenger.admission.close_unauthorized)
 
     @property

@@ -5,6 +5,7 @@ A frame's header is the MessagePack array [kind, request id, message type name, 
 
 import asyncio
 import enum
+import math
 from typing import TypeVar
 
 import msgspec
@@ -70,11 +71,15 @@ class Channel:
         self.is_link = False
         """An overlay link carries control traffic only, so that it never queues behind bulk traffic."""
         self.sent_time = self.received_time = get_time()
+        self.unanswered_time = math.inf
+        """Since when a request, even a cancelled one, has waited without any reply arriving."""
+        self.verified_time = -math.inf
+        """When a padded probe last passed."""
         self.served_request_count = 0
         """Requests of the other end that are still being handled."""
         self._counters = counters
         self._pending: dict[int, asyncio.Future[tuple[bytes, Buffer]]] = {}
-        self._last_request_id = 0
+        self._last_request_id = self._reply_count = 0
 
     @property
     def is_busy(self) -> bool:
@@ -104,6 +109,7 @@ class Channel:
         # No variable holds the future. Its reply, or its error with the callers' frames, would be in a reference
         # cycle, and a model that those frames refer to would stay in memory until a full collection.
         self._pending[request_id] = loop.create_future()
+        self.unanswered_time = min(self.unanswered_time, loop.time())
         hard_deadline = loop.time() + HARD_TIMEOUT_FACTOR * timeout
 
         timer: asyncio.TimerHandle
@@ -115,10 +121,7 @@ class Channel:
                 timer = loop.call_later(remaining, check_timeout)
             elif not (future := self._pending[request_id]).done():
                 future.set_exception(TimeoutError(f"peer {self.peer_id} did not answer in {timeout:.1f} s"))
-                # Another request may allow more time, for a large reply that this one was queued behind.
                 self.has_timed_out = True
-                if all(other.done() for other in self._pending.values()):
-                    self.close()
 
         timer = loop.call_later(timeout, check_timeout)
         try:
@@ -127,10 +130,15 @@ class Channel:
         finally:
             timer.cancel()
             del self._pending[request_id]
+            # Another request may allow more time, for a large reply that this one was queued behind.
+            if self.has_timed_out and not self._pending:
+                self.close()
         return decode_response(body, response_type), response_payload
 
     def resolve(self, envelope: Envelope, payload: Buffer) -> None:
         """Complete the request that a response or a refusal belongs to."""
+        self._reply_count += 1
+        self.unanswered_time = self.received_time if self._reply_count < self._last_request_id else math.inf
         future = self._pending.get(envelope.request_id)
         if future is None or future.done():
             return

@@ -11,6 +11,7 @@ import msgspec
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
 from hubfleet.transport.admission import Admission, Denied
+from hubfleet.transport.black_holes import BlackHoleDetector, CheckLinks, CheckPath, Probe, serve_probe
 from hubfleet.transport.channel import (
     BUSY_REASON,
     HARD_TIMEOUT_FACTOR,
@@ -92,6 +93,12 @@ class Messenger:
         self._signer = DetourSigner(peer_id, keyring, lambda *identity: admission.get_access(*identity))
         self.serve(Forward, self._serve_forward)
         self.subscribe(Denied, admission.on_denied)
+        self.black_holes = BlackHoleDetector(
+            tasks, self._channels.values(), self._open_unverified, lambda: self.request_timeout
+        )
+        self.serve(Probe, serve_probe)
+        self.subscribe(CheckPath, self.black_holes.on_check_path)
+        self.subscribe(CheckLinks, self.black_holes.on_check_links)
 
     def subscribe(self, message_type: type[MessageT], handler: Callable[[Channel, MessageT], None]) -> None:
         self._subscriptions[message_type.__name__] = msgspec.msgpack.Decoder(message_type), handler
@@ -122,6 +129,7 @@ class Messenger:
             await asyncio.sleep(self.request_timeout / 4)
             now = get_time()
             for channel in list(self._channels.values()):
+                self.black_holes.check_progress(channel)
                 # A requester says so too: its reply may still be queued when the other end is done with it.
                 if channel.is_busy and now - channel.sent_time > self.request_timeout / 4:
                     channel.send_keepalive()
@@ -157,12 +165,15 @@ class Messenger:
             channel.close()
             return
         if envelope.kind == Kind.NOTIFICATION:
-            if self.admission.admit_message(channel):
+            if not self.admission.admit_message(channel):
+                channel.close()  # The protocols recover from a lost connection, but not from a gap in one.
+            elif isinstance(message, (Denied, CheckPath)):
                 handler(channel, message)
             else:
-                channel.close()  # The protocols recover from a lost connection, but not from a gap in one.
+                self.black_holes.deliver_when_trusted(channel, lambda: handler(channel, message))
         elif envelope.kind == Kind.REQUEST:
-            if not channel.is_link and not self._find_pooled(channel.peer_id):
+            is_usable = not isinstance(message, Probe) and self.black_holes.is_trusted(channel)
+            if is_usable and not channel.is_link and not self._find_pooled(channel.peer_id):
                 self._pool[channel.peer_id] = channel
             if service.is_busy or not self.admission.admit_message(channel):
                 channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
@@ -210,6 +221,12 @@ class Messenger:
 
     async def open_channel(self, peer_id: int) -> Channel:
         """Dial a connection that the caller alone uses. Raises OSError."""
+        channel = await self._open_unverified(peer_id)
+        if not self.black_holes.is_trusted(channel) and not await self.black_holes.verify_channel(channel):
+            raise ConnectionError(f"peer {peer_id} did not answer a padded probe")
+        return channel
+
+    async def _open_unverified(self, peer_id: int) -> Channel:
         address = self._get_address(peer_id)
         if address is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
