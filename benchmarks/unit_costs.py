@@ -17,7 +17,7 @@ from hubfleet.model.files import encode_weights
 from hubfleet.model.layout import Layout
 from hubfleet.provisioning.credentials import CertificateAuthority
 from hubfleet.runtime.buffers import compute_digest
-from hubfleet.storage.durable import replace_file
+from hubfleet.storage.durable import replace_file, stage_replacement
 from hubfleet.storage.local_disk import LocalDisk
 from hubfleet.storage.spare_files import SpareFiles
 from hubfleet.training.fitting import copy_model
@@ -124,9 +124,11 @@ async def measure_cpu_costs(directory, data):
 def write_round(disk, spare_files, data, paths):
     for path in itertools.islice(paths, LARGE_FILE_COUNT):
         spare_files.remove(path)
-        replace_file(disk, path, lambda _: [data], spare_files.create)
+        with stage_replacement(disk, path) as temporary_path:
+            spare_files.create(temporary_path)
+            disk.write(temporary_path, 0, [data])
     for _ in range(SMALL_FILE_COUNT):
-        replace_file(disk, "state", lambda _: [data[:SMALL_FILE_SIZE]])
+        replace_file(disk, "state", data[:SMALL_FILE_SIZE])
 
 
 def write_rounds(root, data, round_count, barrier, cpu_seconds):

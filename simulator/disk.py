@@ -72,11 +72,11 @@ class VirtualDisk:
         self._begin_read()
         return self.files.list_directory(path)
 
-    def create(self, path: str) -> str:
+    def create(self, path: str) -> None:
         self._begin_change()
         if self.is_full and self._rng.random() < 0.5:
             raise make_os_error(errno.ENOSPC, path)
-        return self.files.create(path)
+        self.files.create(path)
 
     def get_identity(self, path: str) -> str:
         self._begin_read()

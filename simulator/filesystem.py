@@ -93,10 +93,8 @@ class FileSystem:
     def list_directory(self, path: str) -> list[str]:
         return sorted(name.rpartition("/")[2] for name in self._get_entries(path))
 
-    def create(self, path: str) -> str:
-        inode = Inode(f"inode-{next(self._sequence)}")
-        self._link(path, inode)
-        return inode.identity
+    def create(self, path: str) -> None:
+        self._link(path, Inode(f"inode-{next(self._sequence)}"))
 
     def write(self, path: str, offset: int, data: bytes) -> None:
         inode = self.get_file(path)

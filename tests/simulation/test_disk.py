@@ -43,7 +43,7 @@ def test_unsynced_content_is_dropped_kept_or_torn():
 
 
 def test_synced_replacement_always_survives():
-    outcomes = collect_outcomes(lambda disk: replace_file(disk, "a/file", lambda _: [NEW_CONTENT]))
+    outcomes = collect_outcomes(lambda disk: replace_file(disk, "a/file", NEW_CONTENT))
     assert outcomes == [{"a/file": NEW_CONTENT}]
 
 
@@ -64,7 +64,7 @@ def test_unsynced_rename_is_atomic():
 def test_synced_file_is_lost_with_its_unsynced_directory():
     def write_into_new_directory(disk):
         disk.make_directory("c")
-        replace_file(disk, "c/file", lambda _: [NEW_CONTENT])
+        replace_file(disk, "c/file", NEW_CONTENT)
         assert disk.files.read_durable("c/file") is None
 
     assert {"c/file" in files for files in collect_outcomes(write_into_new_directory)} == {True, False}

@@ -57,7 +57,8 @@ def test_partial_writes_and_reads_are_resumed(disk, monkeypatch, limit):
 
 
 def test_identity_survives_rename_and_metadata_changes_but_not_copying(disk, tmp_path):
-    identity = disk.create("temporary")
+    disk.create("temporary")
+    identity = disk.get_identity("temporary")
     disk.rename("temporary", "state")
     path = tmp_path / "data/state"
     path.chmod(0o640)
@@ -67,9 +68,13 @@ def test_identity_survives_rename_and_metadata_changes_but_not_copying(disk, tmp
 
 
 def test_identity_differs_when_an_inode_number_is_reused(disk):
-    if ":" not in disk.create("state"):
+    identities = set()
+    for _ in range(20):
+        disk.create("state")
+        identities.add(disk.get_identity("state"))
+    if ":" not in disk.get_identity("state"):
         pytest.skip("this file system has no inode generations")
-    assert len({disk.create("state") for _ in range(20)}) == 20
+    assert len(identities) == 20
 
 
 @pytest.mark.parametrize("code", [errno.ENOTTY, errno.EIO])

@@ -18,7 +18,14 @@ from hubfleet.ledger.ledger import Ledger, Snapshot
 from hubfleet.ledger.record import Commit
 from hubfleet.runtime.tasks import Signal
 from hubfleet.storage.disk import Disk
-from hubfleet.storage.durable import CorruptionError, is_damage, replace_file, seal_value, unseal_value
+from hubfleet.storage.durable import (
+    CorruptionError,
+    is_damage,
+    replace_file,
+    seal_value,
+    stage_replacement,
+    unseal_value,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +67,7 @@ def mark_portable(disk: Disk) -> None:
         state = unseal_value(disk.read(STATE_PATH), State)
         if state.identity not in (None, disk.get_identity(STATE_PATH)):
             raise ConfigurationError("the store is already a copy, so it will be fenced when it starts")
-        replace_file(disk, STATE_PATH, lambda _: [seal_value(msgspec.structs.replace(state, identity=None))])
+        replace_file(disk, STATE_PATH, seal_value(msgspec.structs.replace(state, identity=None)))
     except OSError as error:
         raise ConfigurationError(f"cannot prepare the store for a move: {error}") from error
 
@@ -206,14 +213,17 @@ class DurableState:
             self.awaited_lineage_id,
         )
 
-        def build_content(identity: str) -> list[bytes]:
-            return [seal_value(msgspec.structs.replace(state, identity=identity))]
+        def write_state() -> None:
+            with stage_replacement(disk, STATE_PATH) as temporary_path:
+                disk.create(temporary_path)
+                identity = disk.get_identity(temporary_path)
+                disk.write(temporary_path, 0, [seal_value(msgspec.structs.replace(state, identity=identity))])
 
         if ledger.roster.version > self._saved_roster_version:
             # The log comes first. A state that is older than the log ignores the newer entries.
-            await disk.run(lambda: replace_file(disk, CHANGES_PATH, lambda _: [seal_value(ledger.changes)]))
+            await disk.run(lambda: replace_file(disk, CHANGES_PATH, seal_value(ledger.changes)))
             self._saved_roster_version = ledger.roster.version
-        await disk.run(lambda: replace_file(disk, STATE_PATH, build_content))
+        await disk.run(write_state)
         self._saved_generation, self.storage_error = generation, None
         self._is_fence_saved = (
             fence is not None and self.fence is not None and fence.reason == self.fence.reason

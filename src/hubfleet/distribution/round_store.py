@@ -22,6 +22,7 @@ from hubfleet.storage.durable import (
     is_damage,
     replace_file,
     seal_value,
+    stage_replacement,
     unseal_value,
 )
 from hubfleet.storage.spare_files import SpareFiles
@@ -218,15 +219,13 @@ class RoundStore:
         if commit.round in self._records:
             return
         path = f"{RECENT_DIRECTORY}/{_name_record(commit.round)}"
-        content = [seal_value(StoredCommit.from_commit(commit))]
+        content = seal_value(StoredCommit.from_commit(commit))
 
         def add_to_index() -> None:
             self._records.add(commit.round)
             self.recent_rounds[commit.round] = None
 
-        await self._write(
-            self._record_lock, lambda: replace_file(self._disk, path, lambda _: content), add_to_index
-        )
+        await self._write(self._record_lock, lambda: replace_file(self._disk, path, content), add_to_index)
 
     async def save_model(self, round_number: int, sha256: bytes, model: Buffer) -> None:
         """Store a verified model durably."""
@@ -234,13 +233,12 @@ class RoundStore:
             return
         path = f"{RECENT_DIRECTORY}/{_name_model(round_number, sha256)}"
 
-        def create_file(temporary_path: str) -> None:
-            self._spare_files.create(temporary_path)
-            if self._disk.read(temporary_path, len(model), 1):  # Only a damaged spare is longer.
-                self._disk.create(temporary_path)
-
         def write_file() -> None:
-            replace_file(self._disk, path, lambda _: [model], create_file)
+            with stage_replacement(self._disk, path) as temporary_path:
+                self._spare_files.create(temporary_path)
+                if self._disk.read(temporary_path, len(model), 1):  # Only a damaged spare is longer.
+                    self._disk.create(temporary_path)
+                self._disk.write(temporary_path, 0, [model])
 
         def add_to_index() -> None:
             if not self.has_model(round_number, sha256):

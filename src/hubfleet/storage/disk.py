@@ -30,8 +30,8 @@ class Disk(Protocol):
     def list_directory(self, path: str) -> list[str]:
         """Return the names in a directory, sorted."""
 
-    def create(self, path: str) -> str:
-        """Create an empty file in place of any existing one, and return its identity."""
+    def create(self, path: str) -> None:
+        """Create an empty file in place of any existing one. It has a new identity."""
 
     def get_identity(self, path: str) -> str:
         """Return a value that survives rename and reboot, and differs for a copy of the file."""

@@ -2,7 +2,8 @@
 
 import errno
 import posixpath
-from collections.abc import Callable, Sequence
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import TypeVar
 
 import msgspec
@@ -50,23 +51,24 @@ def unseal_value(data: bytes, value_type: type[ValueT]) -> ValueT:
         raise CorruptionError(str(error)) from error
 
 
-def replace_file(
-    disk: Disk,
-    path: str,
-    build_content: Callable[[str], Sequence[Buffer]],
-    create_file: Callable[[str], object] | None = None,
-) -> None:
-    """Replace path atomically and durably. build_content receives the identity of the new file.
+@contextmanager
+def stage_replacement(disk: Disk, path: str) -> Iterator[str]:
+    """Yield a temporary path for the caller to create and write, then move it to path atomically and durably.
 
-    create_file replaces disk.create. The caller must not run two replacements of one path at the same time.
+    The caller must not run two replacements of one path at the same time.
     """
     temporary_path = path + TEMPORARY_SUFFIX
     try:
-        (create_file or disk.create)(temporary_path)
-        disk.write(temporary_path, 0, build_content(disk.get_identity(temporary_path)))
+        yield temporary_path
         disk.sync_file(temporary_path)
         disk.rename(temporary_path, path)
         disk.sync_directory(posixpath.dirname(path) or ".")
     except OSError:
         disk.remove(temporary_path)
         raise
+
+
+def replace_file(disk: Disk, path: str, data: Buffer) -> None:
+    with stage_replacement(disk, path) as temporary_path:
+        disk.create(temporary_path)
+        disk.write(temporary_path, 0, [data])

@@ -47,10 +47,10 @@ class LocalDisk:
     def list_directory(self, path: str) -> list[str]:
         return sorted(os.listdir(self._resolve_path(path)))
 
-    def create(self, path: str) -> str:
+    def create(self, path: str) -> None:
         self.remove(path)  # Truncating would keep the identity and destroy hard-linked backups.
-        with self._open_file(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL) as descriptor:
-            return _read_identity(descriptor)
+        with self._open_file(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL):
+            pass
 
     def get_identity(self, path: str) -> str:
         with self._open_file(path, os.O_RDONLY) as descriptor:

@@ -5,7 +5,14 @@ import pytest
 from hubfleet.consensus.paxos import Acceptor
 from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
-from hubfleet.storage.durable import STORE_VERSION, CorruptionError, replace_file, seal_value, unseal_value
+from hubfleet.storage.durable import (
+    STORE_VERSION,
+    CorruptionError,
+    replace_file,
+    seal_value,
+    stage_replacement,
+    unseal_value,
+)
 from simulator.disk import VirtualDisk
 
 OLD_VALUE, NEW_VALUE = Acceptor(round=1), Acceptor(round=1, promised=(2, 0, 3, 4))
@@ -13,7 +20,7 @@ SEALED = seal_value(NEW_VALUE)
 
 
 def write_value(disk, value):
-    disk.run_now(lambda: replace_file(disk, "state", lambda identity: [seal_value(value)]))
+    disk.run_now(lambda: replace_file(disk, "state", seal_value(value)))
 
 
 def read_value(disk):
@@ -71,11 +78,13 @@ def test_full_disk_keeps_the_old_value_and_leaves_no_temporary_file():
     disk = VirtualDisk(0.0, random.Random(0))
     write_value(disk, OLD_VALUE)
 
-    def fill_disk(identity):
-        disk.is_full = True
-        return [SEALED]
+    def write_to_full_disk():
+        with stage_replacement(disk, "state") as temporary_path:
+            disk.create(temporary_path)
+            disk.is_full = True
+            disk.write(temporary_path, 0, [SEALED])
 
     with pytest.raises(OSError, match="No space left"):
-        disk.run_now(lambda: replace_file(disk, "state", fill_disk))
+        disk.run_now(write_to_full_disk)
     assert read_value(disk) == OLD_VALUE
     assert list(disk.files.get_files()) == ["state"]
