@@ -9,12 +9,13 @@ import msgspec
 import pytest
 from typer.testing import CliRunner
 
-from hubfleet.api.admin_client import AdminClient, ChangeRefusedError, InvalidSignatureError
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.bodies import MAX_MSGPACK_BYTES
 from hubfleet.api.schema import BadRequestError, BodyTooLargeError, UnauthorizedError
 from hubfleet.cli.main import create_application
 from hubfleet.errors import HubfleetError, InvalidUpdateError, UnavailableError
 from hubfleet.ledger.change import SIGNATURE_PURPOSE, Change, SignedChange, sign_change
+from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Lineage, Settings
 from hubfleet.model.files import encode_weights
 from hubfleet.provisioning.admin import AdminDirectory

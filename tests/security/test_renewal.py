@@ -11,7 +11,7 @@ import msgspec
 from cryptography.hazmat.primitives.serialization import Encoding
 from prometheus_client.parser import text_string_to_metric_families
 
-from hubfleet.api.certificate_routes import CertificateClient
+from hubfleet.api.certificate_client import CertificateClient
 from hubfleet.cluster.ports import reserve_ports
 from hubfleet.distribution.history import GetCommit
 from hubfleet.provisioning.admin import AdminDirectory

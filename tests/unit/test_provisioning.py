@@ -12,7 +12,8 @@ import typer
 from cryptography import x509
 from typer.testing import CliRunner
 
-from hubfleet.cli.init import init_fleet, iterate_warnings
+from hubfleet.cli.init import init_fleet
+from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import EncodedRecord

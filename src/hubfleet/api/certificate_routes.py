@@ -1,13 +1,11 @@
-"""The route that relays the admin's renewal requests to the members, and its client."""
+"""The route that relays the admin's renewal requests to the members."""
 
 import asyncio
-from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
-from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.bodies import create_json_response
 from hubfleet.api.schema import BadRequestError
 from hubfleet.context import PeerContext
@@ -16,7 +14,6 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.provisioning.renewal import MAX_BATCH_SIZE, Outcome, RenewalReply, RenewCertificate
 from hubfleet.runtime.tasks import run_concurrently
 
-PATH = "/v1/certificates"
 _MAX_CONCURRENT_CALLS = 64
 _RETRY_HEARTBEATS = 0.25
 _decoder = msgspec.json.Decoder(Annotated[list[RenewCertificate], msgspec.Meta(max_length=MAX_BATCH_SIZE)])
@@ -28,7 +25,7 @@ class CertificateRoutes:
         self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALLS)
 
     def list_definitions(self) -> list[web.RouteDef]:
-        return [web.post(PATH, self.relay_requests)]
+        return [web.post("/v1/certificates", self.relay_requests)]
 
     async def relay_requests(self, request: web.Request) -> web.Response:
         try:
@@ -57,9 +54,3 @@ class CertificateRoutes:
                         break
                 await asyncio.sleep(_RETRY_HEARTBEATS * context.heartbeat_interval)
         return reason
-
-
-class CertificateClient(AdminClient):
-    def send_renewal_requests(self, requests: Sequence[RenewCertificate]) -> list[Outcome]:
-        response = self._send_request("POST", PATH, msgspec.json.encode(requests))
-        return self._decode_response(response, list[Outcome])

@@ -7,8 +7,9 @@ from typing import Annotated
 import msgspec
 import typer
 
-from hubfleet.api.admin_client import SILENCE_TIMEOUT_SECONDS, AdminClient
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client import REQUEST_TIMEOUT_SECONDS
+from hubfleet.api.probing_client import SILENCE_TIMEOUT_SECONDS
 from hubfleet.audit.live import AuditReport, run_audit
 from hubfleet.cli.common import PEER_DIRECTORY_VARIABLE
 from hubfleet.errors import ConfigurationError
@@ -36,9 +37,10 @@ def audit_fleet(
 ) -> None:
     """Check the hash chain, models, quorums, updates and holders. Exits with 1 on a violation."""
     directories = _list_peer_directories(peer_directory or [], fleet_directory)
+    request_timeout = max(timeout, REQUEST_TIMEOUT_SECONDS)
     clients = {
-        d.config.name: AdminClient.from_peer_directory(d.path, max(timeout, REQUEST_TIMEOUT_SECONDS))
-        for d in directories
+        directory.config.name: AdminClient.from_peer_directory(directory.path, request_timeout)
+        for directory in directories
     }
     for client in clients.values():
         client.silence_timeout = timeout

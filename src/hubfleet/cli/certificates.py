@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from hubfleet.api.certificate_routes import CertificateClient
+from hubfleet.api.certificate_client import CertificateClient
 from hubfleet.cli.changes import (
     DEFAULT_TIMEOUT_SECONDS,
     AdminDirectoryOption,
@@ -34,7 +34,7 @@ def renew_certificates(
         typer.Option(metavar="DAYS", help="Without NAME, skip members renewed or added since. 0 skips none."),
     ] = 30.0,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Give members new keys while they train, and revoke the old ones. Run it again for those that were off."""
     client = CertificateClient.from_peer_directory(peer_directory)
@@ -64,7 +64,7 @@ def renew_certificates(
         round_number = commit_change(client, admin, ledger, timeout=timeout, key_generations=key_generations)
 
     failures = {roster.get_name(peer_id): reason for peer_id, reason in sorted(result.failures.items())}
-    if is_json:
+    if as_json:
         renewed = list(map(roster.get_name, result.key_generations))
         print_json({"round": round_number, "renewed": renewed, "failed": failures})
     else:

@@ -29,6 +29,12 @@ AdminDirectoryOption: TypeAlias = Annotated[
         help="fleet/admin, whose key authorizes the change.",
     ),
 ]
+OutputOption: TypeAlias = Annotated[
+    Path | None,
+    typer.Option(
+        metavar="DIR", help="Where to write NAME/.", show_default="peers/ beside the admin directory"
+    ),
+]
 TimeoutOption: TypeAlias = Annotated[
     float, typer.Option("--timeout", metavar="SECONDS", help="How long to wait for the commit.")
 ]

@@ -12,6 +12,7 @@ import typer
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client import Client
+from hubfleet.api.probing_client import ProbingClient
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, format_metrics, print_json, print_table
 from hubfleet.errors import ConfigurationError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import parse_update_key
@@ -49,7 +50,7 @@ def list_rounds(
     as_json: JsonOption = False,
 ) -> None:
     """List committed rounds with their hubs and metrics."""
-    views = _fetch_rounds(AdminClient.from_peer_directory(peer_directory), first_round, last_round)
+    views = _fetch_rounds(ProbingClient.from_peer_directory(peer_directory), first_round, last_round)
     if as_json:
         for view in views:
             print_json(view)
@@ -124,7 +125,7 @@ def export_model(
     as_json: JsonOption = False,
 ) -> None:
     """Write a round's verified model as a safetensors file."""
-    client = AdminClient.from_peer_directory(peer_directory)
+    client = ProbingClient.from_peer_directory(peer_directory)
     view = client.get_round(_get_latest_round(client) if round_number is None else round_number)
     output = output or Path(f"round-{view.round}.safetensors")
     if (output.exists() and not output.is_file()) or not output.parent.is_dir():

@@ -1,20 +1,17 @@
 """The members commands: show the roster, and change it with the admin key."""
 
-import sys
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any, TypeAlias
 
 import msgspec
 import typer
 
-from hubfleet.api.admin_client import AdminClient, ChangeRefusedError, InvalidSignatureError
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.changes import (
     DEFAULT_TIMEOUT_SECONDS,
     AdminDirectoryOption,
+    OutputOption,
     TimeoutOption,
-    commit_change,
-    open_admin_directory,
 )
 from hubfleet.cli.common import (
     PEER_DIRECTORY_VARIABLE,
@@ -23,13 +20,9 @@ from hubfleet.cli.common import (
     print_json,
     print_table,
 )
-from hubfleet.cli.init import iterate_warnings
+from hubfleet.cli.roster_operation import RosterOperation
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.ledger import Ledger
-from hubfleet.provisioning.admin import AdminDirectory
-from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.inventory import read_inventory
-from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow
 
 PRESENCE_LABELS = {True: "yes", False: "no", None: None}
@@ -43,12 +36,6 @@ AddressOption: TypeAlias = Annotated[str | None, typer.Option(metavar="HOST:PORT
 RateOption: TypeAlias = Annotated[float | None, typer.Option(metavar="MBIT", help="Of the whole site.")]
 BitsOption: TypeAlias = Annotated[int | None, typer.Option(metavar="8|32", help="Of the whole site.")]
 SecondsOption: TypeAlias = Annotated[float | None, typer.Option(metavar="SECONDS")]
-OutputOption: TypeAlias = Annotated[
-    Path | None,
-    typer.Option(
-        metavar="DIR", help="Where to write NAME/.", show_default="peers/ beside the admin directory"
-    ),
-]
 SkipOption: TypeAlias = Annotated[
     bool,
     typer.Option(
@@ -66,13 +53,13 @@ def _list_by_default(
         Path | None, typer.Option(envvar=PEER_DIRECTORY_VARIABLE, metavar="DIR", help="As for `list`.")
     ] = None,
     site: SiteOption = None,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     if context.invoked_subcommand is None:
         if peer_directory is None:
             context.fail("Missing option '--peer-directory'.")
-        list_members(peer_directory, site, is_json)
-    elif site is not None or is_json or _is_given(context, "peer_directory"):
+        list_members(peer_directory, site, as_json)
+    elif site is not None or as_json or _is_given(context, "peer_directory"):
         context.fail(f"Options belong after the command '{context.invoked_subcommand}'.")
 
 
@@ -83,14 +70,14 @@ def _is_given(context: typer.Context, parameter_name: str) -> bool:
 
 @group.command("list", short_help="List the members.")
 def list_members(
-    peer_directory: PeerDirectoryOption, site: SiteOption = None, is_json: JsonOption = False
+    peer_directory: PeerDirectoryOption, site: SiteOption = None, as_json: JsonOption = False
 ) -> None:
     """List the members, and whether each answered the latest round's roll call."""
     view = AdminClient.from_peer_directory(peer_directory).get_members()
     members = [member for member in view.members if site in (None, member.site)]
     if not members:
         raise ConfigurationError(f"no site is named {site!r}")
-    if is_json:
+    if as_json:
         for member in members:
             print_json(member)
         return
@@ -125,7 +112,7 @@ def add_members(
     inventory: InventoryOption = None,
     output_directory: OutputOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Enrol NAME, or every new row of an inventory, and write a directory to copy to each box."""
     cells: list[Any] = [
@@ -144,7 +131,7 @@ def add_members(
         rows = [InventoryRow(*cells)]
     else:
         raise ConfigurationError("give either NAME with --site and --address, or only --inventory")
-    operation = _Operation.start(peer_directory, admin_directory, timeout, is_json)
+    operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
     for row in rows:
         operation.edit.add_member(row)
     operation.commit(output_directory)
@@ -159,13 +146,13 @@ def remove_members(
     inventory: InventoryOption = None,
     skips_hand_over: SkipOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Remove peers, and lock them out."""
     if not (names or site or inventory):
         raise ConfigurationError("give a NAME, --site or --inventory")
     listed = [row.name for row in read_inventory(inventory, is_partial=True)] if inventory else []
-    operation = _Operation.start(peer_directory, admin_directory, timeout, is_json)
+    operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
     listed += [name for site_name in site or () for name in operation.edit.list_site_names(site_name)]
     for name in (*(names or ()), *listed):
         operation.edit.remove_member(name)
@@ -191,7 +178,7 @@ def update_members(
     max_staleness: Annotated[int | None, typer.Option(metavar="ROUNDS")] = None,
     heartbeat_interval: SecondsOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Change a peer's site or address, a site's link, or the round settings."""
     link: dict[str, Any] = {
@@ -213,7 +200,7 @@ def update_members(
     if not (has_link or has_peer_value or inventory or any(value is not None for value in settings.values())):
         raise ConfigurationError("give a value to change; see `hubfleet members update --help`")
     rows = read_inventory(inventory, is_partial=True) if inventory else []
-    operation = _Operation.start(peer_directory, admin_directory, timeout, is_json)
+    operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
     edit = operation.edit
     if name is not None or site is not None:
         member = edit.get_member(edit.list_site_names(site or "")[0] if name is None else name)
@@ -236,90 +223,13 @@ def replace_member(
     output_directory: OutputOption = None,
     skips_hand_over: SkipOption = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Lock out the box NAME, and write a directory with new credentials for the box that takes its place."""
-    operation = _Operation.start(peer_directory, admin_directory, timeout, is_json)
+    operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
     member = operation.edit.get_member(name)
     operation.edit.remove_member(name)
     operation.edit.add_member(
         InventoryRow(name, member.site, address or member.address, api_address, listen_address=listen_address)
     )
     operation.commit(output_directory, skips_hand_over)
-
-
-@dataclass(frozen=True)
-class _Operation:
-    client: AdminClient
-    admin: AdminDirectory
-    ledger: Ledger
-    edit: RosterEdit
-    timeout: float
-    is_json: bool
-
-    @classmethod
-    def start(
-        cls, peer_directory: Path, admin_directory: Path, timeout: float, is_json: bool
-    ) -> "_Operation":
-        client = AdminClient.from_peer_directory(peer_directory)
-        admin, ledger = open_admin_directory(admin_directory, peer_directory), client.get_ledger()
-        return cls(client, admin, ledger, RosterEdit(ledger.roster), timeout, is_json)
-
-    def commit(self, output_directory: Path | None = None, skips_hand_over: bool = False) -> None:
-        edit = self.edit
-        members, settings = edit.build_members(), edit.get_changed_settings()
-        if not (members or settings or edit.removed):
-            self._print_result(None, [], [])
-            return
-        fields: dict[str, Any] = {"members": members, "removed": tuple(edit.removed), "settings": settings}
-        enrolment = None
-        if edit.added:
-            output_directory = output_directory or self.admin.path.resolve().parent / "peers"
-            enrolment = Enrolment(self.admin, self.ledger, edit.added, output_directory)
-            enrolment.write_directories([member for member in members if member.id in edit.added])
-            fields["key_generations"] = dict.fromkeys(edit.added, enrolment.key_generation)
-        try:
-            round_number = commit_change(
-                self.client,
-                self.admin,
-                self.ledger,
-                timeout=self.timeout,
-                skips_hand_over=skips_hand_over,
-                **fields,
-            )
-        except BaseException as error:
-            if enrolment and isinstance(
-                error, ChangeRefusedError | InvalidSignatureError | ConfigurationError
-            ):
-                enrolment.discard_directories()
-            elif enrolment:
-                message = f"If the change commits, the new directories are in {enrolment.pending_directory}."
-                print(message, file=sys.stderr)
-            raise
-        updated = [member.name for member in members if member.id not in edit.added]
-        self._print_result(round_number, updated, enrolment.publish_directories() if enrolment else [])
-
-    def _print_result(self, round_number: int | None, updated: list[str], directories: list[Path]) -> None:
-        edit, roster = self.edit, self.ledger.roster
-        version = roster.version + (round_number is not None)
-        names = {
-            "added": [row.name for row in edit.added.values()],
-            "removed": [roster.get_name(peer_id) for peer_id in edit.removed],
-            "updated": updated,
-        }
-        model_size = self.ledger.record.body.model.size
-        known_warnings = set(iterate_warnings(roster, model_size))
-        for warning in iterate_warnings(edit.build_roster(), model_size):
-            if warning not in known_warnings and (edit.added or updated or edit.get_changed_settings()):
-                print(f"Warning: {warning}.", file=sys.stderr)
-        if self.is_json:
-            paths = list(map(str, directories))
-            print_json({"round": round_number, "roster_version": version, **names, "directories": paths})
-        elif round_number is None:
-            print(f"Roster version {version} already has these values. Nothing changed.")
-        else:
-            effects = [f"{len(value)} {key}" for key, value in names.items() if value]
-            effects += ["new settings"] * bool(edit.get_changed_settings())
-            print(f"Round {round_number} committed roster version {version}: {', '.join(effects)}.")
-            for path in directories:
-                print(f"Copy {path} to its box and start it with `hubfleet run`.")

@@ -30,7 +30,7 @@ def prune_rounds(
         bool, typer.Option("--yes", help="Remove them. Without it, the command only says what it would do.")
     ] = False,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Remove old rounds from every peer, for good."""
     if (before_round is None) == (keep_count is None):
@@ -46,7 +46,7 @@ def prune_rounds(
         )
     subject = f"rounds {first_round} to {oldest_round - 1}"
     model_bytes = round_count * ledger.record.body.model.size
-    if is_json:
+    if as_json:
         print_json({"round": committed_round, "oldest_round": oldest_round, "round_count": round_count})
     elif not round_count:
         print(f"Nothing to prune: the oldest round is {first_round}.")

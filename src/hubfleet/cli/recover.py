@@ -9,9 +9,8 @@ from typing import Annotated
 import typer
 
 from hubfleet.api.recovery_client import RecoveryClient
-from hubfleet.cli.changes import AdminDirectoryOption, open_admin_directory
+from hubfleet.cli.changes import AdminDirectoryOption, OutputOption, open_admin_directory
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json
-from hubfleet.cli.members import OutputOption
 from hubfleet.ledger.roster import compute_quorum_size
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
@@ -34,7 +33,7 @@ def recover_fleet(
     is_confirmed: Annotated[
         bool, typer.Option("--yes", help="Recover. Without it, the command only says what it would do.")
     ] = False,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Continue with the running peers after a majority is lost for good, and lock out all others."""
     rows = read_inventory(inventory, is_partial=True) if inventory else []
@@ -45,7 +44,7 @@ def recover_fleet(
     if is_confirmed:
         output_directory = output_directory or admin.path.resolve().parent / "peers"
         draft, directories = _run_recovery(client, admin, draft, rows, output_directory)
-    if is_json:
+    if as_json:
         print_json(_build_report(draft, is_confirmed, directories))
     else:
         print("\n".join(map(escape_text, _describe_recovery(draft, is_confirmed, directories))))

@@ -2,15 +2,15 @@
 
 from pathlib import Path
 
-from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.monitoring.access import build_dashboard_url
+from hubfleet.api.probing_client import ProbingClient
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json, print_table
 from hubfleet.provisioning.peer_directory import PeerDirectory
 
 
 def show_status(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOption = False) -> None:
     """Show the state of a running peer, and what its fleet is waiting for."""
-    health = AdminClient.from_peer_directory(peer_directory).get_health()
+    health = ProbingClient.from_peer_directory(peer_directory).get_health()
     if as_json:
         print_json(health)
         return

@@ -5,7 +5,8 @@ import time
 import pytest
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.api.certificate_routes import CertificateClient
+from hubfleet.api.certificate_client import CertificateClient
+from hubfleet.api.probing_client import ProbingClient
 from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.errors import UnavailableError
 from tests.launcher.support import run_fleet
@@ -26,12 +27,13 @@ def create_client(client_type, fleet):
 
 
 def test_answer_of_a_live_peer_may_take_longer_than_the_silence_timeout(fleet):
-    assert create_client(AdminClient, fleet)._send_request("GET", "/v1/status?min_round=1000&wait=3")
+    assert create_client(ProbingClient, fleet)._send_request("GET", "/v1/status?min_round=1000&wait=3")
 
 
 @pytest.mark.parametrize(
     ("client_type", "send_request"),
     [
+        (ProbingClient, ProbingClient.get_health),
         (AdminClient, AdminClient.get_ledger),
         (CertificateClient, lambda client: client.send_renewal_requests([])),
         (RecoveryClient, RecoveryClient.get_survey),

@@ -1,0 +1,97 @@
+"""Commits the edit of a members command, writes the directories of new peers, and prints the result."""
+
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+from hubfleet.api.admin_client import AdminClient
+from hubfleet.cli.changes import (
+    commit_change,
+    open_admin_directory,
+)
+from hubfleet.cli.common import (
+    print_json,
+)
+from hubfleet.cli.roster_warnings import iterate_warnings
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.enrolment import Enrolment
+from hubfleet.provisioning.roster_edit import RosterEdit
+
+
+@dataclass(frozen=True)
+class RosterOperation:
+    client: AdminClient
+    admin: AdminDirectory
+    ledger: Ledger
+    edit: RosterEdit
+    timeout: float
+    as_json: bool
+
+    @classmethod
+    def start(cls, peer_directory: Path, admin_directory: Path, timeout: float, as_json: bool) -> Self:
+        client = AdminClient.from_peer_directory(peer_directory)
+        admin, ledger = open_admin_directory(admin_directory, peer_directory), client.get_ledger()
+        return cls(client, admin, ledger, RosterEdit(ledger.roster), timeout, as_json)
+
+    def commit(self, output_directory: Path | None = None, skips_hand_over: bool = False) -> None:
+        edit = self.edit
+        members, settings = edit.build_members(), edit.get_changed_settings()
+        if not (members or settings or edit.removed):
+            self._print_result(None, [], [])
+            return
+        fields: dict[str, Any] = {"members": members, "removed": tuple(edit.removed), "settings": settings}
+        enrolment = None
+        if edit.added:
+            output_directory = output_directory or self.admin.path.resolve().parent / "peers"
+            enrolment = Enrolment(self.admin, self.ledger, edit.added, output_directory)
+            enrolment.write_directories([member for member in members if member.id in edit.added])
+            fields["key_generations"] = dict.fromkeys(edit.added, enrolment.key_generation)
+        try:
+            round_number = commit_change(
+                self.client,
+                self.admin,
+                self.ledger,
+                timeout=self.timeout,
+                skips_hand_over=skips_hand_over,
+                **fields,
+            )
+        except BaseException as error:
+            if enrolment and isinstance(
+                error, ChangeRefusedError | InvalidSignatureError | ConfigurationError
+            ):
+                enrolment.discard_directories()
+            elif enrolment:
+                message = f"If the change commits, the new directories are in {enrolment.pending_directory}."
+                print(message, file=sys.stderr)
+            raise
+        updated = [member.name for member in members if member.id not in edit.added]
+        self._print_result(round_number, updated, enrolment.publish_directories() if enrolment else [])
+
+    def _print_result(self, round_number: int | None, updated: list[str], directories: list[Path]) -> None:
+        edit, roster = self.edit, self.ledger.roster
+        version = roster.version + (round_number is not None)
+        names = {
+            "added": [row.name for row in edit.added.values()],
+            "removed": [roster.get_name(peer_id) for peer_id in edit.removed],
+            "updated": updated,
+        }
+        model_size = self.ledger.record.body.model.size
+        known_warnings = set(iterate_warnings(roster, model_size))
+        for warning in iterate_warnings(edit.build_roster(), model_size):
+            if warning not in known_warnings and (edit.added or updated or edit.get_changed_settings()):
+                print(f"Warning: {warning}.", file=sys.stderr)
+        if self.as_json:
+            paths = list(map(str, directories))
+            print_json({"round": round_number, "roster_version": version, **names, "directories": paths})
+        elif round_number is None:
+            print(f"Roster version {version} already has these values. Nothing changed.")
+        else:
+            effects = [f"{len(value)} {key}" for key, value in names.items() if value]
+            effects += ["new settings"] * bool(edit.get_changed_settings())
+            print(f"Round {round_number} committed roster version {version}: {', '.join(effects)}.")
+            for path in directories:
+                print(f"Copy {path} to its box and start it with `hubfleet run`.")

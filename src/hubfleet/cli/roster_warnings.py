@@ -1,0 +1,66 @@
+"""The warnings of `init` and `members` about links and settings that can miss a round or a promise."""
+
+import ipaddress
+from collections.abc import Iterator
+
+from hubfleet.ledger.roster import DEFAULT_LINK_MBIT, Roster
+from hubfleet.provisioning.link_bound import (
+    compute_catch_up_delay,
+    compute_link_bound,
+    count_late_sites,
+    find_slow_sites,
+)
+from hubfleet.provisioning.validation import CATCH_UP_SECONDS, COMMIT_INTERVAL_SECONDS
+from hubfleet.transport.address import parse_address
+
+
+def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
+    settings = roster.settings
+    unrated_sites = {
+        member.site for member in roster.members if None in (member.uplink_mbit, member.downlink_mbit)
+    }
+    if unrated_sites:
+        yield (
+            f"uplink_mbit or downlink_mbit is missing for {len(unrated_sites)} of {len(roster.by_site)} "
+            f"sites; assuming {DEFAULT_LINK_MBIT:g} Mbit/s"
+        )
+    local_names = [member.name for member in roster.members if _is_loopback(member.address)]
+    if 0 < len(local_names) < len(roster.members):
+        yield f"other machines cannot dial the loopback address of {local_names[0]}"
+    if 0 < settings.round_period < compute_link_bound(roster, model_size):
+        yield f"the link bound exceeds --round-period {settings.round_period:g}"
+    if 0 < settings.round_period < settings.collect_timeout:
+        yield (
+            f"--collect-timeout {settings.collect_timeout:g} exceeds --round-period "
+            f"{settings.round_period:g}, so one late peer makes a round longer than the period"
+        )
+    if max(settings.round_period, settings.collect_timeout) >= COMMIT_INTERVAL_SECONDS:
+        yield (
+            f"with --round-period {settings.round_period:g} and --collect-timeout "
+            f"{settings.collect_timeout:g}, commits can be over {COMMIT_INTERVAL_SECONDS:g} s apart (P5)"
+        )
+    if late_site_count := count_late_sites(roster, model_size):
+        yield (
+            f"with --heartbeat-interval {settings.heartbeat_interval:g}, timeouts can add "
+            f"{compute_catch_up_delay(settings):g} s to the download of a model, so {late_site_count} of "
+            f"{len(roster.by_site)} sites may not catch up within {CATCH_UP_SECONDS:g} s (P4)"
+        )
+    for slow in find_slow_sites(roster, model_size):
+        if slow.is_too_slow_for_round:
+            yield (
+                f"site {slow.site} is too slow for the round: {slow.upload_seconds:.1f} s to upload an "
+                f"update and {slow.download_seconds:.1f} s to download the model"
+            )
+        if slow.is_too_slow_for_catch_up:
+            yield (
+                f"site {slow.site} is too slow to catch up within {CATCH_UP_SECONDS:g} s (P4): "
+                f"{slow.download_seconds:.1f} s to download the model"
+            )
+
+
+def _is_loopback(address: str) -> bool:
+    host, _ = parse_address(address)
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
