@@ -19,6 +19,7 @@ DOWN_STATUS = {"state": "down", "round": None, "model_hash": None, "is_voter": F
 RETRY_CODES = (None, 503)
 MAX_UNSETTLED_COUNT = 6  # Below the 8 deferred updates at which a 503 is documented.
 REPETITION_SHARE = 0.05
+STATUS_TIMEOUT = 10
 
 
 async def wait_until(predicate: Callable[[], object], timeout: float) -> bool:
@@ -112,7 +113,7 @@ class Clients:
             query = (
                 "" if previous is DOWN_STATUS else f"?min_round={self.get_round(peer) + 1}&wait={interval}"
             )
-            code, body = await self.send_request(peer, f"status{query}", timeout=5 + 10 * interval)
+            code, body = await self.send_request(peer, f"status{query}", timeout=STATUS_TIMEOUT)
             status = self.statuses[peer] = body if code == 200 else DOWN_STATUS
             if any(status[field] != previous[field] for field in DOWN_STATUS):
                 self.recorder.append("status", peer=peer, **{field: status[field] for field in DOWN_STATUS})

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from promise_check.auditor import Auditor
-from promise_check.clients import Clients
+from promise_check.clients import STATUS_TIMEOUT, Clients
 from promise_check.provisioning import provision_fleet, start_record
 from promise_check.settings import Settings, compute_quorum_size
 
@@ -81,6 +81,7 @@ def convert_fault_log(events: list[dict], steps: list[dict]) -> Iterator[dict]:
                 (peers, "down", "start") if action == "power_loss" else (cut_off, "isolated", "heal")
             )
             end = next(later["end"] for later in steps[index:] if later["action"] == remedy)
+            end = max(end, step["end"] + STATUS_TIMEOUT + 2)  # A power loss closes no connection.
             affected = {
                 status["peer"]
                 for status in statuses
