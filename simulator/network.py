@@ -216,7 +216,10 @@ class NetworkInterface:
         self.handler = handler
         self.network.interfaces[self.peer_id] = self
 
-    async def connect(self, peer_id: int, address: str) -> VirtualConnection:
+    async def probe(self, peer_id: int, address: str) -> None:
+        await self._reach_listener(peer_id, address)
+
+    async def _reach_listener(self, peer_id: int, address: str) -> "NetworkInterface":
         network = self.network
         for retry_delay in SYN_RETRY_SECONDS:
             await asyncio.sleep(2 * network.get_latency(self.peer_id, peer_id))
@@ -228,6 +231,10 @@ class NetworkInterface:
         target = network.interfaces.get(peer_id)
         if target is None or (address and network.addresses.get(peer_id, address) != address):
             raise ConnectionRefusedError(f"nothing listens on {address}")
+        return target
+
+    async def connect(self, peer_id: int, address: str) -> VirtualConnection:
+        target = await self._reach_listener(peer_id, address)
         connection = VirtualConnection(self, peer_id)
         connection.remote = VirtualConnection(target, self.peer_id)
         connection.remote.remote = connection

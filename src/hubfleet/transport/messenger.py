@@ -236,6 +236,17 @@ class Messenger:
             raise ConnectionError(f"the roster does not accept the certificate of peer {peer_id}")
         return channel
 
+    async def probe_peer(self, peer_id: int, timeout: float) -> bool:
+        """Return whether something listens at the address of peer_id. This costs neither end a handshake."""
+        if (address := self._get_address(peer_id)) is None:
+            return False
+        try:
+            async with asyncio.timeout(timeout):
+                await self._network.probe(peer_id, address)
+        except OSError:
+            return False
+        return True
+
     def prepare_calls(self, peer_ids: Iterable[int]) -> None:
         """Start the handshakes that calls to peer_ids would otherwise wait for."""
         for peer_id in peer_ids:

@@ -1,16 +1,18 @@
 """The production network: mutual TLS 1.3 over TCP. This file listens, dials and authenticates."""
 
 import asyncio
+import contextlib
 import errno
+import ipaddress
 import logging
 import os
 import resource
 import socket
 import ssl
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.rate_limit import RateLimiter
@@ -27,6 +29,8 @@ FAILED_HANDSHAKE_BURST_SIZE = 200
 """For each remote host. Successful handshakes are not counted, since a whole site may share one address."""
 _NEXT_ADDRESS_TIMEOUT_SECONDS = 2.0
 """How long one address of a host name is tried while it has further addresses."""
+_MAX_PROBE_LOOKUPS = 2
+_PROBE_LOOKUP_WAIT_SECONDS = 0.25
 _ACCEPT_RETRY_SECONDS = 1.0
 _WARNING_INTERVAL_SECONDS = 10.0
 _LISTEN_BACKLOG = 1024
@@ -41,6 +45,8 @@ _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10),
     (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 6),
 )
+
+_Endpoints: TypeAlias = list[tuple[socket.AddressFamily, Any]]
 
 _logger = logging.getLogger(__name__)
 
@@ -74,6 +80,7 @@ class TlsNetwork:
         self._failure_limiter = RateLimiter(FAILED_HANDSHAKES_PER_SECOND, FAILED_HANDSHAKE_BURST_SIZE)
         self._inbound: set[TlsConnection] = set()
         self._outbound: set[TlsConnection] = set()
+        self._probe_lookups = asyncio.Semaphore(_MAX_PROBE_LOOKUPS)
         self._next_warning_time = 0.0
         self._is_closed = False
 
@@ -100,7 +107,7 @@ class TlsNetwork:
 
     async def connect(self, peer_id: int, address: str) -> Connection:
         tls_socket = self._client_context.wrap_socket(
-            await self._dial_address(address), do_handshake_on_connect=False
+            await self._dial_address(address, self._resolve_host), do_handshake_on_connect=False
         )
         try:
             identity = await self._authenticate(tls_socket)
@@ -115,6 +122,9 @@ class TlsNetwork:
                 self._log_warning(f"{address} does not belong to this fleet: {error}")
             raise
 
+    async def probe(self, peer_id: int, address: str) -> None:
+        (await self._dial_address(address, self._resolve_probed_host)).close()
+
     def close(self) -> None:
         self._is_closed = True
         while self._listeners:
@@ -126,9 +136,24 @@ class TlsNetwork:
         for connection in (*self._inbound, *self._outbound):
             connection.close()
 
-    async def _resolve_host(self, host: str, port: int) -> list[tuple[socket.AddressFamily, Any]]:
+    async def _resolve_host(self, host: str, port: int) -> _Endpoints:
         results = await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
         return list(dict.fromkeys((family, endpoint) for family, _, _, _, endpoint in results))
+
+    async def _resolve_probed_host(self, host: str, port: int) -> _Endpoints:
+        """A cancelled lookup still occupies a resolver thread, so a backlog of them would delay every dial."""
+        with contextlib.suppress(ValueError):
+            return await self._resolve_host(str(ipaddress.ip_address(host)), port)
+        async with asyncio.timeout(_PROBE_LOOKUP_WAIT_SECONDS):
+            await self._probe_lookups.acquire()
+        lookup = self._loop.create_task(self._resolve_host(host, port))
+        lookup.add_done_callback(self._finish_probe_lookup)
+        return await asyncio.shield(lookup)
+
+    def _finish_probe_lookup(self, lookup: asyncio.Task[_Endpoints]) -> None:
+        self._probe_lookups.release()
+        if not lookup.cancelled() and (error := lookup.exception()):
+            _logger.debug("cannot resolve a probed host: %s", error)
 
     def _bind_listeners(self, endpoints: list[tuple[socket.AddressFamily, Any]]) -> None:
         for index, (family, endpoint) in enumerate(endpoints):
@@ -210,9 +235,11 @@ class TlsNetwork:
             if connection in self._inbound:
                 self.on_accept(connection)
 
-    async def _dial_address(self, address: str) -> socket.socket:
+    async def _dial_address(
+        self, address: str, resolve_host: Callable[[str, int], Awaitable[_Endpoints]]
+    ) -> socket.socket:
         try:
-            *alternatives, last = await self._resolve_host(*parse_address(address))
+            *alternatives, last = await resolve_host(*parse_address(address))
         except ValueError as error:
             raise ConnectionError(f"cannot dial {address}: {error}") from error
         for family, endpoint in alternatives:
