@@ -1,9 +1,17 @@
 """A cut-off peer that can reach one member only must still catch up within 60 s (promise P4)."""
 
+import contextlib
+import itertools
+
 import msgspec
 import pytest
 
+from hubfleet.ledger.roster import Settings
+from hubfleet.overlay import sweep
+from hubfleet.overlay.links import REDRAW_HEARTBEATS
 from hubfleet.overlay.search import NEWEST_COUNT
+from simulator import FleetConfig, Simulation, create_sites
+from simulator.network import NetworkInterface
 from tests.simulation.test_membership import commit_change, run_fleet
 
 
@@ -35,3 +43,65 @@ def test_cut_off_peer_catches_up_through_a_single_member(prepare_bridge):
         round_number = simulation.history.latest_round
 
         assert simulation.wait_for_round(round_number, [absent]) < 35
+
+
+@contextlib.contextmanager
+def run_regular_fleet(*site_sizes):
+    """Yield a fleet with the default heartbeat whose peers all hold round 1."""
+    config = FleetConfig(
+        create_sites(*site_sizes),
+        Settings(round_period=20.0),
+        irregular_update_probability=0.0,
+        coordinates_per_peer=8,
+    )
+    with Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        yield simulation
+
+
+@pytest.mark.parametrize("cut_off_count", [1, 20], ids=["one peer", "a site"])
+def test_peers_of_a_large_fleet_find_a_single_member_and_keep_the_link(cut_off_count):
+    with run_regular_fleet(*[20] * 8) as simulation:
+        absent, others = simulation.hosts[:cut_off_count], simulation.hosts[cut_off_count:]
+        cut_id = simulation.partition(absent, others)
+        simulation.wait_for_round(2)
+        simulation.partition(absent, others[:-1])
+        simulation.partition(absent[:-1], others)  # In the site, the only path starts at no gateway.
+        simulation.heal_partition(cut_id)
+
+        assert simulation.wait_for_round(2, absent) < 25
+        for _ in range(REDRAW_HEARTBEATS + 10):
+            simulation.run_for(simulation.settings.heartbeat_interval)
+            assert absent[0].get_status().state == "active"
+
+
+def test_large_minority_probes_each_member_once_per_site_and_sweep(monkeypatch):
+    monkeypatch.setattr(sweep, "COMPONENT_PROBES_PER_SECOND", 1)
+    probes, probe = [], NetworkInterface.probe
+
+    async def record_probe(interface, peer_id, address):
+        probes.append((interface.peer_id, peer_id))
+        await probe(interface, peer_id, address)
+
+    monkeypatch.setattr(NetworkInterface, "probe", record_probe)
+    with run_regular_fleet(*[4] * 9) as simulation:
+        assert not probes
+        cut_id = simulation.partition(simulation.hosts[:16], simulation.hosts[16:])
+        component = simulation.hosts[0].peer.parts.links._component
+        simulation.run_until(lambda: component.generation == 1, 60, "the second sweep")
+        simulation.run_for(1.0)
+        pairs = []
+        for _ in range(4):
+            probes.clear()
+            simulation.run_for(18.0)
+            site_probes = sorted((source // 4, target) for source, target in probes)
+            assert site_probes == list(itertools.product(range(4), range(16, 36)))
+            pairs += probes
+        assert sorted(pairs) == list(itertools.product(range(16), range(16, 36)))
+
+        simulation.heal_partition(cut_id)
+        simulation.run_for(10.0)
+        probes.clear()
+        simulation.run_for(20.0)
+        assert not probes

@@ -9,8 +9,10 @@ from collections.abc import Callable, Iterable
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
+from hubfleet.overlay.component import Component, ComponentGossip
 from hubfleet.overlay.gateways import GATEWAY_COUNT, select_gateways
 from hubfleet.overlay.search import PeerSearch
+from hubfleet.overlay.sweep import RosterSweep
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Kind, Message, encode_header
 
@@ -29,6 +31,9 @@ SEARCH_WIDTH = 3
 class Link(Message, frozen=True):
     """The sender dialled this connection as an overlay link."""
 
+    gossip: ComponentGossip | None = None
+    """Either end repeats the message to carry this, since release 0.2.1 closes a link at an unknown type."""
+
 
 class Unlink(Message, frozen=True):
     """The link is retired. The connection stays open until it is idle, for replies that are under way."""
@@ -45,6 +50,10 @@ class Links:
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self._search = PeerSearch(context)
+        self._component = Component(context, lambda gossip: self.broadcast(Link(gossip)))
+        self._sweep = RosterSweep(context, self._component, lambda peer_id: self._dial_in_turn([peer_id], 1))
+        self._has_remote_dial_failed = False
+        """The outcome of the latest dial to another site that counted towards the number of links."""
         self._changed = Signal()
         self._start_time = math.inf
         self._isolated_round: int | None = None
@@ -76,7 +85,7 @@ class Links:
 
     async def run(self) -> None:
         context = self._context
-        redraw_time = search_time = sweep_time = self._start_time = get_time()
+        redraw_time = search_time = self._start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
         while not context.is_removed and not context.is_halted():
             self._check_isolation()
@@ -91,9 +100,6 @@ class Links:
             if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
                 redraw_time = get_time()
                 self._start_dial(is_in_site=context.rng.random() < 0.25 or not targets[False][0])
-            if get_time() - sweep_time >= context.heartbeat_interval:
-                sweep_time = get_time()
-                self._sweep_roster()
             if (
                 context.roster.version
                 and get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval
@@ -101,6 +107,7 @@ class Links:
                 search_time = get_time()
                 self._dial_in_turn(self._search.list_absent_peers(), SEARCH_WIDTH)
             await self._changed.wait(context.heartbeat_interval / 2)
+        self._sweep.set_running(False)
 
     def _dial_in_turn(self, peer_ids: Iterable[int], count: int) -> None:
         """Dial the count of peer_ids that were dialled longest ago."""
@@ -111,25 +118,24 @@ class Links:
             self._request_time = get_time()
             self._spawn_dial(peer_id, is_counted=False)
 
-    def _sweep_roster(self) -> None:
-        """Random dials would need minutes to hit the only member that this peer can reach."""
-        context, width = self._context, self._search.get_sweep_width()
-        if width and self._is_isolated() and all(map(context.is_in_site, self.get_peer_ids())):
-            self._dial_in_turn(context.roster.by_id, width)
-
     def _is_isolated(self) -> bool:
         is_starting = get_time() - self._start_time < self._context.settings.failure_timeout
         return not is_starting and not self.hears_quorum()
 
     def _check_isolation(self) -> None:
-        """The site's gateways may all be dead. A later roll call that reached this peer replaces them."""
+        """The site's gateways may all be dead. A later roll call that reached this peer replaces them.
+
+        A peer whose dials still fail remains a gateway, since it may have the site's only link.
+        """
         context = self._context
+        self._sweep.set_running(self._is_isolated())
         if self._is_isolated():
             self._isolated_round = context.ledger.round
         elif (
             self._isolated_round is not None
             and context.ledger.round >= self._isolated_round + ISOLATED_ROUND_COUNT
             and has_bit(context.ledger.record.present, context.peer_id)
+            and not self._has_remote_dial_failed
         ):
             self._isolated_round = None
 
@@ -217,24 +223,28 @@ class Links:
         ]
 
     async def _dial(self, peer_id: int) -> None:
-        context = self._context
+        context, channel = self._context, None
         try:
             channel = await context.messenger.open_channel(peer_id)
         except OSError:
             await asyncio.sleep(context.heartbeat_interval / 10)  # Bounds the rate of refused dials.
         else:
             if channel.is_open:
-                channel.send(Link())
+                channel.send(Link(self._component.build_gossip() if self._sweep.is_running else None))
                 self._add(channel, is_dialled=True)
         self._retry_times[peer_id] = get_time() + context.heartbeat_interval
-        del self._dialling[peer_id]
+        if self._dialling.pop(peer_id) and not context.is_in_site(peer_id):
+            self._has_remote_dial_failed = channel is None
         self._changed.notify()
 
-    def _on_link(self, channel: Channel, _: Link) -> None:
-        if len(self.channels) >= MAX_LINK_COUNT:
-            channel.close()
-        elif not channel.is_link:
+    def _on_link(self, channel: Channel, message: Link) -> None:
+        if not channel.is_link:
+            if len(self.channels) >= MAX_LINK_COUNT:
+                channel.close()
+                return
             self._add(channel, is_dialled=False)
+        if message.gossip and self._sweep.is_running:
+            self._component.merge_gossip(message.gossip)
 
     def _add(self, channel: Channel, is_dialled: bool) -> None:
         channel.is_link = True

@@ -1,15 +1,13 @@
 """Which peers to dial besides the random links, so that a cut-off peer is found in time (promise P4)."""
 
 import itertools
-import math
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 
 NEWEST_COUNT = 8
 MAX_SEARCH_SIZE = 128
-"""Bounds the members that search, and the roster that is swept: all pairs would be too many dials."""
-SWEEP_HEARTBEATS = 16
+"""Bounds the members that search: all pairs would be too many dials."""
 
 
 class PeerSearch:
@@ -20,11 +18,6 @@ class PeerSearch:
         """The round that added or last changed this peer's entry, if the entry is among the recent ones."""
         self._informed = 0
         """Bitmap of the peers that were in a roll call after _entry_round."""
-
-    def get_sweep_width(self) -> int:
-        """Return how many peers to dial per heartbeat while no other site answers."""
-        member_count = len(self._context.roster.members)
-        return math.ceil(member_count / SWEEP_HEARTBEATS) if member_count <= MAX_SEARCH_SIZE else 0
 
     def list_absent_peers(self) -> list[int]:
         """Return the peers that this one looks for, since they may know no address that they can reach.

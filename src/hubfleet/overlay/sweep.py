@@ -1,0 +1,118 @@
+"""Probes the whole roster while no quorum is heard, since only one member may be reachable (promise P4).
+
+Each generation of the component is one sweep. Its peers first learn of each other, and then divide the other
+members among themselves. So no probe succeeds until there is a path to the rest of the fleet, and the cost
+is bounded for each site. See journal/catch-up.md.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.overlay.component import Component
+from hubfleet.runtime.tasks import run_concurrently
+
+MAX_HEARTBEAT_SECONDS = 2.0
+"""The times follow the heartbeat only up to this, since the limit of promise P4 does not follow it."""
+SWEEP_HEARTBEATS = 8
+BATCH_COUNT = 64
+PEER_PROBES_PER_SECOND = 250
+COMPONENT_PROBES_PER_SECOND = 1000
+"""Up to this rate, every peer probes every member. Above it, every site still does."""
+MAX_PENDING_PROBE_COUNT = 250
+DIALS_PER_HEARTBEAT = 4
+MAX_QUEUED_DIAL_COUNT = 32
+
+
+class RosterSweep:
+    def __init__(self, context: PeerContext, component: Component, dial: Callable[[int], None]) -> None:
+        self._context = context
+        self._component = component
+        self._dial = dial
+        self._task: asyncio.Task[None] | None = None
+        self._reachable: list[int] = []
+        """The members that have answered a probe, and have not been dialled since."""
+        self._roster = context.roster
+        context.roster_changed.subscribe(self._probe_changed_members)
+
+    @property
+    def is_running(self) -> bool:
+        return self._task is not None
+
+    @property
+    def _heartbeat_interval(self) -> float:
+        return min(self._context.heartbeat_interval, MAX_HEARTBEAT_SECONDS)
+
+    def set_running(self, is_running: bool) -> None:
+        if is_running and self._task is None:
+            self._reachable.clear()
+            # A higher generation would restart the sweeps of the peers that were cut off earlier.
+            self._component.start_generation(0)
+            self._task = self._context.tasks.spawn(self._run())
+        elif self._task and not is_running:
+            self._task.cancel()
+            self._task = None
+
+    def _probe_changed_members(self) -> None:
+        """A cut-off peer usually learns a new roster from a member that this roster has added."""
+        context, previous, self._roster = self._context, self._roster.by_id, self._context.roster
+        if self.is_running:
+            changed = [member.id for member in context.roster.members if previous.get(member.id) != member]
+            for peer_id in changed[-MAX_PENDING_PROBE_COUNT:]:
+                context.tasks.spawn(self._probe_member(peer_id, context.settings.request_timeout))
+
+    async def _run(self) -> None:
+        await run_concurrently([self._repeat_sweeps(), self._dial_reachable()])
+
+    async def _repeat_sweeps(self) -> None:
+        component, sweep = self._component, None
+        try:
+            while True:
+                # Meanwhile the gossip converges, and a peer that lags behind the others finishes its sweep.
+                await asyncio.sleep(self._heartbeat_interval)
+                if sweep:
+                    sweep.cancel()
+                generation, peer_ids = component.generation, list(self._context.roster.by_id)
+                seconds = max(
+                    SWEEP_HEARTBEATS * self._heartbeat_interval, len(peer_ids) / PEER_PROBES_PER_SECOND
+                )
+                sweep = self._context.tasks.spawn(self._probe_members(peer_ids, generation, seconds))
+                await component.generation_changed.wait(seconds)
+                if component.generation == generation:
+                    component.start_generation(generation + 1)
+        finally:
+            if sweep:
+                sweep.cancel()
+
+    async def _probe_members(self, peer_ids: list[int], generation: int, seconds: float) -> None:
+        """Spread the probes of this peer's share of peer_ids evenly over seconds."""
+        context, batch_size = self._context, math.ceil(len(peer_ids) / BATCH_COUNT)
+        timeout = min(context.settings.request_timeout, MAX_PENDING_PROBE_COUNT * seconds / len(peer_ids))
+        for index in range(0, len(peer_ids), batch_size):
+            for peer_id in self._select_share(peer_ids[index : index + batch_size], generation, seconds):
+                context.tasks.spawn(self._probe_member(peer_id, timeout))
+            await asyncio.sleep(seconds * batch_size / len(peer_ids))
+
+    def _select_share(self, peer_ids: list[int], generation: int, seconds: float) -> list[int]:
+        """The shares of a site's peers rotate, so that each pair of peers is tried eventually."""
+        context, members = self._context, self._component.members
+        site = [peer_id for peer_id in context.site_peer_ids if has_bit(members, peer_id)]
+        pair_count = members.bit_count() * (context.roster.bitmap & ~members).bit_count()
+        share_count = max(1, min(len(site), math.ceil(pair_count / COMPONENT_PROBES_PER_SECOND / seconds)))
+        share_index = (sum(peer_id < context.peer_id for peer_id in site) + generation) % share_count
+        return [item for item in peer_ids if item % share_count == share_index and not has_bit(members, item)]
+
+    async def _probe_member(self, peer_id: int, timeout: float) -> None:
+        is_reachable = await self._context.messenger.probe_peer(peer_id, timeout)
+        if is_reachable and len(self._reachable) < MAX_QUEUED_DIAL_COUNT:
+            self._reachable.append(peer_id)
+
+    async def _dial_reachable(self) -> None:
+        """When a partition heals, every probe succeeds, so the rate of handshakes needs a limit of its own."""
+        while True:
+            await asyncio.sleep(self._heartbeat_interval / DIALS_PER_HEARTBEAT)
+            self._reachable = [item for item in self._reachable if not has_bit(self._component.members, item)]
+            if self._reachable:
+                self._dial(self._reachable.pop(0))
