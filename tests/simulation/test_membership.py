@@ -7,6 +7,9 @@ from functools import partial
 import msgspec
 import pytest
 
+from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.site_tree import SiteTree
+from hubfleet.aggregation.transfer import Offer
 from hubfleet.context import PeerContext
 from hubfleet.distribution import ledger_transfer
 from hubfleet.ledger.change import Change, SignedChange
@@ -14,7 +17,8 @@ from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.transport.channel import RefusedError
-from simulator import FleetConfig, Host, Simulation, Violation, create_sites, store
+from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store
+from simulator.traffic import record_frames
 
 SETTINGS = Settings(round_period=0.0, collect_timeout=15.0)
 PERIODIC = Settings(round_period=60.0, collect_timeout=15.0)
@@ -403,3 +407,43 @@ def test_change_that_lost_its_live_majority_is_refused_without_waiting_for_the_r
         coordinator.kill()
         simulation.run_until(lambda: request.error, 60, "the refusal")
         assert "no live majority" in str(request.error)
+
+
+def test_hand_over_reaches_peers_that_returned_after_the_last_roll_call():
+    with run_fleet(*[1] * 7, settings=PERIODIC) as simulation:
+        leaving, staying = simulation.hosts[:4], simulation.hosts[4:]
+        for host in staying:
+            host.kill()
+        run_rounds(simulation, 1)
+        for host in staying:
+            host.start()
+        run_rounds(simulation, 0)
+        start_time = simulation.now
+        commit_change(simulation, staying[0], removed=leaving)
+        assert simulation.now - start_time < PERIODIC.round_period / 2
+
+
+def test_batches_follow_the_new_site_tree_after_a_peer_changes_its_site():
+    """Routes of the trees before and after the change can form a cycle, in which an update expires."""
+    sites = Site(20, uplink_mbit=1.0), *create_sites(2, 2, 2, 2)  # The uplink keeps the batches pending.
+    config = FleetConfig(sites, SETTINGS, irregular_update_probability=0.0, scaled_model_bytes=10e6)
+    with Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        root_id, *staying_ids = SiteTree(range(20), base_round=0, peer_id=0).order
+        moved = msgspec.structs.replace(simulation.hosts[root_id].member, site=simulation.hosts[-1].site)
+        round_number = commit_change(simulation, simulation.hosts[-1], updated=[moved])
+        simulation.wait_for_round(round_number, simulation.hosts)
+        frames = record_frames(simulation)
+        simulation.run_for(20.0)
+
+        order = SiteTree(sorted(staying_ids), base_round=0, peer_id=staying_ids[0]).order
+        routes = {
+            (frame.source.id, frame.destination.id)
+            for frame in frames
+            if isinstance(frame.request, Offer)
+            and (frame.request.purpose, frame.request.manifest.base_round) == (Purpose.BATCH, 0)
+            and frame.source.id in order[1:]
+        }
+        assert routes
+        assert all(destination in order[: order.index(source)] for source, destination in routes)
