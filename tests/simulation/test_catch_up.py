@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from hubfleet.distribution.import_policy import get_site_rank
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site
 from simulator.large_fleet import scale_flow_control
@@ -157,3 +158,42 @@ def test_repairs_fill_an_idle_link_with_one_copy_each_and_a_short_queue(repair_c
         assert port.received.byte_count - first_byte_count < 1.1 * model_count * MODEL_BYTES
         assert seconds < 1.4 * model_count * compute_transfer_seconds(30)
         assert sum(queue_lengths) / len(queue_lengths) < 4
+
+
+def cut_off_retired_sources(simulation, host):
+    """Cut host off from a source with a pending request, whose link it has just retired."""
+    links, spread = host.peer.parts.links, host.peer.parts.spread
+    simulation.run_until(lambda: spread._download and +spread._download._request_counts, 60, "a request")
+    sources = [simulation.hosts[peer_id] for peer_id in +spread._download._request_counts]
+    for channel in list(links.channels):
+        if simulation.hosts[channel.peer_id] in sources:
+            host.loop.call_now(partial(links._retire, channel))
+    simulation.partition([host], sources)
+
+
+def test_request_to_a_retired_neighbour_does_not_wait_for_the_timeout_that_an_outage_has_raised():
+    with run_fleet(SLOW_SITE, *[FAST_SITE] * 8) as simulation:
+        host = start_catch_up(simulation, [])
+        # Each request that times out in an outage doubles this.
+        host.peer.parts.spread._wan_pacer.get_extra_timeout = lambda: 260.0
+        simulation.run_for(5.0)
+        cut_off_retired_sources(simulation, host)
+
+        assert simulation.wait_for_round(2, [host]) < 1.5 * compute_transfer_seconds(30)
+
+
+@pytest.mark.parametrize("cut_off_count", [1, 32], ids=["without its site", "with its site"])
+def test_peer_with_the_only_path_does_not_wait_for_the_importers_ranked_before_it(cut_off_count):
+    with run_fleet(Site(32, 100.0, 30.0), *[Site(12, 500.0, 500.0)] * 3) as simulation:
+        site, bridge = simulation.hosts[:32], simulation.hosts[-1]
+        site.sort(key=lambda host: -get_site_rank(simulation.roster, host.member, 2, present=0))
+        host, absent = site[0], site[:cut_off_count]
+        others = simulation.list_other_hosts(absent)
+        cut_id = simulation.partition(absent, others)
+        simulation.wait_for_round(2, others)
+        simulation.partition(absent, others[:-1])
+        simulation.partition(absent[1:], others)
+        simulation.heal_partition(cut_id)
+        simulation.run_until(lambda: bridge.id in host.peer.parts.links.get_peer_ids(), 20, "the link")
+
+        assert simulation.wait_for_round(2, absent) < 1.4 * compute_transfer_seconds(30)

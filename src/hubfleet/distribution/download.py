@@ -90,10 +90,10 @@ class Download:
         """A slow downlink allows two requests at a time, so a slower source must not take one needlessly."""
         return (1 + self._request_counts[source]) / self.policy.get_rate(source)
 
-    def abandon_source(self, source: int) -> None:
-        """Let other sources be asked at once for the chunks that are requested from source."""
+    def abandon_source(self, source: int, delay: float) -> None:
+        """After delay seconds, let other sources be asked for the chunks that are now requested from source."""
         if link_failure := self._link_failures.pop(source, None):
-            link_failure.set_result(None)
+            asyncio.get_running_loop().call_later(delay, link_failure.set_result, None)
 
     def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
         preferred = available >> self._first_chunk << self._first_chunk or available

@@ -79,22 +79,28 @@ class ImportPolicy:
         self._site_peers = frozenset(roster.by_site.get(member.site, ()))
         rank = get_site_rank(roster, member, record.round, record.present)
         self.is_importer = rank == 0
+        self.has_only_path = False
+        """Whether the peers ranked before this one may be unable to import for it."""
         heartbeat_interval = min(roster.settings.heartbeat_interval, MAX_HEARTBEAT_SECONDS)
-        self._step_seconds = (
+        self.step_seconds = (
             heartbeat_interval + 4 * record.body.model.chunk_size / member.downlink_bytes_per_second
         )
-        self._import_delay = self._step_seconds * math.log2(1 + rank)
+        self._rank = rank
         self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * is_catch_up
         self._downlink_rate = member.downlink_bytes_per_second
         self._fast_rate = min(self._downlink_rate, record.body.model.size / FAST_SOURCE_SECONDS)
         self._chunk_count = len(record.body.model.chunk_digests)
         self._present = record.present
-        self._dial_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval + self._import_delay
+        self._dial_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval
         self._supplied_time = math.inf
         self._offer_time = math.inf
         self._local_chunks = 0
         self._is_stalled = False
         self._local_progress_time = self._progress_time = -math.inf
+
+    @property
+    def _import_delay(self) -> float:
+        return self.step_seconds * math.log2(1 + (min(self._rank, 1) if self.has_only_path else self._rank))
 
     def continue_delays(self, abandoned: "ImportPolicy") -> None:
         """Count the delays from an abandoned download, since rounds may be shorter than they are (promise P4)."""
@@ -104,7 +110,7 @@ class ImportPolicy:
 
     def is_starved(self, now: float) -> bool:
         """Return whether no chunk has arrived for much longer than the site's link needs for one."""
-        timeout = self._roster.settings.failure_timeout + STARVATION_STEP_COUNT * self._step_seconds
+        timeout = self._roster.settings.failure_timeout + STARVATION_STEP_COUNT * self.step_seconds
         return now - self._progress_time > timeout
 
     def note_progress(self, source: int, now: float) -> None:
@@ -133,7 +139,7 @@ class ImportPolicy:
             for peer_id, chunks in sources.items()
         ):
             self._supplied_time = now
-        if now - self._supplied_time < self._dial_delay:
+        if now - self._supplied_time < self._dial_delay + self._import_delay:
             return None
         self._supplied_time = now
         for member in rng.choices(self._roster.members, k=SOURCE_DRAW_COUNT):
@@ -165,7 +171,7 @@ class ImportPolicy:
         if now - max(self._offer_time, self._local_progress_time) < self._import_delay:
             self._is_stalled = False
             return local, {}
-        stall_timeout = self._import_delay + 1.5 * self._step_seconds
+        stall_timeout = self._import_delay + 1.5 * self.step_seconds
         self._is_stalled |= now - max(self._offer_time, self._progress_time) >= stall_timeout
         if self._is_stalled:
             return local, remote

@@ -114,6 +114,7 @@ class ModelSpread:
             if peer_id is not None:
                 self._links.add_link(peer_id)
         download.was_cut_off |= not self._links.hears_quorum()
+        download.policy.has_only_path = self._links.may_have_only_path()
         local, remote = download.policy.split_sources(sources, missing, busy_hubs, now)
         download.request_chunks(local, self._lan_pacer)
         download.request_chunks(remote, self._wan_pacer)
@@ -230,5 +231,6 @@ class ModelSpread:
         return True, data
 
     def _on_link_down(self, channel: Channel) -> None:
-        if self._download and not channel.is_open:  # A link that is merely retired stays open.
-            self._download.abandon_source(channel.peer_id)
+        """A link that is merely retired stays open, but no longer detects a failure of its source."""
+        if download := self._download:
+            download.abandon_source(channel.peer_id, download.policy.step_seconds if channel.is_open else 0.0)

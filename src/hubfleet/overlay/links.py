@@ -67,6 +67,10 @@ class Links:
     def get_peer_ids(self) -> list[int]:
         return list(dict.fromkeys(channel.peer_id for channel in self.channels))
 
+    def may_have_only_path(self) -> bool:
+        """Return whether this peer was recently cut off, and its dials to other sites still fail."""
+        return self._isolated_round is not None and self._has_remote_dial_failed
+
     def broadcast(self, message: Message, skipped: Channel | None = None) -> None:
         header = encode_header(Kind.NOTIFICATION, 0, message)
         for channel in self.channels:
