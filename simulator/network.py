@@ -216,7 +216,7 @@ class NetworkInterface:
         self.handler = handler
         self.network.interfaces[self.peer_id] = self
 
-    async def probe(self, peer_id: int, address: str) -> None:
+    async def probe_port(self, peer_id: int, address: str) -> None:
         await self._reach_listener(peer_id, address)
 
     async def _reach_listener(self, peer_id: int, address: str) -> "NetworkInterface":

@@ -78,13 +78,13 @@ def test_peers_of_a_large_fleet_find_a_single_member_and_keep_the_link(cut_off_c
 
 def test_large_minority_probes_each_member_once_per_site_and_sweep(monkeypatch):
     monkeypatch.setattr(sweep, "COMPONENT_PROBES_PER_SECOND", 1)
-    probes, probe = [], NetworkInterface.probe
+    probes, probe = [], NetworkInterface.probe_port
 
     async def record_probe(interface, peer_id, address):
         probes.append((interface.peer_id, peer_id))
         await probe(interface, peer_id, address)
 
-    monkeypatch.setattr(NetworkInterface, "probe", record_probe)
+    monkeypatch.setattr(NetworkInterface, "probe_port", record_probe)
     with run_regular_fleet(*[4] * 9) as simulation:
         assert not probes
         cut_id = simulation.partition(simulation.hosts[:16], simulation.hosts[16:])

@@ -71,14 +71,14 @@ async def test_probes_leave_no_descriptor_and_do_not_count_as_failed_handshakes(
     client, server = await fleet.start_endpoint(), await fleet.start_endpoint(host)
     descriptor_count = count_descriptors()
     for _ in range(2 * tls.FAILED_HANDSHAKE_BURST_SIZE):
-        await client.network.probe(1, server.address)
+        await client.network.probe_port(1, server.address)
     await client.dial(server)
 
     await wait_until(lambda: count_descriptors() == descriptor_count + 2)
     assert "refused" not in caplog.text
     server.network.close()
     with pytest.raises(ConnectionRefusedError):
-        await client.network.probe(1, server.address)
+        await client.network.probe_port(1, server.address)
 
 
 @run_on_uvloop
@@ -93,11 +93,11 @@ async def test_cancelled_probes_do_not_queue_lookups_at_a_stalled_resolver(fleet
     monkeypatch.setattr(client.network, "_resolve_host", resolve_host)
     for _ in range(10):
         with pytest.raises(TimeoutError):
-            await asyncio.wait_for(client.network.probe(1, "peer.invalid:1"), 0.01)
+            await asyncio.wait_for(client.network.probe_port(1, "peer.invalid:1"), 0.01)
     assert len(hosts) == 2
     is_resolver_up.set()
     with pytest.raises(socket.gaierror):
-        await client.network.probe(1, "peer.invalid:1")
+        await client.network.probe_port(1, "peer.invalid:1")
 
 
 @run_on_uvloop

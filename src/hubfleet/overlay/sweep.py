@@ -105,7 +105,7 @@ class RosterSweep:
         return [item for item in peer_ids if item % share_count == share_index and not has_bit(members, item)]
 
     async def _probe_member(self, peer_id: int, timeout: float) -> None:
-        is_reachable = await self._context.messenger.probe_peer(peer_id, timeout)
+        is_reachable = await self._context.messenger.is_listening(peer_id, timeout)
         if is_reachable and len(self._reachable) < MAX_QUEUED_DIAL_COUNT:
             self._reachable.append(peer_id)
 

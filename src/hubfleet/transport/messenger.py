@@ -236,13 +236,13 @@ class Messenger:
             raise ConnectionError(f"the roster does not accept the certificate of peer {peer_id}")
         return channel
 
-    async def probe_peer(self, peer_id: int, timeout: float) -> bool:
+    async def is_listening(self, peer_id: int, timeout: float) -> bool:
         """Return whether something listens at the address of peer_id. This costs neither end a handshake."""
         if (address := self._get_address(peer_id)) is None:
             return False
         try:
             async with asyncio.timeout(timeout):
-                await self._network.probe(peer_id, address)
+                await self._network.probe_port(peer_id, address)
         except OSError:
             return False
         return True

@@ -57,7 +57,7 @@ class Network(Protocol):
         Raises OSError on failure. The caller applies a timeout by cancellation.
         """
 
-    async def probe(self, peer_id: int, address: str) -> None:
+    async def probe_port(self, peer_id: int, address: str) -> None:
         """Open and close a connection to address, without a handshake. Fails and times out as connect does."""
 
     def close(self) -> None:

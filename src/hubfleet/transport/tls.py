@@ -122,7 +122,7 @@ class TlsNetwork:
                 self._log_warning(f"{address} does not belong to this fleet: {error}")
             raise
 
-    async def probe(self, peer_id: int, address: str) -> None:
+    async def probe_port(self, peer_id: int, address: str) -> None:
         (await self._dial_address(address, self._resolve_probed_host)).close()
 
     def close(self) -> None:
