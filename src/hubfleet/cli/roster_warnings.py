@@ -3,14 +3,14 @@
 import ipaddress
 from collections.abc import Iterator
 
-from hubfleet.ledger.roster import DEFAULT_LINK_MBIT, Roster
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, DEFAULT_LINK_MBIT, Roster
 from hubfleet.provisioning.link_bound import (
     compute_catch_up_delay,
     compute_link_bound,
     count_late_sites,
     find_slow_sites,
 )
-from hubfleet.provisioning.validation import CATCH_UP_SECONDS, COMMIT_INTERVAL_SECONDS
+from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.transport.address import parse_address
 
 
@@ -34,7 +34,7 @@ def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
             f"--collect-timeout {settings.collect_timeout:g} exceeds --round-period "
             f"{settings.round_period:g}, so one late peer makes a round longer than the period"
         )
-    if max(settings.round_period, settings.collect_timeout) >= COMMIT_INTERVAL_SECONDS:
+    if settings.round_period + settings.collect_timeout >= COMMIT_INTERVAL_SECONDS:
         yield (
             f"with --round-period {settings.round_period:g} and --collect-timeout "
             f"{settings.collect_timeout:g}, commits can be over {COMMIT_INTERVAL_SECONDS:g} s apart (P5)"

@@ -14,6 +14,7 @@ from hubfleet.runtime.buffers import compute_digest
 MIN_QUORUM_SIZE = 3
 MAX_PEER_ID = 2**16 - 1
 DEFAULT_LINK_MBIT = 1000.0
+COMMIT_INTERVAL_SECONDS = 600.0  # Promise P5.
 
 PeerId: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_PEER_ID)]
 

@@ -10,6 +10,7 @@ from hubfleet.aggregation.manifest import Manifest, is_plausible_norm, merge_met
 from hubfleet.consensus.messages import Report
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.ledger.record import Batch, ModelManifest, Rejection, UpdateKey
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.ledger.scale import Scale
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.hub_plan import HubPlan
@@ -22,6 +23,9 @@ logger = logging.getLogger(__name__)
 
 EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the deadline, for an update in its last round.
 MAX_EXTENSION_SECONDS = 60.0  # How far the replacement of hubs, or of batches, can move the collect deadline.
+COMMIT_RESERVE_SECONDS = (
+    60.0  # What those extensions leave of promise P5 for the sum, the spread and the votes.
+)
 MAX_CORRUPT_BATCH_COUNT = 4  # With more, a hub is at fault, and the search for intact batches ends.
 
 
@@ -117,16 +121,26 @@ class Collection:
         settings, roster = self._context.settings, self._ledger.roster
         if limit is None:
             limit = self.open_time + settings.collect_timeout + MAX_EXTENSION_SECONDS
-        slice_seconds = (
-            self._ledger.record.body.model.size
-            / len(self._hub_plan.hubs)
-            / roster.slowest_uplink_bytes_per_second
-        )
+        hubs = self._hub_plan.hubs
+        # Every site sends a slice to a new hub at once.
+        hub_rate = min(roster.by_id[hub].downlink_bytes_per_second for hub in hubs) / len(roster.by_site)
+        rate = min(hub_rate, roster.slowest_uplink_bytes_per_second)
+        slice_seconds = self._ledger.record.body.model.size / len(hubs) / rate
         repair_seconds = min(settings.collect_timeout, settings.request_timeout + 1.5 * slice_seconds)
         self.deadline = max(self.deadline, min(get_time() + repair_seconds, limit))
         self.plan_id = 1 + self._context.rng.getrandbits(31)
         self._collector = Collector(self._ledger, self._parts.layout.value_count, self._collector.rejected)
         self.cancel()
+
+    def _get_close_limit(self) -> float:
+        """Return when promise P5 ends the extensions of the deadline. After a longer outage, it does not."""
+        assert self.open_time is not None
+        settings = self._context.settings
+        # The previous commit was at most one round period before open_time.
+        commit_limit = self.open_time - settings.round_period + COMMIT_INTERVAL_SECONDS
+        if get_time() >= commit_limit:
+            return math.inf
+        return max(commit_limit - COMMIT_RESERVE_SECONDS, self.open_time + settings.collect_timeout)
 
     def _request_new_batches(self) -> bool:
         """Start a plan that refuses the outliers whose batches would take valid updates to expiry (promise P3).
@@ -137,7 +151,7 @@ class Collection:
         outliers = collector.find_blocking_outliers(self._expiring_base_round)
         if not outliers or now >= self._rebatch_limit:
             return False
-        self._rebatch_limit = min(self._rebatch_limit, now + MAX_EXTENSION_SECONDS)  # Promise P5.
+        self._rebatch_limit = min(self._rebatch_limit, now + MAX_EXTENSION_SECONDS, self._get_close_limit())
         ledger = self._ledger
         upload_seconds = 1.5 * ledger.record.body.model.size / ledger.roster.slowest_uplink_bytes_per_second
         keys = (key for manifest in collector.accepted for key in manifest.keys)
@@ -163,7 +177,9 @@ class Collection:
         if not all(map(self._collector.has_key, expiring_keys)):
             # Closing now would reject an update of which a copy is alive (promise P3).
             return now >= self.deadline + EXPIRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
-        is_complete = not self._list_awaited() & ~contributors and contributors
+        is_complete = (
+            not self._list_awaited() & ~contributors or now >= self._get_close_limit()
+        ) and contributors
         return now >= self.deadline or bool(
             now >= self.open_time and is_complete and self._hub_plan.is_roll_call_over()
         )
@@ -171,6 +187,10 @@ class Collection:
     async def _combine(self) -> None:
         """Compute the next model from what was accepted."""
         verdict = self._collector.judge_updates()
+        # Only a write reveals a hung disk, and this peer then resigns.
+        disk_probe = asyncio.get_running_loop().call_later(
+            self._context.settings.failure_timeout, self._parts.state.request_save
+        )
         try:
             included, model, manifest = await self._compute_model(self._collector.list_included())
         except OSError as error:
@@ -186,6 +206,8 @@ class Collection:
             self.content = RoundContent(
                 manifest, model, batches, list(verdict.rejections), metrics, verdict.scales
             )
+        finally:
+            disk_probe.cancel()
         self._changed.notify()
 
     async def _compute_model(

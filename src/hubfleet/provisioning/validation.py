@@ -13,8 +13,6 @@ from hubfleet.transport.address import ALL_INTERFACES, parse_address
 
 CATCH_UP_SECONDS = 60.0
 """Promise P4."""
-COMMIT_INTERVAL_SECONDS = 600.0
-"""Promise P5."""
 MIN_HEARTBEAT_SECONDS = 0.01
 MAX_NAME_LENGTH = 63
 MAX_STALENESS = 2**20

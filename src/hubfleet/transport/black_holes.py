@@ -24,7 +24,8 @@ from hubfleet.transport.channel import Channel, Message, RefusedError
 logger = logging.getLogger(__name__)
 
 PADDING = bytes(9000)  # Fills a jumbo frame.
-STALL_TIMEOUT_SHARE = 0.5
+STALL_TIMEOUT_SHARE = 0.25  # Of the request timeout, without a reply, before an empty probe.
+LOSS_TIMEOUT_SHARE = 0.5  # The least of it that a probe must have waited to count as lost.
 VERIFICATION_TIMEOUT_FACTOR = 12
 MAX_DEFERRED_COUNT = 256
 
@@ -60,6 +61,8 @@ class BlackHoleDetector:
         self._get_timeout = get_timeout
         self._detection_time = self._loss_time = -math.inf
         self._diagnosed_peers: set[int] = set()
+        self._blocked_times: dict[int, float] = {}
+        """Until when connections to each peer fail without a probe, so that interrupted requests end at once."""
         self._deferred: dict[Channel, list[Callable[[], None]]] = {}
 
     def is_trusted(self, channel: Channel) -> bool:
@@ -73,7 +76,8 @@ class BlackHoleDetector:
     async def verify_channel(self, channel: Channel) -> bool:
         """Return whether a padded probe passes. If not, channel is closed."""
         start_time = get_time()
-        if await _send_probes(channel, self._get_timeout(), PADDING):
+        is_blocked = start_time < self._blocked_times.get(channel.peer_id, start_time)
+        if not is_blocked and await _send_probes(channel, self._get_timeout(), PADDING):
             channel.verified_time = get_time()
             return True
         if self._was_probe_lost(start_time):
@@ -83,7 +87,7 @@ class BlackHoleDetector:
 
     def _was_probe_lost(self, start_time: float) -> bool:
         """The other end may close first for the same cause, so only a quick failure has another one."""
-        return get_time() - start_time > STALL_TIMEOUT_SHARE * self._get_timeout()
+        return get_time() - start_time > LOSS_TIMEOUT_SHARE * self._get_timeout()
 
     def deliver_when_trusted(self, channel: Channel, deliver: Callable[[], None]) -> None:
         """Call deliver, which handles a notification of channel, now or after a padded probe has passed."""
@@ -112,7 +116,7 @@ class BlackHoleDetector:
 
     async def _diagnose_stall(self, stalled: Channel) -> None:
         try:
-            if not await _send_probes(stalled, STALL_TIMEOUT_SHARE * self._get_timeout(), b""):
+            if not await _send_probes(stalled, LOSS_TIMEOUT_SHARE * self._get_timeout(), b""):
                 channel = await self._dial_peer(stalled.peer_id)
                 channel.send(CheckPath())
                 await self._check_path(channel)
@@ -141,6 +145,7 @@ class BlackHoleDetector:
                 len(PADDING),
                 get_time() - start_time,
             )
+        self._blocked_times[channel.peer_id] = get_time() + self._get_timeout()
         for other in list(self._channels):
             if other.peer_id == channel.peer_id:
                 other.close()

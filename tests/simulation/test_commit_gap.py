@@ -1,0 +1,63 @@
+"""Promise P5 at the default settings, when faults hit a round that has waited for a straggler."""
+
+import contextlib
+
+from hubfleet.ledger.roster import Settings
+from simulator import FleetConfig, Simulation, Site
+from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
+from simulator.large_fleet import scale_flow_control
+
+HUNG_SECONDS = 1e9
+MIXED_SITES = (Site(1, 10.0, 30.0),) * 6 + (Site(1, 100.0, 100.0),) * 9
+
+
+@contextlib.contextmanager
+def run_round_with_straggler(sites=MIXED_SITES):
+    """Yield a fleet just after round 2, and require round 3 in time. One trainer never finishes its update."""
+    config = FleetConfig(
+        sites,
+        Settings(),
+        irregular_update_probability=0.0,
+        chunk_count=20,
+        scaled_model_bytes=80e6,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        simulation.run_for(30.0)
+        simulation.workload._training_times[0] = HUNG_SECONDS
+        simulation.wait_for_round(2, simulation.hosts)
+        commit_time = simulation.history.get_latest_commit_time()
+        yield simulation
+        simulation.wait_for_round(3)
+        assert simulation.now - commit_time < MAX_COMMIT_GAP_SECONDS
+        simulation.run_until(lambda: 3 in simulation.history.views, 10, "the view of round 3")
+        assert simulation.history.views[3].updates
+
+
+def wait_for_closing_coordinator(simulation):
+    """Return the coordinator of round 3 once it has closed the round."""
+
+    def list_closing():
+        running = [host for host in simulation.hosts if host.is_running and host.peer.driver.coordinator]
+        return [host for host in running if host.peer.driver.coordinator._collection._combining]
+
+    simulation.run_until(list_closing, MAX_COMMIT_GAP_SECONDS, "the round to close")
+    return list_closing()[0]
+
+
+def test_round_commits_in_time_if_the_disk_of_its_coordinator_hangs_at_the_deadline():
+    with run_round_with_straggler() as simulation:
+        wait_for_closing_coordinator(simulation).set_extra_disk_latency(HUNG_SECONDS)
+
+
+def test_round_commits_in_time_if_two_coordinators_lose_power_while_they_combine():
+    with run_round_with_straggler() as simulation:
+        for _ in range(2):
+            wait_for_closing_coordinator(simulation).lose_power()
+
+
+def test_late_failover_leaves_the_new_hub_time_to_receive_the_slices_of_all_sites():
+    with run_round_with_straggler((Site(1, 100.0, 100.0),) * 12) as simulation:
+        wait_for_closing_coordinator(simulation).lose_power()
+    assert len(simulation.history.views[3].updates) == 11
