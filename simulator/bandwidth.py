@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Callable
-from heapq import heappop, heappush
+from heapq import heapify, heappop, heappush
 
 from simulator.loop import Scheduler
 
@@ -28,6 +28,12 @@ class SharedLink:
     def transmit(self, size: float, on_done: Callable[[], None]) -> None:
         self._advance_service()
         heappush(self._transfers, (self._service + size, next(self._sequence), on_done))
+        self._restart_timer()
+
+    def cancel_transfer(self, on_done: Callable[[], None]) -> None:
+        self._advance_service()
+        self._transfers = [transfer for transfer in self._transfers if transfer[2] != on_done]
+        heapify(self._transfers)
         self._restart_timer()
 
     def _advance_service(self) -> None:

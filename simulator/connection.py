@@ -113,6 +113,8 @@ class VirtualConnection:
             return
         self.is_closed = True
         self._unsent.clear()
+        for link in self._links if self._busy_link_count else ():
+            link.cancel_transfer(self._finish_link)
         interface = self._interface
         del interface.connections[self]
         self._wake_drain_waiters()
