@@ -48,6 +48,10 @@ delta, at about 0.1 ms per million floats each. A relay that fails the check sen
 coordinator bisects the batches with the ordinary reduce request, and commits the intact ones. One case remains: if a
 relay's sum is wrong every time and its own check passes every time, that site's updates of that base round expire.
 
+A hub with wrong sums used to empty its round, and the test expected that. Updates in their last round then expired. The coordinator
+now replaces the hub whose slice has the largest norm, and collects again: 15 of 15 updates instead of 0 (simulated). My first version did
+so only when the bisection found no intact batch, and never ran: a single batch is passed through without a sum, so every one looks intact.
+
 ## An outlier inside a batch
 If the fleet's norms fall sharply in the round of an outlier, the relay still expects the old scale and sums it with the
 others. The coordinator drops that batch, and the next round includes the rest. In their last allowed round they expired

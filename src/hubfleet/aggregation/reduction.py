@@ -70,6 +70,15 @@ class Reduction:
         await run_concurrently(gather_slice(*item) for item in geometry.split_among_hubs(plan))
         return delta
 
+    def measure_slice_norms(self, plan: Plan, delta: Buffer) -> dict[int, float]:
+        """Return the L2 norm of each hub's slice of delta, or NaN for one with a value that is not finite."""
+        geometry, norms = self._inbox.geometry, {}
+        for hub, blocks in geometry.split_among_hubs(plan):
+            offset = geometry.get_offset(blocks)
+            data = memoryview(delta)[offset : offset + geometry.get_size(blocks)]
+            norms[hub] = self._inbox.layout.measure_range_norm(offset, data)
+        return norms
+
     async def _serve_reduce(self, sender: int, request: Reduce, payload: Buffer) -> Reply:
         hub_blocks = range(request.start, request.stop)
         blocks = range(request.first_block, request.first_block + request.block_count)

@@ -1,4 +1,4 @@
-"""The coordinator's collect phase: what a round includes, when it closes, and the next model."""
+"""The coordinator's collect phase: what a round includes, and when it closes."""
 
 import asyncio
 import logging
@@ -6,13 +6,14 @@ import math
 from dataclasses import dataclass
 
 from hubfleet.aggregation.collector import Collector, Submit
-from hubfleet.aggregation.manifest import Manifest, is_plausible_norm, merge_metrics
+from hubfleet.aggregation.manifest import merge_metrics
 from hubfleet.consensus.messages import Report
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.ledger.record import Batch, ModelManifest, Rejection, UpdateKey
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.ledger.scale import Scale
 from hubfleet.overlay.plan import Plan
+from hubfleet.peer.combination import Combination
 from hubfleet.peer.hub_plan import HubPlan
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.buffers import Buffer
@@ -26,7 +27,6 @@ MAX_EXTENSION_SECONDS = 60.0  # How far the replacement of hubs, or of batches, 
 COMMIT_RESERVE_SECONDS = (
     60.0  # What those extensions leave of promise P5 for the sum, the spread and the votes.
 )
-MAX_CORRUPT_BATCH_COUNT = 4  # With more, a hub is at fault, and the search for intact batches ends.
 
 
 @dataclass(frozen=True)
@@ -58,6 +58,7 @@ class Collection:
         self._expiring_base_round = self._ledger.round - context.settings.max_staleness
         self._expiring_owners: set[int] = set()
         self._rebatch_limit = math.inf
+        self._has_excluded_hub = False
         self._on_time = self._ledger.record.present or context.roster.bitmap
         self._collector = Collector(self._ledger, parts.layout.value_count)
         self._combining: asyncio.Task[None] | None = None
@@ -117,10 +118,9 @@ class Collection:
 
     def _start_plan(self, limit: float | None = None) -> None:
         """Forget all submissions, and leave the senders time to repeat them."""
-        assert self.open_time is not None
         settings, roster = self._context.settings, self._ledger.roster
         if limit is None:
-            limit = self.open_time + settings.collect_timeout + MAX_EXTENSION_SECONDS
+            limit = self._get_extension_limit()
         hubs = self._hub_plan.hubs
         # Every site sends a slice to a new hub at once.
         hub_rate = min(roster.by_id[hub].downlink_bytes_per_second for hub in hubs) / len(roster.by_site)
@@ -131,6 +131,10 @@ class Collection:
         self.plan_id = 1 + self._context.rng.getrandbits(31)
         self._collector = Collector(self._ledger, self._parts.layout.value_count, self._collector.rejected)
         self.cancel()
+
+    def _get_extension_limit(self) -> float:
+        assert self.open_time is not None
+        return self.open_time + self._context.settings.collect_timeout + MAX_EXTENSION_SECONDS
 
     def _get_close_limit(self) -> float:
         """Return when promise P5 ends the extensions of the deadline. After a longer outage, it does not."""
@@ -187,12 +191,15 @@ class Collection:
     async def _combine(self) -> None:
         """Compute the next model from what was accepted."""
         verdict = self._collector.judge_updates()
-        # Only a write reveals a hung disk, and this peer then resigns.
-        disk_probe = asyncio.get_running_loop().call_later(
-            self._context.settings.failure_timeout, self._parts.state.request_save
+        ledger, hub_plan = self._ledger, self._hub_plan
+        plan = Plan(
+            ledger.round + 1, self._context.peer_id, tuple(hub_plan.hubs), hub_plan.shares, self.plan_id
         )
+        combination = Combination(self._parts, plan, ledger.record.body.model)
         try:
-            included, model, manifest = await self._compute_model(self._collector.list_included())
+            included, model, manifest = await combination.compute_model(self._collector.list_included())
+            if not included and combination.suspected_hub is not None:
+                self._exclude_faulty_hub(combination.suspected_hub)
         except OSError as error:
             logger.info("collecting round %d again: %s", self._ledger.round + 1, error)
             await asyncio.sleep(self._context.heartbeat_interval / 4)
@@ -206,51 +213,12 @@ class Collection:
             self.content = RoundContent(
                 manifest, model, batches, list(verdict.rejections), metrics, verdict.scales
             )
-        finally:
-            disk_probe.cancel()
         self._changed.notify()
 
-    async def _compute_model(
-        self, included: list[Manifest]
-    ) -> tuple[list[Manifest], Buffer | None, ModelManifest]:
-        """Return included without its corrupt batches, and the model with them if any remain."""
-        parts, ledger = self._parts, self._ledger
-        parent, delta = ledger.record.body.model, None
-        if included and (delta := await self._gather_delta(included)) is None:
-            included = await self._select_intact(included)
-            delta = await self._gather_delta(included) if included else None
-        if delta is None:
-            return [], None, parent
-        while (previous_model := await parts.spread.read_model(ledger.round, parent)) is None:
-            await parts.store.changed.wait(self._context.heartbeat_interval)
-
-        def apply_delta() -> tuple[list[Manifest], Buffer, ModelManifest]:
-            model = parts.layout.apply_delta(previous_model, delta)
-            return included, model, ModelManifest.from_model(model, parent.chunk_size)
-
-        return await self._context.disk.run(apply_delta)
-
-    async def _gather_delta(self, manifests: list[Manifest]) -> Buffer | None:
-        """Return None if a relay or a hub has computed a sum that the updates' norms rule out."""
-        parts, hub_plan = self._parts, self._hub_plan
-        plan = Plan(
-            self._ledger.round + 1, self._context.peer_id, tuple(hub_plan.hubs), hub_plan.shares, self.plan_id
-        )
-        delta = await parts.reduction.gather_delta(plan, manifests)
-        norm = await self._context.disk.run(lambda: parts.layout.measure_range_norm(0, delta))
-        return delta if is_plausible_norm(norm, manifests) else None
-
-    async def _select_intact(self, manifests: list[Manifest]) -> list[Manifest]:
-        """Bisect manifests, whose sum is corrupt. What is left out stays deferred, for the next round's hubs."""
-        intact: list[Manifest] = []
-        groups, corrupt_count = [manifests], 0
-        while groups and corrupt_count < MAX_CORRUPT_BATCH_COUNT:
-            group = groups.pop()
-            if group is not manifests and await self._gather_delta(group) is not None:
-                intact += group
-            elif len(group) > 1:
-                groups += group[len(group) // 2 :], group[: len(group) // 2]
-            else:
-                logger.warning("leaving out the corrupt batch of update %s", group[0].updates[0].id)
-                corrupt_count += 1
-        return intact
+    def _exclude_faulty_hub(self, hub: int) -> None:
+        """Raise OSError, to collect again without hub. Only once: if the sums stay wrong, the batches are."""
+        if not self._has_excluded_hub and get_time() < self._get_extension_limit():
+            self._has_excluded_hub = True
+            self._hub_plan.exclude_peer(hub)
+            logger.warning("hub %s computes wrong sums", self._ledger.roster.get_name(hub))
+            raise RefusedError("no sum is plausible")

@@ -171,7 +171,7 @@ class Coordinator:
             now - self._quorum_time > (self._get_stall_timeout() if is_answering else follower.timeout)
             or not self._parts.recovery.is_voter
             or self._is_stalled()
-            or (self._proposal is None and self._staged is None and self._hub_plan.is_too_slow())
+            or (self._proposal is None and self._staged is None and self._hub_plan.is_coordinator_unfit())
         ):
             logger.info("resigning as coordinator of round %d", self._ledger.round + 1)
             return Outcome.RESIGNED

@@ -24,7 +24,8 @@ class HubPlan:
         self._ledger = context.ledger
         self._roll_call = roll_call
         self._is_successor = previous is not None
-        self._slow_peers = 0
+        self._unfit_peers = 0
+        """The peers whose link is too slow for a hub, or whose sums are wrong."""
         self._lost_hubs = 1 << previous.coordinator if previous and previous.plan_id else 0
         self.hubs = self._choose_first_hubs(previous)
         self.shares = (
@@ -41,7 +42,10 @@ class HubPlan:
             self._lost_hubs |= 1 << hub
 
     def on_report(self, report: Report) -> None:
-        self._slow_peers |= make_bitmap(report.slow_peers)
+        self._unfit_peers |= make_bitmap(report.slow_peers)
+
+    def exclude_peer(self, peer_id: int) -> None:
+        self._unfit_peers |= 1 << peer_id
 
     def _choose_first_hubs(self, previous: Pulse | None) -> list[int]:
         own_id = self._context.peer_id
@@ -72,15 +76,15 @@ class HubPlan:
         return is_early and not self._is_successor and not self.is_roll_call_over()
 
     def _list_hub_candidates(self) -> int:
-        """Return the bitmap of the healthy peers, without the slow ones if enough remain."""
+        """Return the bitmap of the healthy peers, without the unfit ones if enough remain."""
         healthy = self._roll_call.get_healthy(get_time())
-        fast = healthy & ~self._slow_peers
-        return fast if fast.bit_count() >= len(self.hubs) else healthy
+        fit = healthy & ~self._unfit_peers
+        return fit if fit.bit_count() >= len(self.hubs) else healthy
 
-    def is_too_slow(self) -> bool:
-        """Every model starts from the coordinator's uplink, so it leaves the round to a faster peer."""
+    def is_coordinator_unfit(self) -> bool:
+        """The coordinator is a hub, and every model starts from its uplink, so it leaves the round to another."""
         own_id = self._context.peer_id
-        is_excluded = has_bit(self._slow_peers, own_id) and not has_bit(self._list_hub_candidates(), own_id)
+        is_excluded = has_bit(self._unfit_peers, own_id) and not has_bit(self._list_hub_candidates(), own_id)
         return is_excluded and self._parts.elevator.current.is_filtered
 
     def replace_lost_hubs(self) -> bool:
