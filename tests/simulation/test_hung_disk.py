@@ -4,6 +4,7 @@ import pytest
 
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
+from tests.simulation.test_data_path import create_config, list_site_tree, run_to_round
 
 HUNG_LATENCY_SECONDS = 1e9
 
@@ -36,3 +37,22 @@ def test_rounds_include_the_other_peers_while_the_disk_of_a_hub_hangs(seed, role
         hung.set_extra_disk_latency(0.0)
         simulation.run_until(lambda: hung.get_status().storage_error is None, 10, "the end of the error")
         simulation.finish()
+
+
+def test_update_leaves_its_second_holder_when_that_reports_a_hung_disk():
+    config = create_config(create_sites(3, 3, 3))
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(3)
+        hubs = simulation.find_hosts_with_role("hub")
+        trees = (list_site_tree(simulation, site, base_round=1) for site in simulation.roster.by_site)
+        holder, *senders = next(tree for tree in trees if tree[0] not in hubs)
+        holder.set_extra_disk_latency(HUNG_LATENCY_SECONDS)
+        simulation.run_until(lambda: holder.get_status().storage_error, 120, "the storage error")
+        assert simulation.history.latest_round == 1
+
+        simulation.run_until(lambda: 2 in simulation.history.views, 5, "round 2")
+
+        assert {update.peer for update in simulation.history.views[2].updates} >= {
+            host.name for host in senders
+        }

@@ -1,7 +1,8 @@
 """Resumable, paced copying of a vector's blocks from one peer's inbox to another's."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from typing import Any, NoReturn
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -15,12 +16,13 @@ from hubfleet.ledger.record import UpdateKey
 from hubfleet.model.layout import Layout
 from hubfleet.model.quantization import dequantize, quantize
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.runtime.tasks import ResultT, Signal, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
 
 WORKER_COUNT = 2
+DISK_ERROR_REASON = "this peer cannot write to its disk"
 
 
 class Offer(Message, frozen=True):
@@ -50,13 +52,20 @@ class Piece(Message, frozen=True):
 
 class Transfers:
     def __init__(
-        self, context: PeerContext, inbox: Inbox, layout: Layout, can_write: Callable[[], bool]
+        self,
+        context: PeerContext,
+        inbox: Inbox,
+        layout: Layout,
+        can_write: Callable[[], bool],
+        disk_changed: Signal,
     ) -> None:
+        """disk_changed is notified when the result of can_write changes."""
         self.find_conflicts: Callable[[Manifest], list[UpdateKey]] = lambda manifest: []
         self._context = context
         self._inbox = inbox
         self._layout = layout
         self._can_write = can_write
+        self._disk_changed = disk_changed
         self._signed_targets: WeakKeyDictionary[Entry, int] = WeakKeyDictionary()
         """The peer that last accepted the signatures of each entry."""
         self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
@@ -145,7 +154,7 @@ class Transfers:
         if not all(roster.is_owner(update.peer, update.base_round) for update in offer.manifest.updates):
             raise RefusedError("the batch names a peer that is not enrolled")
         if not self._can_write():
-            raise RefusedError("this peer cannot write to its disk")
+            raise RefusedError(DISK_ERROR_REASON)
         if offer.purpose == Purpose.BATCH and (conflicts := self.find_conflicts(offer.manifest)):
             return OfferReply(False, conflicts=tuple(conflicts)), b""
         if not self._inbox.is_open(offer.manifest):
@@ -158,7 +167,7 @@ class Transfers:
                 known.manifest = msgspec.structs.replace(known.manifest, signatures=manifest.signatures)
                 self._inbox.changed.notify()
         entry = self._inbox.open_entry(manifest, offer.purpose, blocks)
-        if await self._inbox.is_stored(entry):
+        if entry.is_complete and await self._run_while_writable(self._inbox.is_stored(entry)):
             return OfferReply(True), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
 
@@ -179,5 +188,18 @@ class Transfers:
                 raise RefusedError(str(error)) from error
         if len(payload) != geometry.get_size(blocks):
             raise RefusedError("the payload does not have the size of its blocks")
-        await self._inbox.write(entry, blocks, payload)
-        return await self._inbox.is_stored(entry), b""
+
+        async def store_piece() -> bool:
+            await self._inbox.write(entry, blocks, payload)
+            return await self._inbox.is_stored(entry)
+
+        return await self._run_while_writable(store_piece()), b""
+
+    async def _run_while_writable(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+        """Keepalives would make a sender wait for minutes on a write that hangs."""
+
+        async def refuse_on_error() -> NoReturn:
+            await self._disk_changed.wait_until(lambda: not self._can_write())
+            raise RefusedError(DISK_ERROR_REASON)
+
+        return await run_until_first(coroutine, refuse_on_error())

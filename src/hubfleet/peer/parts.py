@@ -36,7 +36,7 @@ class Parts:
 
         self.inbox = inbox = Inbox(context, layout, board, state.report_error, state.request_save)
         self.routes = routes = Routes(context, links, board)
-        transfers = Transfers(context, inbox, layout, can_write=lambda: state.storage_error is None)
+        transfers = Transfers(context, inbox, layout, lambda: state.storage_error is None, state.changed)
         uploader = Uploader(context, board, routes, inbox, transfers)
         self.courier = Courier(context, board, routes, inbox, transfers)
         self.site_wait = SiteWait(context, board, routes, uploader)
