@@ -25,10 +25,11 @@ class Auditor:
 
     async def _fetch_round(self, number: int, suffix: str = ""):
         """Return a round's record or model from a random peer that holds it or a later round."""
+        timeout = 20 if self.clients.settings.is_large else 5
         while True:
             if peers := self.clients.list_active_peers(number):
                 path = f"rounds/{number}{suffix}"
-                code, body = await self.clients.send_request(self.random.choice(peers), path, timeout=5)
+                code, body = await self.clients.send_request(self.random.choice(peers), path, timeout=timeout)
                 if code == 200:
                     return body
             await asyncio.sleep(0.05)

@@ -14,7 +14,7 @@ import psutil
 from promise_check.clients import wait_until
 from promise_check.fleet import Fleet, ScenarioError, require_condition
 from promise_check.liveness import LARGE_PACKET_FAULT
-from promise_check.network import run_program
+from promise_check.network import LARGE_PACKET_MATCH, run_program
 
 DISK_BYTES = 700 << 20
 
@@ -68,7 +68,7 @@ def drop_large_packets(fleet: Fleet, groups: list[list[str]], directions: tuple[
     pairs = {"outbound": outbound, "inbound": [pair[::-1] for pair in outbound]}
     fleet.impaired.update(*groups)
     with fleet.change_conditions(f"{LARGE_PACKET_FAULT} {'+'.join(directions)}", fleet.impaired):
-        fleet.network.drop_packets([pair for name in directions for pair in pairs[name]], only_large=True)
+        fleet.network.drop_packets([pair for name in directions for pair in pairs[name]], LARGE_PACKET_MATCH)
 
 
 def heal_faults(fleet: Fleet, expects_drops: bool = True) -> None:

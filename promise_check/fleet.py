@@ -21,6 +21,7 @@ from promise_check.record import RUN_DIRECTORY_VARIABLE
 from promise_check.settings import Settings, compute_quorum_size
 
 TRAINER_SPEC = "promise_check.trainer:RecordingTrainer"
+PRIORITY_BOOST = 20  # Without it, 1,000 busy peers starve the one process that runs their clients.
 
 
 class ScenarioError(Exception):
@@ -60,6 +61,7 @@ class Fleet:
         self.clients.on_new_round = self._record_copies
         self.auditor = Auditor(self.clients)
         (directory / "logs").mkdir()
+        os.nice(-PRIORITY_BOOST)
 
     def get_host(self, peer: str) -> str:
         return self.sites[peer] if self.settings.is_large else peer
@@ -75,6 +77,9 @@ class Fleet:
 
     def list_other_members(self, peers: Iterable[str]) -> list[str]:
         return sorted(set(self.members) - set(peers))
+
+    def list_site_members(self, site: str) -> list[str]:
+        return [peer for peer in self.members if self.sites[peer] == site]
 
     def _record_copies(self, status: dict) -> None:
         def has_copy(peer: str) -> bool:
@@ -148,7 +153,7 @@ class Fleet:
         command = self.old_command if peers[0] in self.old_release_peers else self.command
         with self.get_log_path(host).open("ab") as log:
             process = psutil.Popen(
-                [*self.network.get_command_prefix(host), *command, *arguments],
+                ["nice", f"-n{PRIORITY_BOOST}", *self.network.get_command_prefix(host), *command, *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

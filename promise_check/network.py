@@ -8,7 +8,8 @@ import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 
-MAX_SMALL_PACKET_BYTES = 1400
+LARGE_PACKET_MATCH = "meta length > 1400"
+RANDOM_QUARTER_MATCH = "numgen random mod 4 == 0"
 
 
 def run_program(*arguments: object, input_text: str | None = None) -> str:
@@ -53,14 +54,33 @@ class Network:
     def get_command_prefix(self, host: str) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{host}"]
 
-    def drop_packets(self, host_pairs: Iterable[tuple[str, str]], only_large: bool = False) -> None:
-        """Drop the packets from the first to the second host of each pair."""
+    def drop_packets(self, host_pairs: Iterable[tuple[str, str]], match: str = "") -> None:
+        """Drop the packets from the first to the second host of each pair, if the nftables `match` holds."""
         pairs = ", ".join(
             {f"{self.addresses[source]} . {self.addresses[target]}" for source, target in host_pairs}
         )
-        length_match = f"meta length > {MAX_SMALL_PACKET_BYTES}" if only_large else ""
-        rule = f"add rule ip faults links ip saddr . ip daddr {{ {pairs} }} {length_match} counter drop\n"
+        rule = f"add rule ip faults links ip saddr . ip daddr {{ {pairs} }} {match} counter drop\n"
         run_program("nft", "-f", "-", input_text=rule)
+
+    def limit_rate(self, host: str, rate_kbit: int) -> None:
+        """Shape both directions of the link of `host`, with a queue of 2 s. The clients' traffic is exempt."""
+        router_address = self.addresses[host].removesuffix("2") + "1"
+        router_device = f"veth{list(self.addresses).index(host)}"
+        for prefix, device, field in (
+            ([], router_device, "src"),
+            (self.get_command_prefix(host), "eth0", "dst"),
+        ):
+            commands = f"""qdisc add dev {device} root handle 1: htb default 1
+                class add dev {device} parent 1: classid 1:1 htb rate {rate_kbit}kbit
+                class add dev {device} parent 1: classid 1:2 htb rate 1gbit
+                qdisc add dev {device} parent 1:1 bfifo limit {rate_kbit * 250}
+                filter add dev {device} parent 1: protocol ip u32 match ip {field} {router_address} flowid 1:2"""
+            run_program(*prefix, "tc", "-batch", "-", input_text=commands)
+
+    def disable_segmentation_offload(self) -> None:
+        """Make losses and queues act on packets of the MTU, not on bursts of up to 64 KiB."""
+        for host in self.addresses:
+            run_program(*self.get_command_prefix(host), "ip", "link", "set", "eth0", "gso_max_segs", 1)
 
     def remove_rules(self) -> list[int]:
         """Remove every rule, and return the number of packets that each one dropped."""

@@ -2,12 +2,15 @@
 
 import asyncio
 import itertools
+import re
 import signal
 from functools import partial
 
 from promise_check import faults
 from promise_check.clients import wait_until
 from promise_check.fleet import Fleet, ScenarioError, require_condition
+from promise_check.liveness import LARGE_PACKET_FAULT
+from promise_check.network import LARGE_PACKET_MATCH, RANDOM_QUARTER_MATCH, run_program
 from promise_check.provisioning import format_addresses
 from promise_check.settings import Settings, compute_quorum_size, create_large_settings
 
@@ -63,10 +66,32 @@ async def run_gray_coordinator(fleet: Fleet) -> None:
 
 async def run_gray_site(fleet: Fleet) -> None:
     site = (await faults.find_role(fleet, "hub"))["site"]
-    faults.drop_large_packets(
-        fleet, [[peer for peer in fleet.members if fleet.sites[peer] == site]], BOTH_DIRECTIONS
-    )
+    faults.drop_large_packets(fleet, [fleet.list_site_members(site)], BOTH_DIRECTIONS)
     await hold_and_heal(fleet, GRAY_DURATION)
+
+
+async def run_degraded_link(fleet: Fleet, action: str, match: str, remote_site_count: int) -> None:
+    """Drop some packets between one site and others. Every peer stays connected, and so counts as intact."""
+    local, *remote = map(
+        fleet.list_site_members, fleet.random.sample(["s0", "s1", "s2"], 1 + remote_site_count)
+    )
+    pairs = list(itertools.product(local, itertools.chain(*remote)))
+    fleet.network.disable_segmentation_offload()
+    remote_sites = "+".join(fleet.sites[peers[0]] for peers in remote)
+    with fleet.change_conditions(f"{action} between {fleet.sites[local[0]]} and {remote_sites}"):
+        fleet.network.drop_packets(pairs + [pair[::-1] for pair in pairs], match)
+    await hold_and_heal(fleet, GRAY_DURATION)
+
+
+async def run_slow_link(fleet: Fleet) -> None:
+    """The link of a site with one peer has no stated rate, and needs more than a request timeout per model."""
+    fleet.network.disable_segmentation_offload()
+    with fleet.change_conditions("limit to 128 kbit/s", fleet.members[-1:]):
+        fleet.network.limit_rate(fleet.members[-1], 128)
+    await hold_and_heal(fleet, GRAY_DURATION)
+    require_condition(
+        re.search(r"overlimits [1-9]", run_program("tc", "-s", "qdisc")), "no packet was delayed"
+    )
 
 
 async def run_isolation(fleet: Fleet) -> None:
@@ -92,7 +117,7 @@ async def run_f2(fleet: Fleet) -> None:
     other_sites = sorted(set(fleet.sites.values()) - set(hub_sites))
     side = []
     for site in hub_sites[: len(hub_sites) // 2] + fleet.random.sample(other_sites, len(other_sites)):
-        peers = [peer for peer in fleet.members if fleet.sites[peer] == site]
+        peers = fleet.list_site_members(site)
         if len(side) + len(peers) <= 0.45 * len(fleet.members):
             side += peers
     cut_hub_count = len({fleet.sites[peer] for peer in side}.intersection(hub_sites))
@@ -289,6 +314,16 @@ SCENARIOS = {
     "gray_outbound": (partial(run_gray_peers, directions=("outbound",)), Settings()),
     "gray_site": (run_gray_site, Settings()),
     "gray_staleness": (run_gray_peers, Settings(max_staleness=2)),
+    "gray_link": (
+        partial(run_degraded_link, action=LARGE_PACKET_FAULT, match=LARGE_PACKET_MATCH, remote_site_count=1),
+        Settings(),
+    ),
+    "lossy_link": (
+        partial(run_degraded_link, action="lose 25%", match=RANDOM_QUARTER_MATCH, remote_site_count=2),
+        Settings(parameter_count=2500),
+    ),
+    "slow_link": (run_slow_link, Settings((3, 3, 1))),
+    "slow_link_long_rounds": (run_slow_link, Settings((3, 3, 1), round_period=20, collect_timeout=15)),
     "isolation": (run_isolation, Settings(round_period=5)),
     "hung_disks": (partial(run_failing_disks, mode="hang"), Settings(has_own_disks=True, inclusion_limit=90)),
     "full_disks": (partial(run_failing_disks, mode="fill"), Settings(has_own_disks=True)),
