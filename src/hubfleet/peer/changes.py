@@ -189,4 +189,9 @@ class Changes:
             message += "; a new member cannot vote before it is enrolled and started"
             if (addable_count := 2 * live_count - 1 - len(context.roster.members)) > 0 and not has_removals:
                 message += f", so add at most {addable_count} at once"
+        if not has_removals and pulse.heard_peer_count > live_count:
+            message += (
+                f"; {pulse.heard_peer_count} members answer, but one that is fenced or was cut off "
+                f"may be unable to vote until round {pulse.round} commits"
+            )
         raise ChangeRefusedError(message)
