@@ -40,6 +40,25 @@ Only the last was built. The others were rejected on paper.
 - A frozen peer one round behind would have been offered the next commit of the old lineage, and refused it for ever. Found by reading:
   catch-up now sends a snapshot across a recovery.
 
+## A slow survivor was taken for lost
+
+`test_survivors_continue_and_a_returning_majority_halts` failed once under load. That run was not traced, so it is unknown which
+of the causes below it had. CPU load alone did not reproduce it: 54 runs passed, with 4 to 6 copies on one or two cores. Stopping random
+processes of the test for 0.1 to 2 s (SIGSTOP; its request timeout is 1 s) did.
+
+| failures in 30 runs with such pauses | before | after |
+| --- | --- | --- |
+| The survey listed a running survivor as lost | 6 | 0 |
+| An audit failed. In all 5 later cases, it found 2 of a round's 3 holders | 1 | 5 |
+| An update never committed | 0 | 1 |
+
+The first is a defect: one timeout decided. With 3 survivors the command refused, but with more it removed the slow one permanently, even
+one that had answered the first survey. The survey now asks a silent member twice, and the command stops if a survivor of the first survey
+misses the freeze. A recovery of 60 real peers, half of them silent, takes 21 s instead of 11.5 s.
+
+The other two are documented behaviour, and were left. A holder that does not answer confirms no copy. The update had missed its round,
+and both copies were on lost peers: the test's `verify_history` does not wait for the updates that it submits itself.
+
 ## Checks
 
 `tests/simulation/test_recovery.py` loses the majority at a random instant, mostly with votes in flight. It wipes a survivor, interrupts
@@ -47,5 +66,5 @@ the operator, cuts the power of two survivors just after the installation, and l
 (`HUBFLEET_RECOVERY_SEED_COUNT=200`). These runs use their own assertions, since the checkers of P1 and P2 forbid what a recovery does.
 The freeze is not in the model under `spec/`.
 
-At 1,000 simulated peers, half of them silent, both surveys took 20.8 s together, and all survivors had the recovered ledger 0.2 s later. The
+With one attempt per member and 1,000 simulated peers, half of them silent, both surveys took 20.8 s together, and all survivors had the recovered ledger 0.2 s later. The
 time is all timeouts: 2 surveys, of 2 groups of 256, at 5 s. By the same count, 4,000 peers would need about 80 s, which was not run.

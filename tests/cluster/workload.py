@@ -123,7 +123,7 @@ class Workload:
             name: AdminClient.from_peer_directory(self.fleet.get_peer_directory(name)) for name in names
         }
         report = run_audit(clients)
-        assert (report.violations, report.skipped_peers) == ([], {})
+        assert (report.violations, report.skipped_peers) == ([], {}), report
 
         rounds = [client.get_round(round_number) for round_number in range(last_round + 1)]
         counts = Counter(update.update_id for view in rounds for update in view.updates)

@@ -264,3 +264,40 @@ def test_wiped_member_does_not_adopt_the_rounds_of_a_halted_majority(seed):
         assert wiped.ledger.round == 0
         simulation.heal_all()
         verify_history(simulation, survivors, draft)
+
+
+def lose_majority_of_nine(simulation):
+    """Return the 4 survivors, which is one more than a recovery needs."""
+    for host in simulation.hosts[4:]:
+        host.lose_power()
+    return simulation.hosts[:4]
+
+
+def test_survivor_that_misses_one_request_timeout_is_not_listed_as_lost():
+    with open_simulation(*[1] * 9) as simulation:
+        survivors = lose_majority_of_nine(simulation)
+        survivors[-1].pause()
+
+        async def start_survey(peer):
+            return peer.parts.context.tasks.spawn(survey_fleet(peer.parts, peer.genesis, None))
+
+        task = simulation.call_peer(survivors[0], start_survey)
+        simulation.run_for(1.5 * simulation.settings.request_timeout)
+        survivors[-1].resume()
+        simulation.run_until(task.done, 60, "the survey")
+        assert task.result().plan.survivors == [host.id for host in survivors]
+
+
+def test_survivor_that_misses_the_freeze_is_not_removed():
+    with open_simulation(*[1] * 9) as simulation:
+        survivors = lose_majority_of_nine(simulation)
+        preview = RecoveryDraft(run_survey(simulation, survivors[0]), [])
+        survivors[-1].pause()
+        survey = run_survey(simulation, survivors[0], preview.create_freeze_order(sign_as_admin))
+        with pytest.raises(ConflictError, match=f"peer {survivors[-1].name} answered the survey"):
+            RecoveryDraft(survey, [], preview.survey)
+
+        survivors[-1].resume()
+        draft = recover_fleet(simulation, survivors[0])
+        assert draft.survivor_count == len(survivors)
+        verify_history(simulation, survivors, draft)

@@ -18,6 +18,8 @@ from hubfleet.transport.channel import Message, ResponseT
 logger = logging.getLogger(__name__)
 
 MAX_CONCURRENT_REQUESTS = 256
+REPORT_ATTEMPT_COUNT = 2
+"""A member without a report is removed permanently, so one timeout is not enough evidence."""
 
 
 class Survey(msgspec.Struct, frozen=True):
@@ -40,11 +42,12 @@ async def survey_fleet(parts: Parts, genesis: Genesis, order: FreezeOrder | None
 
     async def ask_for_report(peer_id: int) -> StoreReport | None:
         async with slots:
-            try:
-                return (await context.messenger.call(peer_id, ReportStore(order), StoreReport))[0]
-            except OSError as error:
-                logger.debug("peer %d is not a survivor: %s", peer_id, error)
-                return None
+            for _ in range(REPORT_ATTEMPT_COUNT):
+                try:
+                    return (await context.messenger.call(peer_id, ReportStore(order), StoreReport))[0]
+                except OSError as error:
+                    logger.debug("peer %d sent no store report: %s", peer_id, error)
+        return None
 
     reports = list(filter(None, await run_concurrently(map(ask_for_report, ledger.roster.by_id))))
     if context.peer_id not in (report.peer_id for report in reports):

@@ -23,7 +23,7 @@ class RecoveryDraft:
     """The roster after a recovery from survey: its survivors, and rows as new members.
 
     preview is the survey from before the freeze, which fences every survivor. Raises ConflictError if a
-    quorum is intact, and ConfigurationError if the roster is invalid.
+    quorum is intact or survey lacks a survivor of preview, and ConfigurationError if the roster is invalid.
     """
 
     def __init__(self, survey: Survey, rows: Sequence[InventoryRow], preview: Survey | None = None) -> None:
@@ -39,6 +39,10 @@ class RecoveryDraft:
         self._intact_count = len(survivors.intersection((preview or survey).plan.intact))
         for member in parent.roster.members:
             if member.id not in survivors:
+                if preview and member.id in preview.plan.survivors:
+                    raise ConflictError(
+                        f"peer {member.name} answered the survey, but did not confirm the freeze"
+                    )
                 edit.remove_member(member.name)
         for row in rows:
             edit.add_member(row)
