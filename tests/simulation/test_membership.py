@@ -447,3 +447,18 @@ def test_batches_follow_the_new_site_tree_after_a_peer_changes_its_site():
         }
         assert routes
         assert all(destination in order[: order.index(source)] for source, destination in routes)
+
+
+def test_refusal_explains_members_that_answer_but_cannot_vote():
+    with run_fleet(*[1] * 5, spares=(0,), settings=PERIODIC) as simulation:
+        simulation.run_for(5.0)
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        for host in simulation.list_other_hosts([coordinator])[:2]:
+            host.kill()
+            host.wipe_disk()
+            host.start()
+        simulation.run_for(15.0)
+        request = submit_change(simulation, coordinator, added_count=1)
+        simulation.run_until(lambda: request.error, 20, "the refusal")
+        assert "3 of its 6 members can vote" in str(request.error)
+        assert "5 members answer" in str(request.error)
