@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from hubfleet.aggregation.inbox import Inbox, Purpose
+from hubfleet.aggregation.lag import get_measurement_seconds
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import compute_weight
@@ -35,8 +36,13 @@ class Reduction:
         self._inbox = inbox
         context.messenger.serve(Reduce, self._serve_reduce)
 
-    async def gather_delta(self, plan: Plan, manifests: Sequence[Manifest]) -> Buffer:
-        """Return model[plan.round] - model[plan.round - 1] as a vector. Raises OSError."""
+    async def gather_delta(
+        self, plan: Plan, manifests: Sequence[Manifest], progress: dict[int, float]
+    ) -> Buffer:
+        """Return model[plan.round] - model[plan.round - 1] as a vector. Raises OSError.
+
+        progress receives the share of each hub's slice that has arrived.
+        """
         geometry = self._inbox.geometry
         total_count = sum(manifest.sample_count for manifest in manifests)
         terms = tuple(
@@ -47,10 +53,12 @@ class Reduction:
             for manifest in manifests
         )
         delta = np.empty(geometry.vector_size, np.uint8).data
+        # A timeout would start the collection again with the same hubs, before a lagging one is identified.
+        lag_timeout = get_measurement_seconds(self._context.settings)
 
         async def gather_slice(hub: int, hub_blocks: range) -> None:
             pacer = Pacer(INITIAL_WINDOW_BYTES)  # One per hub, since any of them may have a slow link.
-            missing = list(hub_blocks)
+            missing, progress[hub] = list(hub_blocks), 0.0
 
             async def gather_pieces() -> None:
                 while missing:
@@ -59,11 +67,16 @@ class Reduction:
                     request = Reduce(terms, hub_blocks.start, hub_blocks.stop, blocks.start, len(blocks))
                     async with pacer.reserve(size):
                         _, data = await self._context.messenger.call(
-                            hub, request, bool, may_detour=True, extra_timeout=pacer.get_extra_timeout()
+                            hub,
+                            request,
+                            bool,
+                            may_detour=True,
+                            extra_timeout=lag_timeout + pacer.get_extra_timeout(),
                         )
                     if len(data) != size:
                         raise ConnectionError(f"hub {hub} returned a sum of the wrong size")
                     delta[offset : offset + size] = data
+                    progress[hub] += len(blocks) / len(hub_blocks)
 
             await run_concurrently(gather_pieces() for _ in range(WORKER_COUNT))
 

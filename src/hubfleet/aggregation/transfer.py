@@ -77,10 +77,18 @@ class Transfers:
     def measured_uplink_bytes_per_second(self) -> float:
         return self._wan_pacer.saturated_bytes_per_second
 
-    async def push(self, entry: Entry, target: int, purpose: Purpose, blocks: range) -> list[UpdateKey]:
+    async def push(
+        self,
+        entry: Entry,
+        target: int,
+        purpose: Purpose,
+        blocks: range,
+        on_piece: Callable[[int], None] | None = None,
+    ) -> list[UpdateKey]:
         """Return once target has these blocks of entry, durably for an original. Raises OSError.
 
-        The result lists the keys for which target declines a batch, if any.
+        The result lists the keys for which target declines a batch, if any. on_piece receives the block count of each
+        delivered piece.
         """
         context, geometry = self._context, self._inbox.geometry
         messenger, is_in_site = context.messenger, context.is_in_site(target)
@@ -120,6 +128,8 @@ class Transfers:
                         extra_timeout=pacer.get_extra_timeout(),
                     )
                 is_complete |= is_last
+                if on_piece:
+                    on_piece(len(piece_blocks))
             return is_complete
 
         # The slices of a batch travel side by side. With one piece each, a frozen hub cannot fill the window.

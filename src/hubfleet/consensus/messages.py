@@ -95,6 +95,8 @@ class Report(Message, frozen=True):
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
     notices: tuple[Notice, ...] = ()
+    lagging_hubs: tuple[PeerId, ...] = ()
+    """Hubs that take a slice of one of these peers far more slowly than another hub did."""
 
 
 def merge_reports(first: Report, second: Report) -> Report:
@@ -113,6 +115,7 @@ def merge_reports(first: Report, second: Report) -> Report:
         first.expiring_owners + second.expiring_owners,
         first.is_awaited or second.is_awaited,
         first.notices + second.notices,
+        first.lagging_hubs + second.lagging_hubs,
     )
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Notice, Pulse, Report
-from hubfleet.consensus.paxos import Acceptor, Vote
+from hubfleet.consensus.paxos import Acceptor, Ballot, Vote
 from hubfleet.consensus.recovery import Recovery
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
@@ -30,6 +30,7 @@ class Voter:
         archive: Archive,
         *,
         is_site_slow: Callable[[], bool],
+        list_lagging_hubs: Callable[[], tuple[int, ...]],
         list_owners: Callable[[int], tuple[int, ...]],
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
@@ -43,11 +44,14 @@ class Voter:
         self._spread = spread
         self._archive = archive
         self._is_site_slow = is_site_slow
+        self._list_lagging_hubs = list_lagging_hubs
         self._list_owners = list_owners
         self._released = Acceptor(0)
         """The only acceptor state that reports may show: durable, and past the delay of rule S8."""
         self._last_report: Report | None = None
         self._report_time = -math.inf
+        self._abandoned_ballot: Ballot | None = None
+        """The latest ballot from which a coordinator in this site has resigned."""
         self._changed = Signal(follower.pulsed, recovery.changed, records.changed, store.changed)
         follower.pulsed.subscribe(self._on_pulse)
         archive.confirmed_changed.subscribe(self.report_changes)
@@ -89,6 +93,9 @@ class Voter:
 
     async def _promise(self, pulse: Pulse) -> None:
         await self._wait_vote_delay()
+        if (vote := self._state.acceptor.vote) and vote.ballot == self._abandoned_ballot:
+            # Reporting this vote would bind the fleet to a model behind this site's slow link, so others go first.
+            await self._context.ledger_changed.wait(self._context.heartbeat_interval)
         if voted_record := self._state.acceptor.voted_record:
             # The promise reports this vote, so its model must still be here. If not, the peer is fenced.
             record = EncodedRecord.decode(voted_record)
@@ -125,6 +132,8 @@ class Voter:
         assert pulse is not None
         if pulse.candidate:
             self._records.request_candidate(pulse.candidate)
+        if pulse.is_resigning and self._context.is_in_site(pulse.coordinator):
+            self._abandoned_ballot = pulse.ballot
         last = self._last_report
         if last is None or (last.round, last.ballot) != (pulse.round, pulse.ballot):
             # One report can answer the roll call and carry the promise, if that is about to be given.
@@ -166,6 +175,7 @@ class Voter:
             expiring_owners=self._list_owners(pulse.round - 1 - self._context.settings.max_staleness),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == pulse.round,
             notices=self.list_notices(),
+            lagging_hubs=self._list_lagging_hubs(),
         )
 
 

@@ -38,6 +38,8 @@ class ModelSpread:
         """The latest committed round whose record and model are durable here."""
         self.held_changed = Signal()
         self.catch_up_served_bytes = 0
+        self.remote_served_bytes = 0
+        """To peers of other sites."""
         self._context = context
         self._links = links
         self._board = board
@@ -228,6 +230,7 @@ class ModelSpread:
         if request.round < self.held_round:
             self._served_times[request.round] = get_time()
         self.catch_up_served_bytes += len(data) * request.is_catch_up
+        self.remote_served_bytes += 0 if self._context.is_in_site(sender) else len(data)
         return True, data
 
     def _on_link_down(self, channel: Channel) -> None:

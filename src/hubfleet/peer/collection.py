@@ -58,14 +58,16 @@ class Collection:
         self._expiring_base_round = self._ledger.round - context.settings.max_staleness
         self._expiring_owners: set[int] = set()
         self._rebatch_limit = math.inf
-        self._has_excluded_hub = False
         self._on_time = self._ledger.record.present or context.roster.bitmap
         self._collector = Collector(self._ledger, parts.layout.value_count)
         self._combining: asyncio.Task[None] | None = None
+        self._combination: Combination | None = None
 
     def on_report(self, report: Report) -> None:
         now = get_time()
         self._expiring_owners.update(report.expiring_owners)
+        for hub in report.lagging_hubs if self._combining is None else ():
+            self._hub_plan.exclude_hub(hub, "slices reach it too slowly")
         if report.is_awaited and self.plan_id:
             self.deadline = min(self.deadline, now + self._context.settings.request_timeout)
         if report.open_milliseconds is not None and not self.plan_id:
@@ -100,6 +102,8 @@ class Collection:
                 return
             self.deadline = self.open_time + self._context.settings.collect_timeout
             self._start_plan(limit=math.inf)
+        if self._combination and get_time() < self._get_extension_limit():
+            self._hub_plan.exclude_lagging_hub(self._combination.list_lagging_hubs())
         if self._hub_plan.replace_lost_hubs():
             self._start_plan()
         if self._combining is None and self._should_close() and not self._request_new_batches():
@@ -114,7 +118,7 @@ class Collection:
     def cancel(self) -> None:
         if self._combining:
             self._combining.cancel()
-        self._combining = None
+        self._combining = self._combination = None
 
     def _start_plan(self, limit: float | None = None) -> None:
         """Forget all submissions, and leave the senders time to repeat them."""
@@ -195,11 +199,12 @@ class Collection:
         plan = Plan(
             ledger.round + 1, self._context.peer_id, tuple(hub_plan.hubs), hub_plan.shares, self.plan_id
         )
-        combination = Combination(self._parts, plan, ledger.record.body.model)
+        self._combination = combination = Combination(self._parts, plan, ledger.record.body.model)
         try:
             included, model, manifest = await combination.compute_model(self._collector.list_included())
-            if not included and combination.suspected_hub is not None:
-                self._exclude_faulty_hub(combination.suspected_hub)
+            hub = None if included or get_time() >= self._get_extension_limit() else combination.suspected_hub
+            if hub is not None and hub_plan.exclude_hub(hub, "its sums are wrong"):
+                raise RefusedError("no sum is plausible")
         except OSError as error:
             logger.info("collecting round %d again: %s", self._ledger.round + 1, error)
             await asyncio.sleep(self._context.heartbeat_interval / 4)
@@ -214,11 +219,3 @@ class Collection:
                 manifest, model, batches, list(verdict.rejections), metrics, verdict.scales
             )
         self._changed.notify()
-
-    def _exclude_faulty_hub(self, hub: int) -> None:
-        """Raise OSError, to collect again without hub. Only once: if the sums stay wrong, the batches are."""
-        if not self._has_excluded_hub and get_time() < self._get_extension_limit():
-            self._has_excluded_hub = True
-            self._hub_plan.exclude_peer(hub)
-            logger.warning("hub %s computes wrong sums", self._ledger.roster.get_name(hub))
-            raise RefusedError("no sum is plausible")

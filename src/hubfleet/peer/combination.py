@@ -4,11 +4,13 @@ import asyncio
 import logging
 import math
 
+from hubfleet.aggregation.lag import is_lagging
 from hubfleet.aggregation.manifest import Manifest, is_plausible_norm
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import get_time
 
 logger = logging.getLogger(__name__)
 
@@ -24,6 +26,19 @@ class Combination:
         self._context = parts.context
         self._plan = plan
         self._parent = parent
+        self._gather_time = get_time()
+        self._progress: dict[int, float] = {}
+
+    def list_lagging_hubs(self) -> list[int]:
+        """Return the hubs whose sum arrives too slowly, whichever end is the cause."""
+        context = self._context
+        uplink_rates = (context.roster.by_id[hub].uplink_bytes_per_second for hub in self._plan.hubs)
+        stated_seconds = self._parent.size / min(context.member.downlink_bytes_per_second, *uplink_rates)
+        return [
+            hub
+            for hub, share in self._progress.items()
+            if is_lagging(context.settings, share, get_time() - self._gather_time, stated_seconds)
+        ]
 
     async def compute_model(
         self, included: list[Manifest]
@@ -56,7 +71,8 @@ class Combination:
     async def _gather_delta(self, manifests: list[Manifest]) -> Buffer | None:
         """Return None if a relay or a hub has computed a sum that the updates' norms rule out."""
         reduction, plan = self._parts.reduction, self._plan
-        delta = await reduction.gather_delta(plan, manifests)
+        self._gather_time = get_time()
+        delta = await reduction.gather_delta(plan, manifests, self._progress)
         norms = await self._context.disk.run(lambda: reduction.measure_slice_norms(plan, delta))
         if is_plausible_norm(math.hypot(*norms.values()), manifests):
             return delta

@@ -5,12 +5,14 @@ import logging
 import math
 
 from hubfleet.aggregation.collector import Submit
+from hubfleet.aggregation.lag import MIN_MEASUREMENT_SECONDS, is_lagging
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Notice, Pulse, Report
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.distribution.archive_progress import compute_progress
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.bitmap import list_bits, make_bitmap
 from hubfleet.ledger.record import UpdateKey
+from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.peer.collection import Collection, RoundContent
 from hubfleet.peer.hub_plan import HubPlan
 from hubfleet.peer.parts import Parts
@@ -51,6 +53,8 @@ class Coordinator:
         self._proposal: bytes | None = None
         self._staging: Staging | None = None
         self._staged: bytes | None = None
+        self._spread_start: tuple[float, int] | None = None
+        """The time and ModelSpread.remote_served_bytes when a new model was ready, until another site has it."""
         self._change_deadline = math.inf
         self._is_running = True
         self._voter_entries: set[int] = set()
@@ -172,6 +176,7 @@ class Coordinator:
             or not self._parts.recovery.is_voter
             or self._is_stalled()
             or (self._proposal is None and self._staged is None and self._hub_plan.is_coordinator_unfit())
+            or self._should_abandon_model()
         ):
             logger.info("resigning as coordinator of round %d", self._ledger.round + 1)
             return Outcome.RESIGNED
@@ -187,6 +192,27 @@ class Coordinator:
         """The hard deadline for combining, and for each further vote."""
         since = self._progress_time if self._proposal else self._collection.deadline
         return not self._staged and get_time() > since + self._get_stall_timeout()
+
+    def _should_abandon_model(self) -> bool:
+        """Return whether the new model leaves this site so slowly that another coordinator should compute it again."""
+        context, roster = self._context, self._ledger.roster
+        if self._spread_start is None or get_time() - self._spread_start[0] < MIN_MEASUREMENT_SECONDS:
+            return False
+        (start_time, start_bytes), size = self._spread_start, self._ledger.record.body.model.size
+        remote = self._roll_call.get_healthy(get_time()) & roster.bitmap & ~make_bitmap(context.site_peer_ids)
+        if not remote or self.get_tallies()[2] & remote:
+            self._spread_start = None
+            return False
+        downlink_rate = max(roster.by_id[peer_id].downlink_bytes_per_second for peer_id in list_bits(remote))
+        stated_seconds = size / min(context.member.uplink_bytes_per_second, downlink_rate)
+        # The site's gateways serve the model too, and each may have sent as much as this peer.
+        sent_bytes = (self._parts.spread.remote_served_bytes - start_bytes) * min(
+            GATEWAY_COUNT, len(context.site_peer_ids)
+        )
+        if not is_lagging(context.settings, sent_bytes / size, get_time() - start_time, stated_seconds):
+            return False
+        self._hub_plan.exclude_hub(context.peer_id, "the model leaves its site too slowly")
+        return self._hub_plan.is_coordinator_unfit()
 
     def _advance(self) -> None:
         if self._proposal or not self._promises.has_quorum:
@@ -237,6 +263,8 @@ class Coordinator:
         parts.records.add_candidate(record)
         parts.spread.set_candidate(record, content.model)
         self._progress_time = get_time()
+        if content.model is not None:
+            self._spread_start = self._progress_time, parts.spread.remote_served_bytes
         return record.hash
 
     def _send_pulse(self, is_resigning: bool = False) -> None:

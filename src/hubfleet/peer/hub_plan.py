@@ -14,6 +14,8 @@ from hubfleet.transport.exit_probe import is_refusing_connections
 
 logger = logging.getLogger(__name__)
 
+MAX_EXCLUSION_COUNT = 2  # If that does not help, the cause is not one peer.
+
 
 class HubPlan:
     def __init__(self, parts: Parts, roll_call: RollCall, previous: Pulse | None) -> None:
@@ -26,6 +28,15 @@ class HubPlan:
         self._is_successor = previous is not None
         self._unfit_peers = 0
         """The peers whose link is too slow for a hub, or whose sums are wrong."""
+        self._exclusion_count = 0
+        if (
+            previous
+            and previous.is_resigning
+            and previous.plan_id
+            and previous.coordinator != context.peer_id
+        ):
+            self._mark_unfit(previous.coordinator)
+            self._exclusion_count = MAX_EXCLUSION_COUNT
         self._lost_hubs = 1 << previous.coordinator if previous and previous.plan_id else 0
         self.hubs = self._choose_first_hubs(previous)
         self.shares = (
@@ -44,8 +55,33 @@ class HubPlan:
     def on_report(self, report: Report) -> None:
         self._unfit_peers |= make_bitmap(report.slow_peers)
 
-    def exclude_peer(self, peer_id: int) -> None:
-        self._unfit_peers |= 1 << peer_id
+    def exclude_hub(self, hub: int, reason: str) -> bool:
+        """Have hub replaced, or resign if it is this peer. Return whether hub is newly excluded."""
+        if (
+            self._exclusion_count >= MAX_EXCLUSION_COUNT
+            or hub not in self.hubs
+            or has_bit(self._unfit_peers, hub)
+        ):
+            return False
+        logger.warning("excluding hub %s: %s", self._ledger.roster.get_name(hub), reason)
+        self._exclusion_count += 1
+        self._mark_unfit(hub)
+        return True
+
+    def exclude_lagging_hub(self, lagging_hubs: list[int]) -> None:
+        """If several hubs lag, at once or in turn, the cause is the coordinator's own downlink."""
+        if len(lagging_hubs) == 1 and not self._exclusion_count:
+            self.exclude_hub(lagging_hubs[0], "its sum arrives too slowly")
+        elif lagging_hubs:
+            self.exclude_hub(self._context.peer_id, "the sums reach it too slowly")
+
+    def _mark_unfit(self, peer_id: int) -> None:
+        """A site shares one link, so the replacement comes from another site if there are enough."""
+        roster = self._ledger.roster
+        has_spare_site = len(roster.by_site) > roster.hub_count
+        self._unfit_peers |= make_bitmap(
+            roster.by_site[roster.by_id[peer_id].site] if has_spare_site else [peer_id]
+        )
 
     def _choose_first_hubs(self, previous: Pulse | None) -> list[int]:
         own_id = self._context.peer_id

@@ -69,6 +69,7 @@ class Parts:
             spread,
             archive,
             is_site_slow=elevator.is_site_slow,
+            list_lagging_hubs=uploader.list_lagging_hubs,
             list_owners=inbox.list_owners,
         )
 
