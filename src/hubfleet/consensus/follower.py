@@ -32,6 +32,8 @@ class Follower:
         """When a quorum was last known to exist."""
         self.open_time: float | None = None
         """When the open round first opened, or will open."""
+        self.commit_time = -math.inf
+        """When a round that this peer followed last committed."""
         self.highest_ballot_number = 0
         self.heard_peer_count = 0
         """The size of the latest finished roll call, or of the one in progress if that is larger."""
@@ -225,7 +227,7 @@ class Follower:
                 self.open_time = min(self.open_time, now + round_period)
             else:
                 self.open_time = max(now, self.open_time + round_period)
-            self.quorum_time = now
+            self.quorum_time = self.commit_time = now
             self.heard_peer_count = context.ledger.record.present.bit_count()
             self._roll_call_end_time = now + context.settings.request_timeout
         else:

@@ -145,7 +145,8 @@ class Collection:
         assert self.open_time is not None
         settings = self._context.settings
         # The previous commit was at most one round period before open_time.
-        commit_limit = self.open_time - settings.round_period + COMMIT_INTERVAL_SECONDS
+        commit_time = max(self._parts.follower.commit_time, self.open_time - settings.round_period)
+        commit_limit = commit_time + COMMIT_INTERVAL_SECONDS
         if get_time() >= commit_limit:
             return math.inf
         return max(commit_limit - COMMIT_RESERVE_SECONDS, self.open_time + settings.collect_timeout)
@@ -159,7 +160,7 @@ class Collection:
         outliers = collector.find_blocking_outliers(self._expiring_base_round)
         if not outliers or now >= self._rebatch_limit:
             return False
-        self._rebatch_limit = min(self._rebatch_limit, now + MAX_EXTENSION_SECONDS, self._get_close_limit())
+        self._rebatch_limit = min(self._rebatch_limit, now + MAX_EXTENSION_SECONDS)  # Promise P5.
         ledger = self._ledger
         upload_seconds = 1.5 * ledger.record.body.model.size / ledger.roster.slowest_uplink_bytes_per_second
         keys = (key for manifest in collector.accepted for key in manifest.keys)
