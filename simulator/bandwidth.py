@@ -30,6 +30,11 @@ class SharedLink:
         heappush(self._transfers, (self._service + size, next(self._sequence), on_done))
         self._restart_timer()
 
+    def set_rate(self, rate_mbit: float) -> None:
+        self._advance_service()
+        self._bytes_per_second = rate_mbit * BYTES_PER_MBIT
+        self._restart_timer()
+
     def cancel_transfer(self, on_done: Callable[[], None]) -> None:
         self._advance_service()
         self._transfers = [transfer for transfer in self._transfers if transfer[2] != on_done]

@@ -12,13 +12,13 @@ MIXED_SITES = (Site(1, 10.0, 30.0),) * 6 + (Site(1, 100.0, 100.0),) * 9
 
 
 @contextlib.contextmanager
-def run_round_with_straggler(sites=MIXED_SITES):
+def run_round_with_straggler(sites=MIXED_SITES, settings=None, chunk_count=20):
     """Yield a fleet just after round 2, and require round 3 in time. One trainer never finishes its update."""
     config = FleetConfig(
         sites,
-        Settings(),
+        settings or Settings(),
         irregular_update_probability=0.0,
-        chunk_count=20,
+        chunk_count=chunk_count,
         scaled_model_bytes=80e6,
     )
     with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
