@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 FRAME_OVERHEAD_BYTES = 8
 UNSHAPED_FRAME_BYTES = 1500
+BLACK_HOLE_MTU_BYTES = 1400
 SEND_BUFFER_BYTES = 256 * 2**10
 MIN_RETRANSMIT_SECONDS = 0.2
 MAX_RETRANSMIT_SECONDS = 120.0
@@ -36,6 +37,7 @@ class VirtualConnection:
     remote: "VirtualConnection"
     key_generation = 0
     answers_probes = True
+    has_small_packets = False
 
     def __init__(self, interface: "NetworkInterface", peer_id: int) -> None:
         network = interface.network
@@ -163,12 +165,19 @@ class VirtualConnection:
                 counter.message_count += 1
         self._scheduler.call_at(self._last_arrival_time, self._arrive, frame)
 
+    def _can_send(self, frame: Frame) -> bool:
+        network = self._network
+        is_large = frame[2] > BLACK_HOLE_MTU_BYTES or (
+            network.has_large_handshakes and (frame is _HELLO or frame is _ACCEPT)
+        )
+        return network.can_send(self._local_id, self.peer_id, is_large and not self.has_small_packets)
+
     def _arrive(self, frame: Frame) -> None:
         if self._is_severed and frame is not _RESET:
             return
         if self._stalled:
             self._stalled.append(frame)
-        elif not self._network.can_send(self._local_id, self.peer_id, frame[2]):
+        elif not self._can_send(frame):
             self._stalled.append(frame)
             deadline = self._scheduler.now + self._network.connection_timeout
             self._scheduler.call_later(
@@ -182,7 +191,7 @@ class VirtualConnection:
     def _retransmit(self, interval: float, deadline: float) -> None:
         if not self._stalled:
             return
-        while self._stalled and self._network.can_send(self._local_id, self.peer_id, self._stalled[0][2]):
+        while self._stalled and self._can_send(self._stalled[0]):
             self._deliver(self._stalled.popleft())
         if not self._stalled:
             self._transmit_unsent()

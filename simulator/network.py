@@ -16,7 +16,6 @@ from simulator.connection import VirtualConnection
 from simulator.loop import Scheduler, VirtualLoop
 
 LAN_LATENCY_SECONDS = 0.0002
-BLACK_HOLE_MTU_BYTES = 1400
 SYN_RETRY_SECONDS = (1, 2, 4, 8, 16, 32, 64)
 
 Tap = Callable[[int, int, bytes, Buffer], None]
@@ -49,6 +48,8 @@ class VirtualNetwork:
         self.byte_scale = config.byte_scale
         self.jitter = config.latency_jitter
         self.connection_timeout = config.connection_timeout
+        self.has_large_handshakes = False
+        """Whether a black hole drops handshakes too, as it does with a post-quantum key exchange."""
         self.trace_hash = 0
         self.taps: list[Tap] = []
         self.interfaces: dict[int, NetworkInterface] = {}
@@ -88,15 +89,15 @@ class VirtualNetwork:
             counters += pairs[0][0].wan_sent, pairs[0][1].wan_received
         return counters
 
-    def can_send(self, source_id: int, destination_id: int, frame_size: float = 0) -> bool:
-        blocked = self.blocked if frame_size > BLACK_HOLE_MTU_BYTES else self.fully_blocked
+    def can_send(self, source_id: int, destination_id: int, is_large: bool = False) -> bool:
+        blocked = self.blocked if is_large else self.fully_blocked
         return not blocked[source_id] >> destination_id & 1
 
     def partition(self, *sides: Iterable[int], is_one_way: bool = False, is_black_hole: bool = False) -> int:
         """Drop the traffic between sides of peer ids, and return a cut id for heal.
 
         A peer on no side reaches all. With is_one_way, only traffic to a later side is lost. With
-        is_black_hole, only frames above BLACK_HOLE_MTU_BYTES are. Cuts add up.
+        is_black_hole, only large packets are. Cuts add up.
         """
         bitmaps = [_make_side_bitmap(side) for side in sides]
         pairs = itertools.combinations(bitmaps, 2) if is_one_way else itertools.permutations(bitmaps, 2)
@@ -233,11 +234,12 @@ class NetworkInterface:
             raise ConnectionRefusedError(f"nothing listens on {address}")
         return target
 
-    async def connect(self, peer_id: int, address: str) -> VirtualConnection:
+    async def connect(self, peer_id: int, address: str, has_small_packets: bool = False) -> VirtualConnection:
         target = await self._reach_listener(peer_id, address)
         connection = VirtualConnection(self, peer_id)
         connection.remote = VirtualConnection(target, self.peer_id)
         connection.remote.remote = connection
+        connection.has_small_packets = connection.remote.has_small_packets = has_small_packets
         connection.key_generation = target.key_generation
         connection.remote.key_generation = self.key_generation
         await connection.perform_handshake()

@@ -82,6 +82,7 @@ def run_seed(
             weights = get_change_weights(ChangeFaults(change_context, simulation.operator), has_maintenance)
             injectors.append(FaultInjector(change_context, weights))
         if has_black_holes:
+            simulation.network.has_large_handshakes = simulation.create_rng("handshakes").random() < 0.5
             injectors.append(FaultInjector(FaultContext(simulation, "black holes"), {drop_large_frames: 1}))
         try:
             _run_phases(simulation, context, injectors)

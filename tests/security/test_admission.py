@@ -73,10 +73,10 @@ async def start_nodes(fleet, key_generations=(0, 0, 0)):
 def cut_direct_path(origin, target_id, next_hop):
     network, connect = origin.endpoint.network, origin.endpoint.network.connect
 
-    async def connect_except_target(peer_id, address):
+    async def connect_except_target(peer_id, *arguments):
         if peer_id == target_id:
             raise ConnectionRefusedError
-        return await connect(peer_id, address)
+        return await connect(peer_id, *arguments)
 
     network.connect = connect_except_target
     origin.messenger.find_next_hop = lambda target: next_hop

@@ -3,7 +3,8 @@
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from simulator import FleetConfig, Simulation, create_sites
+from simulator import FleetConfig, Simulation, Site, create_sites
+from simulator.runner import run_seed
 
 FAULTY_ROUND_COUNT = 12
 
@@ -39,9 +40,12 @@ def select_sides(simulation, target):
 
 @pytest.mark.parametrize("direction", ["both", "inbound", "outbound"])
 @pytest.mark.parametrize("target", ["coordinator", "hub", "site-mates", "site", "tunnel"])
-@pytest.mark.parametrize("max_staleness", [1, 288])
-def test_updates_of_connected_peers_are_included(max_staleness, target, direction, seed=0):
+@pytest.mark.parametrize(("max_staleness", "has_large_handshakes"), [(1, False), (1, True), (288, False)])
+def test_updates_of_connected_peers_are_included(
+    max_staleness, has_large_handshakes, target, direction, seed=0
+):
     with Simulation(create_config(collect_timeout=2.0, max_staleness=max_staleness), seed) as simulation:
+        simulation.network.has_large_handshakes = has_large_handshakes
         simulation.start_all()
         simulation.wait_for_round(3, simulation.hosts)
         simulation.run_until(lambda: len(simulation.find_hosts_with_role("coordinator")) == 1, 10, "a plan")
@@ -66,3 +70,28 @@ def test_updates_of_connected_peers_are_included(max_staleness, target, directio
         for round_number in range(first_round, first_round + FAULTY_ROUND_COUNT):
             assert set(simulation.history.views[round_number].hubs) <= names
         simulation.finish()
+
+
+@pytest.mark.parametrize(("heartbeat", "uplink_mbit"), [(2.0, 0.128), (0.25, 1.0)])
+def test_probes_do_not_keep_a_slow_site_isolated_after_the_repair(heartbeat, uplink_mbit):
+    config = FleetConfig(
+        (Site(6, uplink_mbit, 10.0), *[Site(4, 100.0, 100.0)] * 3),
+        Settings(round_period=20.0, collect_timeout=15.0, heartbeat_interval=heartbeat),
+        irregular_update_probability=0.0,
+        wan_latency=0.01,
+    )
+    with Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(3, simulation.hosts)
+        cut_id = simulation.partition(simulation.hosts[:6], simulation.hosts[6:], is_black_hole=True)
+        simulation.run_for(20)
+        simulation.heal_partition(cut_id)
+        simulation.run_for(120)
+        assert {host.get_status().state for host in simulation.hosts} == {"active"}
+
+
+@pytest.mark.parametrize("seed", range(3_000_000, 3_000_008))
+def test_random_faults_with_black_holes_violate_no_promise(seed):
+    result = run_seed(seed, (5, 20), has_black_holes=True)
+    assert result.violation is None
+    assert "drop_large_frames" in result.faults

@@ -48,10 +48,10 @@ def test_peer_that_a_firewall_keeps_from_the_coordinator_does_not_unseat_it(seed
         followers = simulation.list_other_hosts([coordinator])
         connect = NetworkInterface.connect
 
-        async def connect_unless_rejected(interface, peer_id, address):
+        async def connect_unless_rejected(interface, peer_id, *arguments):
             if {interface.peer_id, peer_id} == {witness.id, coordinator.id}:
                 raise ConnectionRefusedError("rejected by a firewall")
-            return await connect(interface, peer_id, address)
+            return await connect(interface, peer_id, *arguments)
 
         def has_short_timeout(host):
             follower = host.peer.parts.follower

@@ -47,6 +47,19 @@ async def test_frames_sent_right_after_connect_arrive_and_are_answered(fleet, ho
 
 
 @run_on_uvloop
+async def test_small_packets_apply_to_both_ends_of_one_connection(fleet):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    for has_small_packets in (True, False):
+        outbound = await client.network.connect(1, server.address, has_small_packets)
+        outbound.send(b"request")
+        inbound, *_ = await server.frames.get()
+        for connection in (outbound, inbound):
+            segment_size = connection._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+            assert (segment_size <= 536) == has_small_packets
+            assert connection.answers_probes
+
+
+@run_on_uvloop
 async def test_concurrent_connections_keep_order_and_content(fleet):
     server = await fleet.start_endpoint()
     generator = random.Random(1)

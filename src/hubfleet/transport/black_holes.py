@@ -3,16 +3,18 @@
 Roll calls pass such a path, and updates and models do not, so a peer behind it would keep its roles and fail in each.
 Once the path carries nothing, the usual failover and detours apply. See journal/black-holes.md.
 
-1. When a connection has answered no request for a while, and does not answer an empty probe, the requester dials again.
-2. If that works, both ends send a padded probe on the new connection. On a path that is only slow, it is answered.
-3. An end whose probe is lost tells its site. Each peer there then uses a connection only after a padded probe has
-   passed on it, until no probe has been lost for VERIFICATION_TIMEOUT_FACTOR request timeouts.
+1. A stalled connection, or repeated timeouts of a dial, start a diagnosis.
+2. The peer dials twice: with small packets, and then as usual with a padded probe. It has found a black hole if only
+   the first connection works. A slow link or a busy process delays both.
+3. It tells the other end and both sites. These peers then use a connection only after a padded probe has passed on it,
+   until VERIFICATION_TIMEOUT_FACTOR request timeouts pass without a further finding.
 """
 
 import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Collection
+from contextlib import closing, suppress
 from typing import Annotated
 
 import msgspec
@@ -23,11 +25,16 @@ from hubfleet.transport.channel import Channel, Message, RefusedError
 
 logger = logging.getLogger(__name__)
 
-PADDING = bytes(9000)  # Fills a jumbo frame.
+PADDING = bytes(1500)  # Fills an Ethernet frame. With much more, the probes congest a slow link.
 STALL_TIMEOUT_SHARE = 0.25  # Of the request timeout, without a reply, before an empty probe.
-LOSS_TIMEOUT_SHARE = 0.5  # The least of it that a probe must have waited to count as lost.
+EMPTY_PROBE_TIMEOUT_SHARE = 0.5
+SLOWDOWN_FACTOR = 4  # Large packets get at least this multiple of the time that small ones took.
 VERIFICATION_TIMEOUT_FACTOR = 12
+MAX_DIAL_DIAGNOSIS_COUNT = 4
 MAX_DEFERRED_COUNT = 256
+PROBE_CALL_TIMEOUT_SECONDS = (
+    3600.0  # Never reached. That timeout would follow keepalives, and retire the channel.
+)
 
 
 class Probe(Message, frozen=True):
@@ -36,12 +43,11 @@ class Probe(Message, frozen=True):
     padding: Annotated[bytes, msgspec.Meta(max_length=len(PADDING))]
 
 
-class CheckPath(Message, frozen=True):
-    """Asks the receiver to send a padded probe on this connection."""
+class VerifyConnections(Message, frozen=True):
+    """A black hole was found at the receiver or in its site."""
 
-
-class CheckLinks(Message, frozen=True):
-    """A peer of the receiver's site has found a black hole, which may be the site's link."""
+    is_for_site: bool
+    """The receiver passes the message on in its site, whose link may be the cause."""
 
 
 class BlackHoleDetector:
@@ -49,45 +55,62 @@ class BlackHoleDetector:
         self,
         tasks: TaskOwner,
         channels: Collection[Channel],
-        dial_peer: Callable[[int], Awaitable[Channel]],
+        dial_peer: Callable[[int, bool], Awaitable[Channel]],
         get_timeout: Callable[[], float],
     ) -> None:
-        """channels is a live view of all channels, and get_timeout returns the request timeout."""
+        """channels is a live view of all channels, and get_timeout returns the request timeout.
+
+        dial_peer takes a peer id and has_small_packets of Network.connect, and has no timeout.
+        """
         self.is_in_site: Callable[[int], bool] = lambda peer_id: False
         self.get_name: Callable[[int], str] = str
         self._tasks = tasks
         self._channels = channels
         self._dial_peer = dial_peer
         self._get_timeout = get_timeout
-        self._detection_time = self._loss_time = -math.inf
+        self._verification_time = -math.inf
+        """Probes from before this time do not count."""
+        self._detection_times: dict[int, float] = {}
+        self._last_detection_time = -math.inf
+        self._timed_out_peers: set[int] = set()
         self._diagnosed_peers: set[int] = set()
-        self._blocked_times: dict[int, float] = {}
-        """Until when connections to each peer fail without a probe, so that interrupted requests end at once."""
         self._deferred: dict[Channel, list[Callable[[], None]]] = {}
+
+    # Verification
+
+    def _is_recent(self, time: float) -> bool:
+        return get_time() - time < VERIFICATION_TIMEOUT_FACTOR * self._get_timeout()
+
+    def _is_verifying(self) -> bool:
+        return self._is_recent(max(self._verification_time, self._last_detection_time))
 
     def is_trusted(self, channel: Channel) -> bool:
         """Return whether channel may be used without a padded probe."""
         return (
-            channel.verified_time >= self._detection_time
-            or get_time() - self._loss_time > VERIFICATION_TIMEOUT_FACTOR * self._get_timeout()
+            channel.verified_time >= self._verification_time
+            or not self._is_verifying()
             or not channel.connection.answers_probes
         )
 
-    async def verify_channel(self, channel: Channel) -> bool:
-        """Return whether a padded probe passes. If not, channel is closed."""
-        start_time = get_time()
-        is_blocked = start_time < self._blocked_times.get(channel.peer_id, start_time)
-        if not is_blocked and await _send_probes(channel, self._get_timeout(), PADDING):
-            channel.verified_time = get_time()
-            return True
-        if self._was_probe_lost(start_time):
-            self._loss_time = get_time()
-        channel.close()
-        return False
-
-    def _was_probe_lost(self, start_time: float) -> bool:
-        """The other end may close first for the same cause, so only a quick failure has another one."""
-        return get_time() - start_time > LOSS_TIMEOUT_SHARE * self._get_timeout()
+    async def open_channel(self, peer_id: int) -> Channel:
+        """Return a trusted connection within the request timeout. Raises OSError."""
+        timeout = self._get_timeout()
+        if get_time() - self._detection_times.get(peer_id, -math.inf) < timeout:
+            # The requests that the finding has interrupted would otherwise wait for another timeout.
+            raise ConnectionError(f"large packets do not pass between this peer and peer {peer_id}")
+        try:
+            async with asyncio.timeout(timeout):
+                channel = await self._dial_peer(peer_id, False)
+                if not self.is_trusted(channel):
+                    await _verify_channel(channel)
+        except TimeoutError:
+            is_suspect = peer_id in self._timed_out_peers or self._is_verifying()
+            if is_suspect and len(self._diagnosed_peers) < MAX_DIAL_DIAGNOSIS_COUNT:
+                self._start_diagnosis(peer_id, None)
+            self._timed_out_peers.add(peer_id)
+            raise
+        self._timed_out_peers.discard(peer_id)
+        return channel
 
     def deliver_when_trusted(self, channel: Channel, deliver: Callable[[], None]) -> None:
         """Call deliver, which handles a notification of channel, now or after a padded probe has passed."""
@@ -102,74 +125,104 @@ class BlackHoleDetector:
             self._tasks.spawn(self._deliver_deferred(channel))
 
     async def _deliver_deferred(self, channel: Channel) -> None:
-        await self.verify_channel(channel)
-        for deliver in self._deferred.pop(channel):
-            if channel.is_open:
-                deliver()
+        with suppress(OSError):
+            async with asyncio.timeout(self._get_timeout()):
+                await _verify_channel(channel)
+        try:
+            for deliver in self._deferred.pop(channel):
+                if channel.is_open:
+                    deliver()
+        except Exception:
+            logger.exception("closing the connection to peer %d: a deferred handler failed", channel.peer_id)
+            channel.close()
+
+    def start_verification(self, source: Channel, message: VerifyConnections) -> None:
+        if get_time() - self._verification_time < self._get_timeout():
+            return
+        self._verification_time = get_time()
+        for channel in self._channels if message.is_for_site else ():
+            is_site_link = channel.is_link and self.is_in_site(channel.peer_id)
+            if is_site_link and channel is not source and channel.connection.answers_probes:
+                channel.send(message)
+
+    # Diagnosis
 
     def check_progress(self, channel: Channel) -> None:
         """Start a diagnosis if channel has stalled. Keepalives do not count: one direction may still work."""
         is_stalled = get_time() - channel.unanswered_time > STALL_TIMEOUT_SHARE * self._get_timeout()
-        if is_stalled and channel.connection.answers_probes and channel.peer_id not in self._diagnosed_peers:
-            self._diagnosed_peers.add(channel.peer_id)
-            self._tasks.spawn(self._diagnose_stall(channel))
+        if is_stalled and channel.connection.answers_probes:
+            self._start_diagnosis(channel.peer_id, channel)
 
-    async def _diagnose_stall(self, stalled: Channel) -> None:
+    def _start_diagnosis(self, peer_id: int, stalled: Channel | None) -> None:
+        if peer_id not in self._diagnosed_peers:
+            self._diagnosed_peers.add(peer_id)
+            self._tasks.spawn(self._diagnose_path(peer_id, stalled))
+
+    async def _diagnose_path(self, peer_id: int, stalled: Channel | None) -> None:
+        timeout = self._get_timeout()
+        if not (stalled and await _is_answering(stalled, b"", EMPTY_PROBE_TIMEOUT_SHARE * timeout)):
+            with suppress(OSError):
+                start_time = get_time()
+                async with asyncio.timeout(timeout):
+                    control = await self._dial_peer(peer_id, True)
+                with closing(control):
+                    seconds = max(timeout, SLOWDOWN_FACTOR * (get_time() - start_time))
+                    if control.connection.answers_probes and await self._drops_large_packets(
+                        control, seconds
+                    ):
+                        self._report_black_hole(control)
+                    await asyncio.sleep(timeout)  # For the report to arrive, and as a rate limit.
+        self._diagnosed_peers.remove(peer_id)
+
+    async def _drops_large_packets(self, control: Channel, timeout: float) -> bool:
+        """control is a connection with small packets on the same path. Raises OSError."""
         try:
-            if not await _send_probes(stalled, LOSS_TIMEOUT_SHARE * self._get_timeout(), b""):
-                channel = await self._dial_peer(stalled.peer_id)
-                channel.send(CheckPath())
-                await self._check_path(channel)
-                await asyncio.sleep(self._get_timeout())  # For the other end's probe, and as a rate limit.
+            async with asyncio.timeout(timeout):
+                with closing(await self._dial_peer(control.peer_id, False)) as channel:
+                    await _verify_channel(channel)
+        except TimeoutError:
+            return await _is_answering(control, PADDING, timeout / SLOWDOWN_FACTOR)
+        return False
+
+    def _report_black_hole(self, control: Channel) -> None:
+        """A lasting black hole is found again and again, but the sites are told only once."""
+        message = VerifyConnections(is_for_site=not self._is_recent(self._last_detection_time))
+        self._detection_times[control.peer_id] = self._last_detection_time = get_time()
+        control.send(message)
+        for channel in list(self._channels):
+            if channel.peer_id == control.peer_id and channel is not control:
                 channel.close()
-        except OSError as error:
-            logger.debug("peer %d is unreachable: %r", stalled.peer_id, error)
-        finally:
-            self._diagnosed_peers.remove(stalled.peer_id)
-
-    def on_check_path(self, channel: Channel, _: CheckPath) -> None:
-        if not channel.is_busy:
-            self._tasks.spawn(self._check_path(channel))
-
-    async def _check_path(self, channel: Channel) -> None:
-        """The empty probe keeps TCP from sending CheckPath in one packet with the padding."""
-        start_time = get_time()
-        if await _send_probes(channel, self._get_timeout(), b"", PADDING) or not self._was_probe_lost(
-            start_time
-        ):
-            return
-        if get_time() - self._loss_time > VERIFICATION_TIMEOUT_FACTOR * self._get_timeout():
+        if message.is_for_site:
             logger.warning(
-                "%s accepts connections, but %d bytes did not pass in %.1f s: check the MTU of the path",
-                self.get_name(channel.peer_id),
-                len(PADDING),
-                get_time() - start_time,
+                "only small packets pass between this peer and %s: check the MTU of the path",
+                self.get_name(control.peer_id),
             )
-        self._blocked_times[channel.peer_id] = get_time() + self._get_timeout()
-        for other in list(self._channels):
-            if other.peer_id == channel.peer_id:
-                other.close()
-        self.on_check_links(channel, CheckLinks())
-
-    def on_check_links(self, source: Channel, message: CheckLinks) -> None:
-        if get_time() - self._detection_time > self._get_timeout():
-            self._detection_time = self._loss_time = get_time()
-            for channel in self._channels:
-                is_site_link = channel.is_link and self.is_in_site(channel.peer_id)
-                if is_site_link and channel is not source and channel.connection.answers_probes:
-                    channel.send(message)
+            self.start_verification(control, message)
 
 
 async def serve_probe(sender: int, probe: Probe, payload: Buffer) -> tuple[bytes, Buffer]:
     return probe.padding, b""
 
 
-async def _send_probes(channel: Channel, timeout: float, *paddings: bytes) -> bool:
-    """Send one probe after the other. Return whether all are answered within timeout seconds."""
+async def _send_probe(channel: Channel, padding: bytes) -> None:
+    """Raises OSError. The caller applies a timeout."""
+    with suppress(RefusedError):
+        await channel.call(Probe(padding), bytes, PROBE_CALL_TIMEOUT_SECONDS)
+
+
+async def _verify_channel(channel: Channel) -> None:
+    """Close channel unless a padded probe passes. Raises OSError. The caller applies a timeout."""
     try:
+        await _send_probe(channel, PADDING)
+    except BaseException:
+        channel.close()
+        raise
+    channel.verified_time = get_time()
+
+
+async def _is_answering(channel: Channel, padding: bytes, timeout: float) -> bool:
+    with suppress(OSError):
         async with asyncio.timeout(timeout):
-            for padding in paddings:
-                await channel.call(Probe(padding), bytes, 2 * timeout)
-    except OSError as error:
-        return isinstance(error, RefusedError)
-    return True
+            await _send_probe(channel, padding)
+        return True
+    return False

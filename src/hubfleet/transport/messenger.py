@@ -11,7 +11,7 @@ import msgspec
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
 from hubfleet.transport.admission import Admission, Denied
-from hubfleet.transport.black_holes import BlackHoleDetector, CheckLinks, CheckPath, Probe, serve_probe
+from hubfleet.transport.black_holes import BlackHoleDetector, Probe, VerifyConnections, serve_probe
 from hubfleet.transport.channel import (
     BUSY_REASON,
     HARD_TIMEOUT_FACTOR,
@@ -97,8 +97,7 @@ class Messenger:
             tasks, self._channels.values(), self._open_unverified, lambda: self.request_timeout
         )
         self.serve(Probe, serve_probe)
-        self.subscribe(CheckPath, self.black_holes.on_check_path)
-        self.subscribe(CheckLinks, self.black_holes.on_check_links)
+        self.subscribe(VerifyConnections, self.black_holes.start_verification)
 
     def subscribe(self, message_type: type[MessageT], handler: Callable[[Channel, MessageT], None]) -> None:
         self._subscriptions[message_type.__name__] = msgspec.msgpack.Decoder(message_type), handler
@@ -167,7 +166,7 @@ class Messenger:
         if envelope.kind == Kind.NOTIFICATION:
             if not self.admission.admit_message(channel):
                 channel.close()  # The protocols recover from a lost connection, but not from a gap in one.
-            elif isinstance(message, (Denied, CheckPath)):
+            elif isinstance(message, (Denied, VerifyConnections)):
                 handler(channel, message)
             else:
                 self.black_holes.deliver_when_trusted(channel, lambda: handler(channel, message))
@@ -221,17 +220,13 @@ class Messenger:
 
     async def open_channel(self, peer_id: int) -> Channel:
         """Dial a connection that the caller alone uses. Raises OSError."""
-        channel = await self._open_unverified(peer_id)
-        if not self.black_holes.is_trusted(channel) and not await self.black_holes.verify_channel(channel):
-            raise ConnectionError(f"peer {peer_id} did not answer a padded probe")
-        return channel
+        return await self.black_holes.open_channel(peer_id)
 
-    async def _open_unverified(self, peer_id: int) -> Channel:
+    async def _open_unverified(self, peer_id: int, has_small_packets: bool) -> Channel:
         address = self._get_address(peer_id)
         if address is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
-        async with asyncio.timeout(self.request_timeout):
-            channel = self.get_channel(await self._network.connect(peer_id, address))
+        channel = self.get_channel(await self._network.connect(peer_id, address, has_small_packets))
         if not self.admission.check_channel(channel):
             raise ConnectionError(f"the roster does not accept the certificate of peer {peer_id}")
         return channel

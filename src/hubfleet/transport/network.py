@@ -51,9 +51,10 @@ class Network(Protocol):
     async def listen(self, handler: FrameHandler) -> None:
         """Start accepting connections. Called once, before any connect."""
 
-    async def connect(self, peer_id: int, address: str) -> Connection:
+    async def connect(self, peer_id: int, address: str, has_small_packets: bool = False) -> Connection:
         """Dial address (host:port) and require the certificate of peer_id.
 
+        With has_small_packets, both ends send packets that fit the smallest MTU.
         Raises OSError on failure. The caller applies a timeout by cancellation.
         """
 

@@ -34,6 +34,7 @@ _PROBE_LOOKUP_WAIT_SECONDS = 0.25
 _ACCEPT_RETRY_SECONDS = 1.0
 _WARNING_INTERVAL_SECONDS = 10.0
 _LISTEN_BACKLOG = 1024
+_SMALL_SEGMENT_BYTES = 536  # TCP's default without an MSS option (RFC 9293).
 _TCP_NOTSENT_LOWAT = 25  # From linux/tcp.h. A Python built against old headers lacks the constant.
 _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -105,9 +106,10 @@ class TlsNetwork:
             self.close()
             raise ConfigurationError(f"cannot listen on {self._listen_address}: {error}") from error
 
-    async def connect(self, peer_id: int, address: str) -> Connection:
+    async def connect(self, peer_id: int, address: str, has_small_packets: bool = False) -> Connection:
         tls_socket = self._client_context.wrap_socket(
-            await self._dial_address(address, self._resolve_host), do_handshake_on_connect=False
+            await self._dial_address(address, self._resolve_host, has_small_packets),
+            do_handshake_on_connect=False,
         )
         try:
             identity = await self._authenticate(tls_socket)
@@ -236,7 +238,10 @@ class TlsNetwork:
                 self.on_accept(connection)
 
     async def _dial_address(
-        self, address: str, resolve_host: Callable[[str, int], Awaitable[_Endpoints]]
+        self,
+        address: str,
+        resolve_host: Callable[[str, int], Awaitable[_Endpoints]],
+        has_small_packets: bool = False,
     ) -> socket.socket:
         try:
             *alternatives, last = await resolve_host(*parse_address(address))
@@ -245,16 +250,20 @@ class TlsNetwork:
         for family, endpoint in alternatives:
             try:
                 async with asyncio.timeout(_NEXT_ADDRESS_TIMEOUT_SECONDS):
-                    return await self._dial_endpoint(family, endpoint)
+                    return await self._dial_endpoint(family, endpoint, has_small_packets)
             except OSError as error:
                 _logger.debug("cannot connect to %s at %s: %s", address, endpoint[0], error)
-        return await self._dial_endpoint(*last)
+        return await self._dial_endpoint(*last, has_small_packets)
 
-    async def _dial_endpoint(self, family: socket.AddressFamily, endpoint: Any) -> socket.socket:
+    async def _dial_endpoint(
+        self, family: socket.AddressFamily, endpoint: Any, has_small_packets: bool
+    ) -> socket.socket:
         """Unlike uvloop's sock_connect, this does not resolve endpoint again in a thread pool."""
         tcp_socket = socket.socket(family, socket.SOCK_STREAM)
         try:
             _configure_socket(tcp_socket)
+            if has_small_packets:  # Set before connect, it is also announced to the other end (tcp(7)).
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _SMALL_SEGMENT_BYTES)
             code = tcp_socket.connect_ex(endpoint)
             if code == errno.EINPROGRESS:
                 await self._wait_until_ready(tcp_socket, is_write=True)
