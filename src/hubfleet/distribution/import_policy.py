@@ -6,10 +6,11 @@ its rank imports too, and one that gets nothing at all uses any neighbour. So no
 """
 
 import functools
+import heapq
 import math
 import operator
 import random
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ranking import shuffle_peers
@@ -50,7 +51,7 @@ def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int 
     """Return the peer that member, the importer of record, should have a link to.
 
     Random links sometimes leave the coordinator's site without a neighbour that imports, and the whole fleet
-    then waits for the second rank. So the importers form a tree below the first hub, slow sites last.
+    then waits for the second rank. So the importers form a tree below the first hub, the fastest uplinks first.
     """
     origin = roster.by_id.get(record.body.hubs[0]) if record.body.hubs else None
     if origin is None or origin.site == member.site:
@@ -60,17 +61,37 @@ def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int 
         for site, peer_ids in roster.by_site.items()
         if site != origin.site and any(has_bit(record.present, peer_id) for peer_id in peer_ids)
     }
-    order = sorted(shuffle_peers(sites, record.round), key=roster.is_slow_source)
-    index = next((index for index, item in enumerate(order) if member.id in sites[item]), None)
-    if index is None:
-        return None
-    if index < IMPORT_FAN_OUT:
-        return origin.id
-    parent_index = index // IMPORT_FAN_OUT - 1
-    fast_count = sum(not roster.is_slow_source(peer_id) for peer_id in order)
-    if fast_count <= parent_index and len(order) <= MAX_IMPORT_FAN_OUT * fast_count:
-        parent_index = index % fast_count  # A slow parent would be asked only after a stall.
-    return find_importer(sites[order[parent_index]], record.round, record.present)
+    order = sorted(
+        (roster.by_id[peer_id] for peer_id in shuffle_peers(sites, record.round)),
+        key=lambda first_member: -first_member.uplink_bytes_per_second,
+    )
+    for child, parent in zip(order, _iterate_parents(roster, order), strict=True):
+        if member.id in sites[child.id]:
+            return find_importer(sites[parent.id], record.round, record.present) if parent else origin.id
+    return None
+
+
+def _iterate_parents(roster: Roster, order: Sequence[Member]) -> Iterator[Member | None]:
+    """Yield the parent of each member of order, which has one per site, or None for a child of the origin.
+
+    Each group of IMPORT_FAN_OUT sites gets the earlier site that would have the most uplink per child. Slow
+    sources come last, since they are asked only after a stall. Equal rates give a balanced tree.
+    """
+    candidates: list[tuple[bool, float, int, int]] = []
+
+    def add_candidate(index: int, child_count: int) -> None:
+        if child_count <= MAX_IMPORT_FAN_OUT:
+            load = child_count / order[index].uplink_bytes_per_second
+            heapq.heappush(candidates, (roster.is_slow_source(order[index].id), load, index, child_count))
+
+    parent = None
+    for index in range(len(order)):
+        if index and index % IMPORT_FAN_OUT == 0:
+            _, _, parent_index, child_count = heapq.heappop(candidates)
+            add_candidate(parent_index, child_count + IMPORT_FAN_OUT)
+            parent = order[parent_index]
+        add_candidate(index, IMPORT_FAN_OUT)
+        yield parent
 
 
 class ImportPolicy:
@@ -123,6 +144,10 @@ class ImportPolicy:
         member = self._roster.by_id.get(source)
         return min(self._downlink_rate, member.uplink_bytes_per_second if member else math.inf)
 
+    def _is_preferred(self, source: int, avoided: Collection[int]) -> bool:
+        """Return whether a source in another site is used before a stall."""
+        return source not in avoided and not self._roster.is_slow_source(source)
+
     def find_new_source(
         self, sources: dict[int, int], missing: int, avoided: Collection[int], now: float, rng: random.Random
     ) -> int | None:
@@ -132,7 +157,7 @@ class ImportPolicy:
         """
 
         def is_fast(peer_id: int) -> bool:
-            return self.get_rate(peer_id) >= self._fast_rate and peer_id not in avoided
+            return self.get_rate(peer_id) >= self._fast_rate and self._is_preferred(peer_id, avoided)
 
         if self._supplied_time == math.inf or any(
             chunks & missing and (peer_id in self._site_peers or is_fast(peer_id))
@@ -179,6 +204,6 @@ class ImportPolicy:
         remote = {
             peer_id: chunks & missing
             for peer_id, chunks in remote.items()
-            if peer_id not in avoided and not self._roster.is_slow_source(peer_id)
+            if self._is_preferred(peer_id, avoided)
         }
         return local, remote

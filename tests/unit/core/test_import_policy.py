@@ -1,9 +1,16 @@
+import random
 from collections import Counter
 from types import SimpleNamespace
 
 import msgspec
 
-from hubfleet.distribution.import_policy import IMPORT_FAN_OUT, ImportPolicy, find_upstream, get_site_rank
+from hubfleet.distribution.import_policy import (
+    IMPORT_FAN_OUT,
+    MAX_IMPORT_FAN_OUT,
+    ImportPolicy,
+    find_upstream,
+    get_site_rank,
+)
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ranking import shuffle_peers
 from tests.unit.core.builders import build_next_record, create_ledger, create_roster
@@ -120,3 +127,35 @@ def test_importers_of_many_slow_sites_share_the_fast_ones():
 
     assert {member.site for member in upstreams} == {"s0", "s1", "s2"}
     assert all(get_site_rank(roster, item, 1, roster.bitmap) == 0 for item in upstreams if item.site != "s0")
+
+
+def count_children_by_site(roster):
+    record = build_next_record(create_ledger(roster), hubs=[0], present=roster.bitmap)
+    return Counter(roster.by_id[find_upstream(roster, member, record)].site for member in roster.members[1:])
+
+
+def test_fastest_sites_are_the_only_parents_while_they_have_more_uplink_per_child():
+    rates = [100.0, *[500.0] * 4, *[100.0] * 27]
+    child_counts = count_children_by_site(create_roster(*[1] * 32, site_mbit=dict(enumerate(rates))))
+
+    assert child_counts.pop("s0") == IMPORT_FAN_OUT
+    assert set(child_counts) == {"s1", "s2", "s3", "s4"}
+    assert sorted(child_counts.values()) == [6, 6, 7, 9]
+
+
+def test_much_faster_site_has_a_bounded_number_of_children():
+    rates = [100.0, 10_000.0, *[100.0] * 30]
+    child_counts = count_children_by_site(create_roster(*[1] * 32, site_mbit=dict(enumerate(rates))))
+
+    assert child_counts.pop("s1") == MAX_IMPORT_FAN_OUT
+    assert max(child_counts.values()) == IMPORT_FAN_OUT
+
+
+def test_importer_whose_only_source_is_slow_dials_another_before_the_second_rank_imports():
+    policy, rng = create_policy(rank=0), random.Random(0)
+
+    def find_new_source(now):
+        return policy.find_new_source({SLOW_REMOTE: ALL_CHUNKS}, ALL_CHUNKS, (), now, rng)
+
+    assert find_new_source(0.0) is None
+    assert find_new_source(1.0) in (REMOTE, OTHER_REMOTE)
