@@ -136,7 +136,7 @@ class BlackHoleDetector:
             logger.exception("closing the connection to peer %d: a deferred handler failed", channel.peer_id)
             channel.close()
 
-    def start_verification(self, source: Channel, message: VerifyConnections) -> None:
+    def _start_verification(self, source: Channel, message: VerifyConnections) -> None:
         if get_time() - self._verification_time < self._get_timeout():
             return
         self._verification_time = get_time()
@@ -187,17 +187,26 @@ class BlackHoleDetector:
     def _report_black_hole(self, control: Channel) -> None:
         """A lasting black hole is found again and again, but the sites are told only once."""
         message = VerifyConnections(is_for_site=not self._is_recent(self._last_detection_time))
-        self._detection_times[control.peer_id] = self._last_detection_time = get_time()
+        self._last_detection_time = get_time()
         control.send(message)
-        for channel in list(self._channels):
-            if channel.peer_id == control.peer_id and channel is not control:
-                channel.close()
+        self._cut_path(control)
         if message.is_for_site:
             logger.warning(
                 "only small packets pass between this peer and %s: check the MTU of the path",
                 self.get_name(control.peer_id),
             )
-            self.start_verification(control, message)
+            self._start_verification(control, message)
+
+    def on_verify_connections(self, channel: Channel, message: VerifyConnections) -> None:
+        if not channel.is_link:  # The sender has found the black hole on its path to this peer.
+            self._cut_path(channel)
+        self._start_verification(channel, message)
+
+    def _cut_path(self, control: Channel) -> None:
+        self._detection_times[control.peer_id] = get_time()
+        for channel in list(self._channels):
+            if channel.peer_id == control.peer_id and channel is not control:
+                channel.close()
 
 
 async def serve_probe(sender: int, probe: Probe, payload: Buffer) -> tuple[bytes, Buffer]:

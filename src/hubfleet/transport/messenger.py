@@ -97,7 +97,7 @@ class Messenger:
             tasks, self._channels.values(), self._open_unverified, lambda: self.request_timeout
         )
         self.serve(Probe, serve_probe)
-        self.subscribe(VerifyConnections, self.black_holes.start_verification)
+        self.subscribe(VerifyConnections, self.black_holes.on_verify_connections)
 
     def subscribe(self, message_type: type[MessageT], handler: Callable[[Channel, MessageT], None]) -> None:
         self._subscriptions[message_type.__name__] = msgspec.msgpack.Decoder(message_type), handler

@@ -20,8 +20,6 @@ INITIAL_BYTES_PER_SECOND = 2e6
 PEAK_SHARE = 0.25
 """A rate below this share of the recent peak is taken for congestion at the receivers, not on the own link."""
 PEAK_HALF_LIFE_WINDOWS = 4
-LINK_CHANGE_DELAY = 10.0
-"""After requests have taken this long, earlier rates are taken to be those of a link that has failed since."""
 
 
 class Pacer:
@@ -59,8 +57,6 @@ class Pacer:
 
     def finish(self, size: int, start_time: float, error: BaseException | None) -> None:
         delay = max(get_time() - start_time, 1e-3)
-        if delay > LINK_CHANGE_DELAY and self._in_flight_count > 1 and isinstance(error, TimeoutError | None):
-            self._peak_bytes_per_second, self.saturated_bytes_per_second = 0.0, self._in_flight_bytes / delay
         if error is None:
             self._bytes_per_second = max(MIN_BYTES_PER_SECOND, self._in_flight_bytes / delay)
             self._track_peak(size)
