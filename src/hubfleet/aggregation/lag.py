@@ -1,9 +1,14 @@
-"""When a transfer that the whole round waits for is too slow to continue. No I/O.
+"""When a transfer that the whole round waits for is too slow to continue.
 
 A site that falls back to a slow backup link still answers the roll call. See journal/slow-links.md.
 """
 
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from hubfleet.context import PeerContext
 from hubfleet.ledger.roster import Settings
+from hubfleet.runtime.tasks import get_time
 
 MIN_MEASUREMENT_SECONDS = 10.0
 MAX_REMAINING_SECONDS = 60.0
@@ -16,11 +21,48 @@ def get_measurement_seconds(settings: Settings) -> float:
 
 
 def is_lagging(
-    settings: Settings, finished_share: float, elapsed_seconds: float, stated_seconds: float
+    settings: Settings, finished_share: float, elapsed_seconds: float, expected_seconds: float
 ) -> bool:
-    """Return whether the rest will take long, and much longer than stated_seconds, the time at the roster's rates."""
-    max_seconds = max(MAX_REMAINING_SECONDS, MAX_SLOWDOWN_FACTOR * stated_seconds)
+    """Return whether the rest will take long, and much longer than the whole transfer should."""
+    max_seconds = max(MAX_REMAINING_SECONDS, MAX_SLOWDOWN_FACTOR * expected_seconds)
     return (
         elapsed_seconds >= get_measurement_seconds(settings)
         and elapsed_seconds * (1 - finished_share) > max_seconds * finished_share
     )
+
+
+@dataclass(eq=False)
+class SliceProgress:
+    hub: int
+    blocks: range
+    size: int
+    start_time: float = field(default_factory=get_time)
+    end_time: float | None = None
+    sent_block_count: int = 0
+    """Without the blocks that hub already had."""
+
+    def count_piece(self, block_count: int) -> None:
+        self.sent_block_count += block_count
+
+
+def find_lagging_hubs(context: PeerContext, slices: Sequence[SliceProgress]) -> list[int]:
+    """Compare the slices of one batch. A hub cannot measure its own downlink, since its senders may be slow."""
+
+    def list_lagging(seconds_per_byte: float) -> list[int]:
+        roster, hubs = context.roster, []
+        for item in slices:
+            # Every site may be sending to the hub at once.
+            hub_rate = roster.all_by_id[item.hub].downlink_bytes_per_second / len(roster.by_site)
+            share, seconds = item.sent_block_count / len(item.blocks), get_time() - item.start_time
+            expected_seconds = item.size * max(seconds_per_byte, 1 / hub_rate)
+            if item.end_time is None and is_lagging(roster.settings, share, seconds, expected_seconds):
+                hubs.append(item.hub)
+        return hubs
+
+    for item in slices:
+        if item.end_time and item.sent_block_count >= len(item.blocks) and not context.is_in_site(item.hub):
+            return list_lagging((item.end_time - item.start_time) / item.size)
+    # If the slices for all other sites lag, the cause is this site's uplink.
+    local_hubs = [item.hub for item in slices if context.is_in_site(item.hub)]
+    lagging_count = len(list_lagging(len(slices) / context.member.uplink_bytes_per_second))
+    return local_hubs if lagging_count >= max(2, len(slices) - len(local_hubs)) else []

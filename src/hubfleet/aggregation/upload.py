@@ -3,11 +3,10 @@
 import asyncio
 import logging
 from collections.abc import Callable
-from dataclasses import dataclass, field
 
 from hubfleet.aggregation.collector import Submit
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
-from hubfleet.aggregation.lag import is_lagging
+from hubfleet.aggregation.lag import SliceProgress, find_lagging_hubs
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
@@ -21,19 +20,6 @@ logger = logging.getLogger(__name__)
 RETRY_HEARTBEATS = 0.25
 
 
-@dataclass(eq=False)
-class _Slice:
-    hub: int
-    blocks: range
-    start_time: float = field(default_factory=get_time)
-    sent_block_count: int = 0
-    """Without the blocks that hub already had."""
-    is_delivered: bool = False
-
-    def count_piece(self, block_count: int) -> None:
-        self.sent_block_count += block_count
-
-
 class Uploader:
     """Each send method repeats itself until it is cancelled, or returns the keys that another batch has taken."""
 
@@ -45,27 +31,12 @@ class Uploader:
         self._routes = routes
         self._inbox = inbox
         self._transfers = transfers
-        self._uploads: list[list[_Slice]] = []
+        self._uploads: list[list[SliceProgress]] = []
 
     def list_lagging_hubs(self) -> tuple[int, ...]:
-        """A hub cannot measure its own downlink, since it does not know how fast its senders are."""
-        context, hubs = self._context, set[int]()
-        for slices in self._uploads:
-            # Only a whole slice that has left the site shows that this site's link is not the cause.
-            if any(
-                item.sent_block_count >= len(item.blocks) and not context.is_in_site(item.hub)
-                for item in slices
-            ):
-                hubs.update(item.hub for item in slices if not item.is_delivered and self._is_lagging(item))
-        return tuple(sorted(hubs))
-
-    def _is_lagging(self, item: _Slice) -> bool:
-        roster = self._context.roster
-        # Every site may be sending to the hub at once.
-        rate = roster.all_by_id[item.hub].downlink_bytes_per_second / len(roster.by_site)
-        stated_seconds = self._inbox.geometry.get_size(item.blocks) / rate
-        share = item.sent_block_count / len(item.blocks)
-        return is_lagging(roster.settings, share, get_time() - item.start_time, stated_seconds)
+        return tuple(
+            sorted({hub for slices in self._uploads for hub in find_lagging_hubs(self._context, slices)})
+        )
 
     def estimate_upload_seconds(self) -> float:
         """The inventory's rate may be missing or wrong, so a lower measured rate overrides it."""
@@ -150,7 +121,11 @@ class Uploader:
     async def _send_slices(
         self, entry: Entry, plan: Plan, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:
-        slices = [_Slice(hub, blocks) for hub, blocks in self._inbox.geometry.split_among_hubs(plan)]
+        geometry = self._inbox.geometry
+        slices = [
+            SliceProgress(hub, blocks, geometry.get_size(blocks))
+            for hub, blocks in geometry.split_among_hubs(plan)
+        ]
         self._uploads.append(slices)
         try:
             await run_concurrently(self._send_slice(entry, item) for item in slices)
@@ -171,12 +146,12 @@ class Uploader:
                 logger.debug("the coordinator does not take a batch: %s", error)
                 await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
 
-    async def _send_slice(self, entry: Entry, item: _Slice) -> None:
+    async def _send_slice(self, entry: Entry, item: SliceProgress) -> None:
         """A dead hub is the coordinator's to replace, so this only retries."""
         while True:
             try:
                 await self._transfers.push(entry, item.hub, Purpose.SLICE, item.blocks, item.count_piece)
-                item.is_delivered = True
+                item.end_time = get_time()
                 return
             except OSError as error:
                 logger.debug("hub %d does not take a slice: %s", item.hub, error)

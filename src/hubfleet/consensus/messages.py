@@ -72,6 +72,11 @@ class Pulse(Message, frozen=True):
         return self.proposal or self.staged
 
     @property
+    def is_abandoning_plan(self) -> bool:
+        """The coordinator resigns without a model that its successor should propose again."""
+        return self.is_resigning and bool(self.plan_id) and not self.candidate
+
+    @property
     def coordinator(self) -> int:
         return self.ballot[2]
 

@@ -51,7 +51,7 @@ class Voter:
         self._last_report: Report | None = None
         self._report_time = -math.inf
         self._abandoned_ballot: Ballot | None = None
-        """The latest ballot from which a coordinator in this site has resigned."""
+        """The latest ballot whose plan a coordinator in this site has abandoned."""
         self._changed = Signal(follower.pulsed, recovery.changed, records.changed, store.changed)
         follower.pulsed.subscribe(self._on_pulse)
         archive.confirmed_changed.subscribe(self.report_changes)
@@ -132,7 +132,7 @@ class Voter:
         assert pulse is not None
         if pulse.candidate:
             self._records.request_candidate(pulse.candidate)
-        if pulse.is_resigning and self._context.is_in_site(pulse.coordinator):
+        if pulse.is_abandoning_plan and self._context.is_in_site(pulse.coordinator):
             self._abandoned_ballot = pulse.ballot
         last = self._last_report
         if last is None or (last.round, last.ballot) != (pulse.round, pulse.ballot):

@@ -169,6 +169,9 @@ class Coordinator:
             self._quorum_time = now
         elif self._is_outbid and now - self._quorum_time > context.heartbeat_interval / 4:
             return Outcome.OUTBID
+        if self._should_abandon_model():
+            self._proposal = self._staged = None
+            return Outcome.RESIGNED
         # A quorum that answers without promising waits for its disks, and a new ballot would add writes.
         is_answering = self._ledger.roster.is_quorum(self._roll_call.get_healthy(now))
         if (
@@ -176,7 +179,6 @@ class Coordinator:
             or not self._parts.recovery.is_voter
             or self._is_stalled()
             or (self._proposal is None and self._staged is None and self._hub_plan.is_coordinator_unfit())
-            or self._should_abandon_model()
         ):
             logger.info("resigning as coordinator of round %d", self._ledger.round + 1)
             return Outcome.RESIGNED

@@ -29,14 +29,10 @@ class HubPlan:
         self._unfit_peers = 0
         """The peers whose link is too slow for a hub, or whose sums are wrong."""
         self._exclusion_count = 0
-        if (
-            previous
-            and previous.is_resigning
-            and previous.plan_id
-            and previous.coordinator != context.peer_id
-        ):
+        self._has_sum_lagged = self._follows_resignation = False
+        if previous and previous.is_abandoning_plan and previous.coordinator != context.peer_id:
             self._mark_unfit(previous.coordinator)
-            self._exclusion_count = MAX_EXCLUSION_COUNT
+            self._follows_resignation = True
         self._lost_hubs = 1 << previous.coordinator if previous and previous.plan_id else 0
         self.hubs = self._choose_first_hubs(previous)
         self.shares = (
@@ -59,6 +55,7 @@ class HubPlan:
         """Have hub replaced, or resign if it is this peer. Return whether hub is newly excluded."""
         if (
             self._exclusion_count >= MAX_EXCLUSION_COUNT
+            or (self._follows_resignation and hub == self._context.peer_id)
             or hub not in self.hubs
             or has_bit(self._unfit_peers, hub)
         ):
@@ -70,8 +67,8 @@ class HubPlan:
 
     def exclude_lagging_hub(self, lagging_hubs: list[int]) -> None:
         """If several hubs lag, at once or in turn, the cause is the coordinator's own downlink."""
-        if len(lagging_hubs) == 1 and not self._exclusion_count:
-            self.exclude_hub(lagging_hubs[0], "its sum arrives too slowly")
+        if len(lagging_hubs) == 1 and not self._has_sum_lagged:
+            self._has_sum_lagged = self.exclude_hub(lagging_hubs[0], "its sum arrives too slowly")
         elif lagging_hubs:
             self.exclude_hub(self._context.peer_id, "the sums reach it too slowly")
 
