@@ -77,7 +77,7 @@ def test_peers_of_a_large_fleet_find_a_single_member_and_keep_the_link(cut_off_c
 
 
 def test_large_minority_probes_each_member_once_per_site_and_sweep(monkeypatch):
-    monkeypatch.setattr(sweep, "COMPONENT_PROBES_PER_SECOND", 1)
+    monkeypatch.setattr(sweep, "SITE_PROBES_PER_SECOND", 36 / 16)  # As for 4,000 peers: one roster per sweep.
     probes, probe = [], NetworkInterface.probe_port
 
     async def record_probe(interface, peer_id, address):

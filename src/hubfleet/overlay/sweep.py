@@ -18,9 +18,8 @@ MAX_HEARTBEAT_SECONDS = 2.0
 """The times follow the heartbeat only up to this, since the limit of promise P4 does not follow it."""
 SWEEP_HEARTBEATS = 8
 BATCH_COUNT = 64
-PEER_PROBES_PER_SECOND = 250
-COMPONENT_PROBES_PER_SECOND = 1000
-"""Up to this rate, every peer probes every member. Above it, every site still does."""
+SITE_PROBES_PER_SECOND = 250
+"""Each probe takes an entry in the router's connection table. 4,000 members need this rate for one sweep."""
 MAX_PENDING_PROBE_COUNT = 250
 DIALS_PER_HEARTBEAT = 4
 MAX_QUEUED_DIAL_COUNT = 32
@@ -76,7 +75,7 @@ class RosterSweep:
                     sweep.cancel()
                 generation, peer_ids = component.generation, list(self._context.roster.by_id)
                 seconds = max(
-                    SWEEP_HEARTBEATS * self._heartbeat_interval, len(peer_ids) / PEER_PROBES_PER_SECOND
+                    SWEEP_HEARTBEATS * self._heartbeat_interval, len(peer_ids) / SITE_PROBES_PER_SECOND
                 )
                 sweep = self._context.tasks.spawn(self._probe_members(peer_ids, generation, seconds))
                 await component.generation_changed.wait(seconds)
@@ -96,11 +95,14 @@ class RosterSweep:
             await asyncio.sleep(seconds * batch_size / len(peer_ids))
 
     def _select_share(self, peer_ids: list[int], generation: int, seconds: float) -> list[int]:
-        """The shares of a site's peers rotate, so that each pair of peers is tried eventually."""
+        """Every peer probes every member if the whole component can do so at the rate of one site.
+
+        Otherwise the peers of each site take shares, which rotate, so that each pair is tried eventually.
+        """
         context, members = self._context, self._component.members
         site = [peer_id for peer_id in context.site_peer_ids if has_bit(members, peer_id)]
         pair_count = members.bit_count() * (context.roster.bitmap & ~members).bit_count()
-        share_count = max(1, min(len(site), math.ceil(pair_count / COMPONENT_PROBES_PER_SECOND / seconds)))
+        share_count = max(1, min(len(site), math.ceil(pair_count / SITE_PROBES_PER_SECOND / seconds)))
         share_index = (sum(peer_id < context.peer_id for peer_id in site) + generation) % share_count
         return [item for item in peer_ids if item % share_count == share_index and not has_bit(members, item)]
 
