@@ -130,6 +130,10 @@ async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamR
         return await handler(request)
     except HubfleetError as error:
         return _create_error_response(error.http_status, str(error), error.code)
+    except (ConnectionError, RuntimeError):  # aiohttp raises either for a read from a closed connection.
+        if request.transport is not None or request.content.is_eof():
+            raise
+        return _create_error_response(HTTPStatus.BAD_REQUEST, "the connection closed inside the body")
 
 
 def _create_access_check(token: str) -> Middleware:
