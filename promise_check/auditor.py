@@ -23,7 +23,7 @@ class Auditor:
         clients.start_task(self._follow_ledger())
         self.sampler = clients.start_task(self._sample_update_states())
 
-    async def _fetch_round(self, number: int, suffix: str = ""):
+    async def fetch_round(self, number: int, suffix: str = ""):
         """Return a round's record or model from a random peer that holds it or a later round."""
         timeout = 20 if self.clients.settings.is_large else 5
         while True:
@@ -38,8 +38,8 @@ class Auditor:
         models = {-1: create_initial_weights(self.clients.settings.parameter_count)}
         while True:
             number = self.verified_round + 1
-            content = await self._fetch_round(number, "/model")
-            records = await asyncio.gather(*(self._fetch_round(number) for _ in range(RECORD_SOURCE_COUNT)))
+            content = await self.fetch_round(number, "/model")
+            records = await asyncio.gather(*(self.fetch_round(number) for _ in range(RECORD_SOURCE_COUNT)))
             models[number] = safetensors.numpy.load(content)
             error = await asyncio.to_thread(
                 compute_formula_error, records[0], models, self.clients.trainer_peers

@@ -171,12 +171,12 @@ class Fleet:
         by_log = {os.path.realpath(f"/proc/{process.pid}/fd/2"): process for process in psutil.process_iter()}
         return [by_log[str(self.get_log_path(peer))] for peer in peers]
 
-    async def run_command(self, *arguments: str, command: list[str] | None = None) -> dict:
+    async def run_command(self, *arguments: str) -> dict:
         """Run an operator's command through a random intact peer, and return its JSON result."""
         peer = self.random.choice(sorted(self.intact.intersection(self.clients.list_active_peers())))
         output = await asyncio.to_thread(
             run_program,
-            *(command or self.command),
+            *self.command,
             *arguments,
             f"--peer-directory={self.get_peer_directory(peer)}",
             f"--admin-directory={self.directory / 'fleet' / 'admin'}",

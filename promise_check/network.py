@@ -4,6 +4,7 @@ Faults are nftables rules on the forward hook, so they never affect the clients'
 """
 
 import json
+import re
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
@@ -62,20 +63,30 @@ class Network:
         rule = f"add rule ip faults links ip saddr . ip daddr {{ {pairs} }} {match} counter drop\n"
         run_program("nft", "-f", "-", input_text=rule)
 
+    def _list_link_ends(self, host: str) -> list[tuple[list[str], str, str]]:
+        """Return the command prefix and device of each end, and the IP field with the router's address there."""
+        return [
+            ([], f"veth{list(self.addresses).index(host)}", "src"),
+            (self.get_command_prefix(host), "eth0", "dst"),
+        ]
+
     def limit_rate(self, host: str, rate_kbit: int) -> None:
         """Shape both directions of the link of `host`, with a queue of 2 s. The clients' traffic is exempt."""
         router_address = self.addresses[host].removesuffix("2") + "1"
-        router_device = f"veth{list(self.addresses).index(host)}"
-        for prefix, device, field in (
-            ([], router_device, "src"),
-            (self.get_command_prefix(host), "eth0", "dst"),
-        ):
+        for prefix, device, field in self._list_link_ends(host):
             commands = f"""qdisc add dev {device} root handle 1: htb default 1
                 class add dev {device} parent 1: classid 1:1 htb rate {rate_kbit}kbit
                 class add dev {device} parent 1: classid 1:2 htb rate 1gbit
                 qdisc add dev {device} parent 1:1 bfifo limit {rate_kbit * 250}
                 filter add dev {device} parent 1: protocol ip u32 match ip {field} {router_address} flowid 1:2"""
             run_program(*prefix, "tc", "-batch", "-", input_text=commands)
+
+    def remove_rate_limit(self, host: str) -> None:
+        for prefix, device, _ in self._list_link_ends(host):
+            run_program(*prefix, "tc", "qdisc", "delete", "dev", device, "root")
+
+    def has_delayed_packets(self) -> bool:
+        return bool(re.search(r"overlimits [1-9]", run_program("tc", "-s", "qdisc")))
 
     def disable_segmentation_offload(self) -> None:
         """Make losses and queues act on packets of the MTU, not on bursts of up to 64 KiB."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import re
 import signal
 from functools import partial
 
@@ -10,7 +9,7 @@ from promise_check import faults
 from promise_check.clients import wait_until
 from promise_check.fleet import Fleet, ScenarioError, require_condition
 from promise_check.liveness import LARGE_PACKET_FAULT
-from promise_check.network import LARGE_PACKET_MATCH, RANDOM_QUARTER_MATCH, run_program
+from promise_check.network import LARGE_PACKET_MATCH, RANDOM_QUARTER_MATCH
 from promise_check.provisioning import format_addresses
 from promise_check.settings import Settings, compute_quorum_size, create_large_settings
 
@@ -87,11 +86,26 @@ async def run_slow_link(fleet: Fleet) -> None:
     """The link of a site with one peer has no stated rate, and needs more than a request timeout per model."""
     fleet.network.disable_segmentation_offload()
     with fleet.change_conditions("limit to 128 kbit/s", fleet.members[-1:]):
-        fleet.network.limit_rate(fleet.members[-1], 128)
+        fleet.network.limit_rate(fleet.members[-1], 128)  # Until the end of the run.
     await hold_and_heal(fleet, GRAY_DURATION)
-    require_condition(
-        re.search(r"overlimits [1-9]", run_program("tc", "-s", "qdisc")), "no packet was delayed"
-    )
+    require_condition(fleet.network.has_delayed_packets(), "no packet was delayed")
+
+
+async def run_slow_hub(fleet: Fleet, role: str) -> None:
+    """In mid-round, the link of a hub drops to a rate at which one model needs 64 s."""
+    fleet.network.disable_segmentation_offload()
+    for _ in range(2):
+        victim = (await faults.find_role(fleet, role, 1))["peer"]
+        fleet.impaired.add(victim)
+        with fleet.change_conditions("limit to 500 kbit/s", [victim]):
+            fleet.network.limit_rate(victim, 500)
+        require_condition(
+            role in (await faults.get_status(fleet, victim))["roles"], f"the fault missed the {role}"
+        )
+        await asyncio.gather(asyncio.sleep(90), fleet.wait_for_progress())
+        require_condition(fleet.network.has_delayed_packets(), "no packet was delayed")
+        fleet.network.remove_rate_limit(victim)
+        await hold_and_heal(fleet, 0)
 
 
 async def run_isolation(fleet: Fleet) -> None:
@@ -105,10 +119,16 @@ async def run_isolation(fleet: Fleet) -> None:
 
 
 async def run_f1(fleet: Fleet) -> None:
-    """A hub dies while it holds the updates of a fifth of the peers."""
-    hub = await faults.find_role(fleet, "hub", max(2, len(fleet.members) // 5))
-    await faults.kill_peers(fleet, [hub["peer"]])
-    await hold_and_heal(fleet, 5)
+    """A hub dies while it holds the updates of a fifth of the peers, so that its round must replace it."""
+    for _ in range(5):
+        hub = await faults.find_role(
+            fleet, "hub", max(2, len(fleet.members) // 5), fleet.clients.latest_round + 1
+        )
+        await faults.kill_peers(fleet, [hub["peer"]])
+        await hold_and_heal(fleet, 5)
+        if hub["peer"] not in (await fleet.auditor.fetch_round(hub["round"] + 1))["hubs"]:
+            return
+    raise ScenarioError("5 hubs were killed only after their work")
 
 
 async def run_f2(fleet: Fleet) -> None:
@@ -308,6 +328,14 @@ SCENARIOS = {
     "random_16": (run_random_faults, Settings((10, 3, 2, 1))),
     "random_staleness": (run_random_faults, Settings((5,), max_staleness=2)),
     "trainers": (run_random_faults, Settings(has_trainers=True)),
+    "slow_hub": (
+        partial(run_slow_hub, role="hub"),
+        Settings(parameter_count=1_000_000, round_period=5, collect_timeout=5),
+    ),
+    "slow_coordinator": (
+        partial(run_slow_hub, role="coordinator"),
+        Settings((1,) * 7, 1_000_000, round_period=5, collect_timeout=5),
+    ),
     "gray_coordinator": (run_gray_coordinator, Settings()),
     "gray_peers": (run_gray_peers, Settings()),
     "gray_inbound": (partial(run_gray_peers, directions=("inbound",)), Settings()),
