@@ -66,9 +66,12 @@ class ArchiveCopies:
         return self._hand_over_limit
 
     def _select_rounds(self, request: KeepRounds) -> tuple[list[int], int | None]:
-        """Return those of the requested rounds that this peer agrees to hold, and its round limit."""
+        """Return those of the requested rounds that this peer agrees to hold, and its round limit.
+
+        A pinned request is for a change that keeps this peer. If that commits, this peer's removal does not.
+        """
         limit = self._space.state.round_limit
-        if get_time() <= self._hand_over_end_time:
+        if get_time() <= self._hand_over_end_time and not request.is_pinned:
             limit = self._hand_over_limit
         elif limit is None or request.known_round_limit == limit:
             return list(request.rounds), limit
