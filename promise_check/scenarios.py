@@ -91,7 +91,7 @@ async def run_slow_link(fleet: Fleet) -> None:
     require_condition(fleet.network.has_delayed_packets(), "no packet was delayed")
 
 
-async def run_slow_hub(fleet: Fleet, role: str) -> None:
+async def run_slow_hub(fleet: Fleet, role: str = "hub") -> None:
     """In mid-round, the link of a hub drops to a rate at which one model needs 64 s."""
     fleet.network.disable_segmentation_offload()
     for _ in range(2):
@@ -321,6 +321,8 @@ async def run_failing_disks(fleet: Fleet, mode: str) -> None:
         await fleet.wait_for_progress()
 
 
+create_4_mb_settings = partial(Settings, parameter_count=1_000_000, round_period=5, collect_timeout=5)
+
 SCENARIOS = {
     "rolling_upgrade": (run_rolling_upgrade, Settings(starts_on_old_release=True, has_trainers=True)),
     "random_5": (run_random_faults, Settings((1,) * 5, 1000, round_period=0, collect_timeout=0.5)),
@@ -328,14 +330,9 @@ SCENARIOS = {
     "random_16": (run_random_faults, Settings((10, 3, 2, 1))),
     "random_staleness": (run_random_faults, Settings((5,), max_staleness=2)),
     "trainers": (run_random_faults, Settings(has_trainers=True)),
-    "slow_hub": (
-        partial(run_slow_hub, role="hub"),
-        Settings(parameter_count=1_000_000, round_period=5, collect_timeout=5),
-    ),
-    "slow_coordinator": (
-        partial(run_slow_hub, role="coordinator"),
-        Settings((1,) * 7, 1_000_000, round_period=5, collect_timeout=5),
-    ),
+    "slow_hub": (run_slow_hub, create_4_mb_settings()),
+    "slow_staleness": (run_slow_hub, create_4_mb_settings(max_staleness=2)),
+    "slow_coordinator": (partial(run_slow_hub, role="coordinator"), create_4_mb_settings((1,) * 7)),
     "gray_coordinator": (run_gray_coordinator, Settings()),
     "gray_peers": (run_gray_peers, Settings()),
     "gray_inbound": (partial(run_gray_peers, directions=("inbound",)), Settings()),
