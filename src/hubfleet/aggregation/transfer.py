@@ -1,6 +1,7 @@
 """Resumable, paced copying of a vector's blocks from one peer's inbox to another's."""
 
-from collections.abc import Callable, Coroutine
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary
@@ -10,6 +11,7 @@ import msgspec
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.record import UpdateKey
@@ -61,6 +63,7 @@ class Transfers:
     ) -> None:
         """disk_changed is notified when the result of can_write changes."""
         self.find_conflicts: Callable[[Manifest], list[UpdateKey]] = lambda manifest: []
+        self.wait_for_download: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self._context = context
         self._inbox = inbox
         self._layout = layout
@@ -181,7 +184,19 @@ class Transfers:
             return OfferReply(True), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
 
+    async def _throttle_site_senders(self) -> None:
+        """After a restart, a whole site may send to one peer, and leave its download no share of the LAN port.
+
+        Without failures, a relay receives at most FAN_IN updates and FAN_IN batches at a time.
+        """
+        entries = self._inbox.entries.values()
+        if sum(item.purpose != Purpose.SLICE and not item.is_complete for item in entries) > 2 * FAN_IN:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self.wait_for_download(), self._context.settings.failure_timeout)
+
     async def _serve_piece(self, sender: int, piece: Piece, payload: Buffer) -> Reply:
+        if piece.purpose != Purpose.SLICE and self._context.is_in_site(sender):
+            await self._throttle_site_senders()
         entry = self._inbox.entries.get((piece.manifest_id, piece.purpose, range(piece.start, piece.stop)))
         if entry is None:
             raise RefusedError("the vector was not offered")
