@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 PADDING = bytes(1500)  # Fills an Ethernet frame. With much more, the probes congest a slow link.
 STALL_TIMEOUT_SHARE = 0.25  # Of the request timeout, without a reply, before an empty probe.
 EMPTY_PROBE_TIMEOUT_SHARE = 0.5
-SLOWDOWN_FACTOR = 4  # Large packets get at least this multiple of the time that small ones took.
+CONTROL_TIMEOUT_SHARE = 0.25  # If small packets need longer, a timeout of large ones proves nothing.
 VERIFICATION_TIMEOUT_FACTOR = 12
 MAX_DIAL_DIAGNOSIS_COUNT = 4
 MAX_DEFERRED_COUNT = 256
@@ -162,26 +162,23 @@ class BlackHoleDetector:
         timeout = self._get_timeout()
         if not (stalled and await _is_answering(stalled, b"", EMPTY_PROBE_TIMEOUT_SHARE * timeout)):
             with suppress(OSError):
-                start_time = get_time()
-                async with asyncio.timeout(timeout):
+                async with asyncio.timeout(CONTROL_TIMEOUT_SHARE * timeout):
                     control = await self._dial_peer(peer_id, True)
                 with closing(control):
-                    seconds = max(timeout, SLOWDOWN_FACTOR * (get_time() - start_time))
-                    if control.connection.answers_probes and await self._drops_large_packets(
-                        control, seconds
-                    ):
+                    if control.connection.answers_probes and await self._drops_large_packets(control):
                         self._report_black_hole(control)
-                    await asyncio.sleep(timeout)  # For the report to arrive, and as a rate limit.
+                    await asyncio.sleep(timeout)  # For the report to arrive.
+            await asyncio.sleep(timeout / 2)  # Limits the rate of handshakes on a congested link.
         self._diagnosed_peers.remove(peer_id)
 
-    async def _drops_large_packets(self, control: Channel, timeout: float) -> bool:
+    async def _drops_large_packets(self, control: Channel) -> bool:
         """control is a connection with small packets on the same path. Raises OSError."""
         try:
-            async with asyncio.timeout(timeout):
+            async with asyncio.timeout(self._get_timeout()):
                 with closing(await self._dial_peer(control.peer_id, False)) as channel:
                     await _verify_channel(channel)
         except TimeoutError:
-            return await _is_answering(control, PADDING, timeout / SLOWDOWN_FACTOR)
+            return await _is_answering(control, PADDING, CONTROL_TIMEOUT_SHARE * self._get_timeout())
         return False
 
     def _report_black_hole(self, control: Channel) -> None:
