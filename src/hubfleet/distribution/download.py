@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.import_policy import ImportPolicy
@@ -15,6 +15,8 @@ from hubfleet.transport.pacer import TARGET_DELAY, Pacer
 MAX_REQUESTS_PER_SOURCE = 2
 BUSY_RETRY_DELAY = 0.05
 SLOW_SOURCE_TIMEOUT_FACTOR = 12
+MAX_CHUNK_SECONDS = 25.0
+"""How long both ends keep an outdated model for its next chunk. It leaves another download time under promise P4."""
 
 
 class VerifyRound(Message, frozen=True):
@@ -36,6 +38,8 @@ class Download:
         self.record = record
         self.buffer = buffer
         self.is_catch_up = is_catch_up
+        self.is_behind = False
+        """Whether this peer lacks the previous round. Unlike is_catch_up, it also applies to a candidate."""
         self.policy = ImportPolicy(context.roster, context.member, record, is_catch_up)
         self.was_cut_off = False
         """Whether this peer heard no quorum at some time since the latest chunk arrived."""
@@ -44,6 +48,7 @@ class Download:
         self.on_progress: Callable[[], None] = lambda: None
         self._context = context
         self._changed = changed
+        self._progress_time = get_time()
         self._requested = 0
         self._request_counts: Counter[int] = Counter()
         self._slow_sources: set[int] = set()
@@ -51,6 +56,11 @@ class Download:
         self._link_failures: dict[int, asyncio.Future[OSError | None]] = {}
         # Peers start at different chunks, so that they have something to give each other.
         self._first_chunk = context.rng.randrange(len(buffer.manifest.chunk_digests))
+
+    def is_receiving(self, neighbours: Collection[int]) -> bool:
+        """Return whether one of neighbours is sending a chunk. On a slow link, that can take several rounds."""
+        is_recent = get_time() - self._progress_time < MAX_CHUNK_SECONDS
+        return is_recent and any(self._request_counts[peer_id] for peer_id in neighbours)
 
     def request_chunks(self, sources: dict[int, int], pacer: Pacer) -> None:
         """Start as many requests as flow control allows. sources maps peers to bitmaps of their chunks."""
@@ -102,7 +112,7 @@ class Download:
         count = 1
         while count < max_count and available >> first + count & 1:
             count += 1
-        request = self.buffer.build_request(self.record.round, first, count, self.is_catch_up)
+        request = self.buffer.build_request(self.record.round, first, count, self.is_catch_up, self.is_behind)
         chunks = (1 << count) - 1 << first
         self._requested |= chunks
         self._request_counts[source] += 1
@@ -122,7 +132,8 @@ class Download:
                 self.failing_sources.add(source)
                 self._request_counts[source] += MAX_REQUESTS_PER_SOURCE
                 self._changed.notify()
-                await fetch
+                if await fetch is None:
+                    pacer.note_late_reply(request.size, start_time)
                 self._request_counts[source] -= MAX_REQUESTS_PER_SOURCE
             elif fetch.result() is None and get_time() - start_time < TARGET_DELAY + (
                 MAX_REQUESTS_PER_SOURCE * request.size / self.policy.get_rate(source)
@@ -140,7 +151,7 @@ class Download:
             _, data = await context.messenger.call(source, request, bool, extra_timeout=extra_timeout)
             if self.buffer.write(request, data):
                 self.policy.note_progress(source, get_time())
-                self.was_cut_off = False
+                self._progress_time, self.was_cut_off = get_time(), False
                 self.failing_sources.discard(source)
                 self.on_progress()
             else:

@@ -7,7 +7,7 @@ from itertools import chain, islice
 from typing import TypeVar
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.download import BUSY_RETRY_DELAY, VerifyRound
+from hubfleet.distribution.download import BUSY_RETRY_DELAY, MAX_CHUNK_SECONDS, VerifyRound
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.placement import Placement
 from hubfleet.distribution.round_store import RoundStore
@@ -175,6 +175,10 @@ class History:
         chunk_seconds = buffer.manifest.chunk_size / rate
         # Every peer of this site may be reading, and every upload slot of the holder may be taken.
         extra_timeout = chunk_seconds * max(len(context.site_peer_ids), UPLOAD_SLOT_COUNT)
+        if (
+            is_repair
+        ):  # The stated rates may be wrong, and each retry would use the link that new rounds need.
+            extra_timeout = max(extra_timeout, MAX_CHUNK_SECONDS)
         while not buffer.is_complete:
             if is_repair:
                 await self._spread.wait_for_download()

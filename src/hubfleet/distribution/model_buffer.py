@@ -19,6 +19,8 @@ class ReadModel(Message, frozen=True):
     offset: Annotated[int, msgspec.Meta(ge=0, le=2**48)]
     size: Annotated[int, msgspec.Meta(ge=1, le=MAX_PAYLOAD_BYTES)]
     is_catch_up: bool = False
+    is_behind: bool = False
+    """The sender may need several rounds for this model, so the receiver goes on offering it."""
 
 
 class ModelBuffer:
@@ -35,12 +37,12 @@ class ModelBuffer:
         return self.chunks == self.all_chunks
 
     def build_request(
-        self, round_number: int, first: int, count: int, is_catch_up: bool = False
+        self, round_number: int, first: int, count: int, is_catch_up: bool = False, is_behind: bool = False
     ) -> ReadModel:
         manifest = self.manifest
         offset = first * manifest.chunk_size
         size = min(count * manifest.chunk_size, manifest.size - offset)
-        return ReadModel(round_number, manifest.sha256, offset, size, is_catch_up)
+        return ReadModel(round_number, manifest.sha256, offset, size, is_catch_up, is_behind)
 
     def _get_chunks(self, request: ReadModel) -> int:
         first = request.offset // self.manifest.chunk_size

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.adverts import AdvertExchange
-from hubfleet.distribution.download import Download
+from hubfleet.distribution.download import MAX_CHUNK_SECONDS, Download
 from hubfleet.distribution.import_policy import find_upstream
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.round_store import RoundStore
@@ -72,7 +72,7 @@ class ModelSpread:
 
     def is_being_served(self, round_number: int) -> bool:
         """Return whether a slow neighbour is still reading this round."""
-        oldest_time = get_time() - 2 * self._context.settings.failure_timeout
+        oldest_time = get_time() - max(MAX_CHUNK_SECONDS, 2 * self._context.settings.failure_timeout)
         self._served_times = {
             number: time for number, time in self._served_times.items() if time > oldest_time
         }
@@ -133,13 +133,16 @@ class ModelSpread:
             for record in (candidate, ledger.record)
             if record and not self._store.has_model(record.round, record.body.model.sha256)
         ]
-        if download and download.buffer.chunks:
+        if download:
             commit = self._store.find_cached_commit(download.record.round)
             is_useful = (
                 commit and commit.record.hash == download.record.hash and commit.round > self.held_round
             )
             # After an outage, an outdated model would double the time to the latest one (promise P4).
-            if (is_useful and not download.was_cut_off) or download.record in records:
+            is_useful = is_useful and not download.was_cut_off
+            if is_useful and download.is_receiving(self._links.get_peer_ids()):
+                return download.record
+            if download.buffer.chunks and (is_useful or download.record in records):
                 records.insert(0, download.record)
         for record in records:
             chunks = download.buffer.chunks if download and download.record.hash == record.hash else 0
@@ -165,6 +168,7 @@ class ModelSpread:
         model = await self.read_model(self.held_round, manifest) if self._has_local_copy(record) else None
         is_catch_up = self.held_round < record.round - 1 and record.round <= self._context.ledger.round
         download = Download(self._context, record, ModelBuffer(manifest, model), is_catch_up, self._changed)
+        download.is_behind = self.held_round < record.round - 1
         if abandoned_policy and is_catch_up:
             download.policy.continue_delays(abandoned_policy)
         if model is None and download.policy.is_importer and not is_catch_up:
@@ -227,7 +231,7 @@ class ModelSpread:
             data = await self._store.read_model_range(
                 request.round, request.sha256, request.offset, request.size
             )
-        if request.round < self.held_round:
+        if request.round < self.held_round or request.is_behind:
             self._served_times[request.round] = get_time()
         self.catch_up_served_bytes += len(data) * request.is_catch_up
         self.remote_served_bytes += 0 if self._context.is_in_site(sender) else len(data)

@@ -71,10 +71,17 @@ class Pacer:
             change = size * (TARGET_DELAY - delay) / max(TARGET_DELAY, delay)
             self.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, self.window_bytes + change))
         elif isinstance(error, TimeoutError):
-            self._bytes_per_second = max(MIN_BYTES_PER_SECOND, self._bytes_per_second / 2)
+            self._bytes_per_second = max(
+                MIN_BYTES_PER_SECOND, min(self._bytes_per_second, INITIAL_BYTES_PER_SECOND) / 2
+            )
         self._in_flight_bytes -= size
         self._in_flight_count -= 1
         self._changed.notify()
+
+    def note_late_reply(self, size: int, start_time: float) -> None:
+        """Lengthen the timeouts after a request has succeeded that finish had counted as timed out."""
+        rate = size / max(get_time() - start_time, 1e-3)
+        self._bytes_per_second = max(MIN_BYTES_PER_SECOND, min(self._bytes_per_second, rate))
 
     def _track_peak(self, size: int) -> None:
         """The peak is throughput over intervals of TARGET_DELAY. It decays with bytes sent, not with idle time."""
