@@ -11,7 +11,7 @@ from functools import lru_cache
 from typing import Any, Self, TextIO
 from unittest import mock
 
-from hubfleet.aggregation import courier, manifest
+from hubfleet.aggregation import manifest, transfer
 from hubfleet.distribution.placement import Placement
 from hubfleet.ledger import ranking
 from hubfleet.ledger.ledger import Ledger
@@ -38,7 +38,7 @@ _SCALED_CONSTANTS = {
         "MIN_BYTES_PER_SECOND",
         "INITIAL_BYTES_PER_SECOND",
     ),
-    courier: ("LAN_BYTES_PER_SECOND",),
+    transfer: ("LAN_BYTES_PER_SECOND",),
 }
 
 

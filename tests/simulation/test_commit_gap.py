@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
@@ -49,12 +51,15 @@ def wait_for_closing_coordinator(simulation):
 def test_round_commits_in_time_if_the_disk_of_its_coordinator_hangs_at_the_deadline():
     with run_round_with_straggler() as simulation:
         wait_for_closing_coordinator(simulation).set_extra_disk_latency(HUNG_SECONDS)
+    assert len(simulation.history.views[3].updates) > len(simulation.hosts) / 2
 
 
-def test_round_commits_in_time_if_two_coordinators_lose_power_while_they_combine():
+@pytest.mark.parametrize(("loss_count", "min_update_count"), [(1, 14), (2, 8), (3, 1)])
+def test_round_commits_in_time_if_coordinators_lose_power_while_they_combine(loss_count, min_update_count):
     with run_round_with_straggler() as simulation:
-        for _ in range(2):
+        for _ in range(loss_count):
             wait_for_closing_coordinator(simulation).lose_power()
+    assert len(simulation.history.views[3].updates) >= min_update_count
 
 
 def test_late_failover_leaves_the_new_hub_time_to_receive_the_slices_of_all_sites():

@@ -1,10 +1,11 @@
-"""Promise P5 at the default settings, when the site of a hub falls back to a 0.5 Mbit/s link."""
+"""The link of a hub or a relay falls back to 0.5 Mbit/s, which still carries its roll calls."""
 
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from simulator import Site
+from simulator import Simulation, Site, create_sites
 from tests.simulation.test_commit_gap import run_round_with_straggler, wait_for_closing_coordinator
+from tests.simulation.test_data_path import create_config, list_site_tree, run_to_round
 
 SITES = (
     Site(2, 10.0, 30.0),
@@ -40,3 +41,22 @@ def test_round_includes_most_updates_in_time(role, direction, phase):
         checkers = simulation.monitor.checkers
         checkers[:] = [checker for checker in checkers if direction == "uplink" or checker.name != "P4"]
     assert len(simulation.history.views[3].updates) > len(simulation.hosts) / 2
+
+
+def test_updates_go_around_a_relay_whose_port_has_become_slow():
+    config = create_config(create_sites(3, 3, 3), coordinates_per_peer=2**17, lan_mbit=1000.0)
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1)
+        hubs = simulation.find_hosts_with_role("hub")
+        trees = (list_site_tree(simulation, site, base_round=1) for site in simulation.roster.by_site)
+        relay, sender, _ = next(tree for tree in trees if tree[0] not in hubs)
+        simulation.network.peer_ports[relay.id].downlink.set_rate(0.5)
+        courier, messenger = sender.peer.parts.courier, relay.peer.parts.context.messenger
+        simulation.run_until(courier.list_own, 120, "the update")
+        simulation.run_for(1)
+        messenger._pool[sender.id].served_request_count += 1  # Any other request makes relay send keepalives.
+
+        simulation.run_until(lambda: courier.replicas, 14, "the second copy")
+
+        assert relay.id not in courier.replicas.values()

@@ -8,15 +8,12 @@ import msgspec
 from hubfleet.aggregation.authorship import sign_update
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.routes import Routes
-from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import PlanBoard
 from hubfleet.runtime.tasks import Signal, get_time
 
 logger = logging.getLogger(__name__)
-
-LAN_BYTES_PER_SECOND = 125e6
 
 
 class Courier:
@@ -48,7 +45,7 @@ class Courier:
         """
         if entry not in self._confirmed_times:
             return True
-        lan_seconds = 2 * FAN_IN * self._inbox.geometry.vector_size / LAN_BYTES_PER_SECOND
+        lan_seconds = 2 * self._transfers.estimate_lan_seconds()
         is_recent = get_time() - self._confirmed_times[entry] < self._context.heartbeat_interval + lan_seconds
         return is_recent and self._context.is_in_site(self.replicas[entry])
 
@@ -84,7 +81,7 @@ class Courier:
         while True:
             start_time = get_time()
             try:
-                await self._transfers.push(entry, holder, Purpose.ORIGINAL, entry.blocks)
+                await self._transfers.push_vector(entry, holder, Purpose.ORIGINAL)
             except OSError as error:
                 logger.debug(
                     "peer %d does not hold update %s: %s", holder, entry.manifest.updates[0].id, error

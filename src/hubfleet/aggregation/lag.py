@@ -21,10 +21,17 @@ def get_measurement_seconds(settings: Settings) -> float:
 
 
 def is_lagging(
-    settings: Settings, finished_share: float, elapsed_seconds: float, expected_seconds: float
+    settings: Settings,
+    finished_share: float,
+    elapsed_seconds: float,
+    expected_seconds: float,
+    spare_seconds: float = 0.0,
 ) -> bool:
-    """Return whether the rest will take long, and much longer than the whole transfer should."""
-    max_seconds = max(MAX_REMAINING_SECONDS, MAX_SLOWDOWN_FACTOR * expected_seconds)
+    """Return whether the rest will take long, and much longer than the whole transfer should.
+
+    spare_seconds is what promise P5 leaves of the round. A restart costs an upload, so half may be used.
+    """
+    max_seconds = max(MAX_REMAINING_SECONDS, MAX_SLOWDOWN_FACTOR * expected_seconds, spare_seconds / 2)
     return (
         elapsed_seconds >= get_measurement_seconds(settings)
         and elapsed_seconds * (1 - finished_share) > max_seconds * finished_share

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, NoReturn
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import msgspec
 
@@ -24,6 +24,8 @@ from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
 
 WORKER_COUNT = 2
+LAN_BYTES_PER_SECOND = 125e6
+FIRST_THIRD_SECONDS = 8.0  # Leaves time for another holder before a submission times out.
 DISK_ERROR_REASON = "this peer cannot write to its disk"
 
 
@@ -71,6 +73,7 @@ class Transfers:
         self._disk_changed = disk_changed
         self._signed_targets: WeakKeyDictionary[Entry, int] = WeakKeyDictionary()
         """The peer that last accepted the signatures of each entry."""
+        self._redirected_entries: WeakSet[Entry] = WeakSet()
         self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
         self._wan_pacer = Pacer()
         context.messenger.serve(Offer, self._serve_offer)
@@ -79,6 +82,41 @@ class Transfers:
     @property
     def measured_uplink_bytes_per_second(self) -> float:
         return self._wan_pacer.saturated_bytes_per_second
+
+    def estimate_lan_seconds(self) -> float:
+        """Return the time for one vector to a relay that all its children send to."""
+        return FAN_IN * self._inbox.geometry.vector_size / LAN_BYTES_PER_SECOND
+
+    def estimate_wan_seconds(self) -> float:
+        """The inventory's rate may be missing or wrong, so a lower measured rate overrides it."""
+        rate = min(self._context.member.uplink_bytes_per_second, self.measured_uplink_bytes_per_second)
+        return self._inbox.geometry.vector_size / rate
+
+    async def push_vector(self, entry: Entry, target: int, purpose: Purpose) -> list[UpdateKey]:
+        """Push all of entry. Raises TimeoutError if the first third is far slower than estimated.
+
+        That happens once per entry: if the next target is slow too, the cause is this peer's own link.
+        """
+        seconds = (
+            self.estimate_lan_seconds() if self._context.is_in_site(target) else self.estimate_wan_seconds()
+        )
+        deadline = asyncio.timeout(
+            None if entry in self._redirected_entries else FIRST_THIRD_SECONDS + 2 * seconds
+        )
+        sent_count = 0
+
+        def count_piece(block_count: int) -> None:
+            nonlocal sent_count
+            sent_count += block_count
+            if 3 * sent_count >= len(entry.blocks) and not deadline.expired():
+                deadline.reschedule(None)
+
+        try:
+            async with deadline:
+                return await self.push(entry, target, purpose, entry.blocks, count_piece)
+        finally:
+            if deadline.expired():
+                self._redirected_entries.add(entry)
 
     async def push(
         self,

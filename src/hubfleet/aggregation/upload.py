@@ -39,10 +39,7 @@ class Uploader:
         )
 
     def estimate_upload_seconds(self) -> float:
-        """The inventory's rate may be missing or wrong, so a lower measured rate overrides it."""
-        member = self._context.member
-        rate = min(member.uplink_bytes_per_second, self._transfers.measured_uplink_bytes_per_second)
-        return self._inbox.geometry.vector_size * member.batch_bits / 32 / rate
+        return self._transfers.estimate_wan_seconds() * self._context.member.batch_bits / 32
 
     def is_too_slow_for_hub(self) -> bool:
         """Return whether the inventory overstates this link so much that a hub here would hold up the round."""
@@ -66,7 +63,7 @@ class Uploader:
         while True:
             start_time = get_time()
             try:
-                if conflicts := await self._transfers.push(entry, target, Purpose.BATCH, entry.blocks):
+                if conflicts := await self._transfers.push_vector(entry, target, Purpose.BATCH):
                     return conflicts
             except OSError as error:
                 logger.debug("peer %d does not take a batch: %s", target, error)

@@ -58,6 +58,8 @@ class Collection:
         self._expiring_base_round = self._ledger.round - context.settings.max_staleness
         self._expiring_owners: set[int] = set()
         self._rebatch_limit = math.inf
+        self._commit_time = parts.follower.commit_time
+        """When the interval of promise P5 began: at the previous commit, or when the fleet started."""
         self._on_time = self._ledger.record.present or context.roster.bitmap
         self._collector = Collector(self._ledger, parts.layout.value_count)
         self._combining: asyncio.Task[None] | None = None
@@ -92,7 +94,7 @@ class Collection:
     def open(self) -> None:
         """Count the round as open from now, unless it opened earlier or is due later."""
         if self.open_time is None:
-            self.open_time = get_time()
+            self.open_time = self._commit_time = get_time()
 
     def advance(self) -> None:
         """Call after open, and only while the ballot may choose its value."""
@@ -103,7 +105,7 @@ class Collection:
             self.deadline = self.open_time + self._context.settings.collect_timeout
             self._start_plan(limit=math.inf)
         if self._combination and get_time() < self._get_extension_limit():
-            self._hub_plan.exclude_lagging_hub(self._combination.list_lagging_hubs())
+            self._hub_plan.exclude_lagging_hub(self._combination.list_lagging_hubs(self.get_spare_seconds()))
         if self._hub_plan.replace_lost_hubs():
             self._start_plan()
         if self._combining is None and self._should_close() and not self._request_new_batches():
@@ -114,6 +116,10 @@ class Collection:
         contributors = self._collector.contributors
         awaited = self._roll_call.get_contributing(get_time()) & self._on_time & ~contributors
         return contributors, awaited, self._combining is not None
+
+    def get_spare_seconds(self) -> float:
+        """Return how much longer the round can take without endangering promise P5."""
+        return min(self._get_close_limit() - get_time(), COMMIT_INTERVAL_SECONDS)
 
     def cancel(self) -> None:
         if self._combining:
@@ -145,7 +151,7 @@ class Collection:
         assert self.open_time is not None
         settings = self._context.settings
         # The previous commit was at most one round period before open_time.
-        commit_time = max(self._parts.follower.commit_time, self.open_time - settings.round_period)
+        commit_time = max(self._commit_time, self.open_time - settings.round_period)
         commit_limit = commit_time + COMMIT_INTERVAL_SECONDS
         if get_time() >= commit_limit:
             return math.inf

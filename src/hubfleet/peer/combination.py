@@ -29,7 +29,7 @@ class Combination:
         self._gather_time = get_time()
         self._progress: dict[int, float] = {}
 
-    def list_lagging_hubs(self) -> list[int]:
+    def list_lagging_hubs(self, spare_seconds: float) -> list[int]:
         """Return the hubs whose sum arrives too slowly, whichever end is the cause."""
         context = self._context
         uplink_rates = (context.roster.by_id[hub].uplink_bytes_per_second for hub in self._plan.hubs)
@@ -37,7 +37,9 @@ class Combination:
         return [
             hub
             for hub, share in self._progress.items()
-            if is_lagging(context.settings, share, get_time() - self._gather_time, stated_seconds)
+            if is_lagging(
+                context.settings, share, get_time() - self._gather_time, stated_seconds, spare_seconds
+            )
         ]
 
     async def compute_model(

@@ -211,7 +211,13 @@ class Coordinator:
         sent_bytes = (self._parts.spread.remote_served_bytes - start_bytes) * min(
             GATEWAY_COUNT, len(context.site_peer_ids)
         )
-        if not is_lagging(context.settings, sent_bytes / size, get_time() - start_time, stated_seconds):
+        if not is_lagging(
+            context.settings,
+            sent_bytes / size,
+            get_time() - start_time,
+            stated_seconds,
+            self._collection.get_spare_seconds(),
+        ):
             return False
         self._hub_plan.exclude_hub(context.peer_id, "the model leaves its site too slowly")
         return self._hub_plan.is_coordinator_unfit()

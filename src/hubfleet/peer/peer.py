@@ -118,8 +118,11 @@ class Peer:
         )
 
     def _is_contributing(self) -> bool:
-        is_skipping = self._skipped_round >= self._context.ledger.round and not self.parts.courier.list_own()
-        return self.parts.recovery.is_caught_up and not is_skipping
+        parts, open_time = self.parts, self.parts.follower.open_time
+        # A failover extends a round for resending updates, not for more training.
+        is_late = open_time is not None and get_time() > open_time + self._context.settings.collect_timeout
+        is_skipping = is_late or self._skipped_round >= self._context.ledger.round
+        return parts.recovery.is_caught_up and not (is_skipping and not parts.courier.list_own())
 
     def _is_contributing_to(self, base_round: int) -> bool:
         """Return whether a relay should wait for this peer's update for base_round."""
