@@ -151,7 +151,9 @@ class Collection:
         assert self.open_time is not None
         settings = self._context.settings
         # The previous commit was at most one round period before open_time.
-        commit_time = max(self._commit_time, self.open_time - settings.round_period)
+        commit_time = max(
+            self._commit_time, self.open_time - (settings.round_period if self._ledger.round else 0)
+        )
         commit_limit = commit_time + COMMIT_INTERVAL_SECONDS
         if get_time() >= commit_limit:
             return math.inf

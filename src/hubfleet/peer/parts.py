@@ -48,7 +48,7 @@ class Parts:
         self.elevator = elevator = Elevator(
             context,
             links,
-            can_lead=lambda: state.fence is None and state.storage_error is None,
+            can_lead=self._can_lead,
             has_slow_link=uploader.is_too_slow_for_hub,
         )
         self.spread = spread = ModelSpread(context, links, board, store, state.report_error)
@@ -77,3 +77,8 @@ class Parts:
         transfers.wait_for_download = spread.wait_for_download
         store.report_error = state.report_error
         links.hears_quorum = lambda: follower.is_connected() or recovery.is_poll_recent()
+
+    def _can_lead(self) -> bool:
+        """A peer that is several rounds behind needs its link for the catch-up."""
+        is_behind = self.spread.held_round < self.context.ledger.round - 1
+        return self.state.fence is None and self.state.storage_error is None and not is_behind

@@ -30,6 +30,7 @@ STALL_TIMEOUT_SHARE = 0.25  # Of the request timeout, without a reply, before an
 EMPTY_PROBE_TIMEOUT_SHARE = 0.5
 CONTROL_TIMEOUT_SHARE = 0.25  # If small packets need longer, a timeout of large ones proves nothing.
 VERIFICATION_TIMEOUT_FACTOR = 12
+DIAL_DIAGNOSIS_TIMEOUT_FACTOR = 24
 MAX_DIAL_DIAGNOSIS_COUNT = 4
 MAX_DEFERRED_COUNT = 256
 PROBE_CALL_TIMEOUT_SECONDS = (
@@ -72,7 +73,8 @@ class BlackHoleDetector:
         """Probes from before this time do not count."""
         self._detection_times: dict[int, float] = {}
         self._last_detection_time = -math.inf
-        self._timed_out_peers: set[int] = set()
+        self._next_diagnosis_times: dict[int, float] = {}
+        """For each peer whose latest dial timed out."""
         self._diagnosed_peers: set[int] = set()
         self._deferred: dict[Channel, list[Callable[[], None]]] = {}
 
@@ -104,13 +106,18 @@ class BlackHoleDetector:
                 if not self.is_trusted(channel):
                     await _verify_channel(channel)
         except TimeoutError:
-            is_suspect = peer_id in self._timed_out_peers or self._is_verifying()
-            if is_suspect and len(self._diagnosed_peers) < MAX_DIAL_DIAGNOSIS_COUNT:
-                self._start_diagnosis(peer_id, None)
-            self._timed_out_peers.add(peer_id)
+            self._on_dial_timeout(peer_id)
             raise
-        self._timed_out_peers.discard(peer_id)
+        self._next_diagnosis_times.pop(peer_id, None)
         return channel
+
+    def _on_dial_timeout(self, peer_id: int) -> None:
+        """Dials also time out on a congested link, to which each diagnosis adds handshakes."""
+        now = get_time()
+        is_due = self._next_diagnosis_times.setdefault(peer_id, now) < now or self._is_verifying()
+        if is_due and len(self._diagnosed_peers) < MAX_DIAL_DIAGNOSIS_COUNT:
+            self._next_diagnosis_times[peer_id] = now + DIAL_DIAGNOSIS_TIMEOUT_FACTOR * self._get_timeout()
+            self._start_diagnosis(peer_id, None)
 
     def deliver_when_trusted(self, channel: Channel, deliver: Callable[[], None]) -> None:
         """Call deliver, which handles a notification of channel, now or after a padded probe has passed."""
