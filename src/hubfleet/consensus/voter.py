@@ -148,6 +148,23 @@ class Voter:
             if last is None or _get_content(report) != _get_content(last):
                 self._send(report, is_urgent=True)
 
+    def report_expiring_updates(self) -> None:
+        """Near the collect deadline, the next routine report would be too late to keep the round open (promise P3)."""
+        pulse, last = self._follower.pulse, self._last_report
+        is_closing = (
+            pulse and pulse.plan_id and pulse.left_milliseconds < 1000 * self._context.heartbeat_interval
+        )
+        if (
+            pulse
+            and last
+            and is_closing
+            and set(self._list_expiring_owners(pulse)) - set(last.expiring_owners)
+        ):
+            self._send(self._build_report(pulse), is_urgent=True)
+
+    def _list_expiring_owners(self, pulse: Pulse) -> tuple[int, ...]:
+        return self._list_owners(pulse.round - 1 - self._context.settings.max_staleness)
+
     def _send(self, report: Report, is_urgent: bool) -> None:
         self._last_report, self._report_time = report, get_time()
         self._follower.send_report(report, is_urgent)
@@ -172,7 +189,7 @@ class Voter:
             open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
             archived_rounds=tuple(self._archive.confirmed_rounds),
             slow_peers=(self._context.peer_id,) if self._is_site_slow() else (),
-            expiring_owners=self._list_owners(pulse.round - 1 - self._context.settings.max_staleness),
+            expiring_owners=self._list_expiring_owners(pulse),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == pulse.round,
             notices=self.list_notices(),
             lagging_hubs=self._list_lagging_hubs(),

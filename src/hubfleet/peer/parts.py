@@ -73,6 +73,8 @@ class Parts:
             list_owners=inbox.list_owners,
         )
 
+        inbox.changed.subscribe(self.voter.report_expiring_updates)
+
         # Each of these calls a part that is constructed from it.
         transfers.wait_for_download = spread.wait_for_download
         store.report_error = state.report_error
