@@ -57,7 +57,8 @@ def run_seed(
     """change_probability is the share of seeds in which an operator also changes the roster.
 
     maintenance_probability is the share of those in which the operator also renews keys and prunes rounds.
-    has_black_holes adds paths that drop only large frames.
+    has_black_holes adds paths that drop only large frames (journal/black-holes.md). Turn it on after a change to the
+    transport or the failover. It is off by default, so that fixed seeds keep their faults.
     """
     start_time = time.process_time()
     config = generate_config(random.Random(f"{seed}/config"), *peer_range)

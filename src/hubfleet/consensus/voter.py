@@ -141,6 +141,8 @@ class Voter:
                 self.report_changes()
         elif get_time() - self._report_time > self._context.heartbeat_interval / 2:
             self._send(self._build_report(pulse), is_urgent=False)
+        else:
+            self.report_expiring_updates()
 
     def report_changes(self) -> None:
         if pulse := self._follower.pulse:
@@ -151,16 +153,11 @@ class Voter:
     def report_expiring_updates(self) -> None:
         """Near the collect deadline, the next routine report would be too late to keep the round open (promise P3)."""
         pulse, last = self._follower.pulse, self._last_report
-        is_closing = (
-            pulse and pulse.plan_id and pulse.left_milliseconds < 1000 * self._context.heartbeat_interval
-        )
-        if (
-            pulse
-            and last
-            and is_closing
-            and set(self._list_expiring_owners(pulse)) - set(last.expiring_owners)
-        ):
-            self._send(self._build_report(pulse), is_urgent=True)
+        if pulse and pulse.plan_id and last:
+            left_seconds = self._follower.heard_time + pulse.left_milliseconds / 1000 - get_time()
+            is_closing = left_seconds < 1.5 * self._context.heartbeat_interval
+            if is_closing and set(self._list_expiring_owners(pulse)) - set(last.expiring_owners):
+                self._send(self._build_report(pulse), is_urgent=True)
 
     def _list_expiring_owners(self, pulse: Pulse) -> tuple[int, ...]:
         return self._list_owners(pulse.round - 1 - self._context.settings.max_staleness)
