@@ -67,3 +67,24 @@ cut can wait up to 0.6 s on each lazy link. The 19.5 s remain behind a coordinat
 
 `hears_quorum` and `is_connected` were not merged. The first counts promises and decides the state: fenced peers answer the roll call, and
 must not make a stalled fleet `active`. The second counts answers and decides whether to dial more links, which does not help slow disks.
+
+## A failover after the collect timeout
+With a straggler, a round closes about 460 s after the previous commit, which leaves 140 s of P5. Simulated, with 80 MB and 2 hubs on 100 Mbit/s:
+
+| fault while the sums are gathered | 0.2.1 | now |
+| --- | --- | --- |
+| The coordinator loses power; all links equal | 474 s, but 0 of 11 updates | 11 of 11 |
+| Its disk hangs | over 600 s | under 600 s |
+| Two coordinators in turn | 609 s, 11 of 14 | 567 s, 11 |
+| Three in turn | 714 s | 596 s, 1 |
+
+The time for resending counted only the slowest uplink, although the new hub's downlink carries the slices of all sites. It now counts both. The round
+does not wait for peers that are still training, and closes 540 s after the previous commit if it has any update.
+
+| rejected | why |
+| --- | --- |
+| Close 360 s after the previous commit | Breaks the documented collect timeout |
+| Close at 540 s in any case | In time, but empty. The test had not counted the updates |
+| Apply that limit to the wait for a batch without an outlier | Expired two valid updates, where P5 was not at risk |
+
+Each failover costs one slice from every site, so no deadline covers an arbitrary number of them.

@@ -35,6 +35,34 @@ One of those steps made any request "busy" while earlier replies were leaving sl
 wrong rates a slow hub declined the coordinator's request for its sum, and the round was collected again for many minutes. Only
 model chunks, which another peer can serve, are declined now.
 
+## A link that becomes slow during a round
+Random seeds have transfers of milliseconds, so I ran 60 scripted cases at the default settings instead: 15 simulated peers, 80 MB, one hung trainer, and
+ten faults on a hub or the coordinator in three phases. Crashes and cuts were handled. When the site fell back to 0.5 Mbit/s, 9 of 12 cases had an
+empty round or none for 600 s.
+
+| step | result |
+| --- | --- |
+| A sender reports a hub whose slice takes 8 times as long as another's | A cascade of 9 replacements. After a new plan, the hubs that already had their slice set the standard |
+| Progress is projected, only a slice that was really sent counts, and a coordinator excludes at most 2 hubs | Needed a longer timeout for the sums too: at 7 s, the plan restarted before any verdict. 1 of 12 cases left |
+| The pacer forgets its peak after a request of 10 s | Fixed that case, but undid the guard against the [cascade after F1](simulated-scale.md). Reverted |
+| A sender all of whose slices lag reports the hub in its own site | 0 of 12; gaps up to 533 s |
+| The same in a fleet of unstated 10 Mbit/s links, without a fault | Restarted rounds that would have finished. A sum or a spread is now given up only if it would use half of the time left under P5 |
+
+A coordinator that gives up its model has voted for it, and so have its neighbours. They delay their next promise by one heartbeat, so that
+a quorum without that vote forms first. A delayed promise is always safe.
+
+With real peers, an update stayed with a holder at 500 kbit/s for up to 103 s, since its keepalives extended the request. A vector now goes to the next
+holder if its first third is late, once.
+
+## Rounds shorter than one chunk
+With 1 s rounds, a simulated peer on 1 Mbit/s never held a new 1 MB model (P4): each round replaced the download before its first chunk arrived.
+
+| step | slowest link that kept P4 |
+| --- | --- |
+| A download with a request under way continues | 1 Mbit/s |
+| Sources keep offering a round to a peer that is behind, and late replies lengthen the timeouts | 0.5 Mbit/s |
+| Archive repair waits longer for a chunk, and a peer that is behind leaves the election | Also 128 kbit/s with 100 KB. Repeated repairs and unfinished slices had been two thirds of the bytes sent to it |
+
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s
 in one simulated run. The link is fully used, but a batch cannot mix base rounds, whose weights differ.
