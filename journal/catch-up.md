@@ -51,8 +51,8 @@ A request on a connection from before the outage can wait for its timeout, which
 to one download was 16 s at the default, and 38 s at 10 s. So `init` and `members` warn when the download plus 10 s and 4
 heartbeats exceeds 60 s. Refusing long heartbeats was rejected: with a small model they meet P4.
 
-A later run at 10 s still missed P4 once in 760 catch-ups (seed 970052, peer p45, 7,138 to 7,200 s). It was not traced, and
-its delay exceeds those 38 s.
+A later run at 10 s still missed P4 once in 760 catch-ups (seed 970052, peer p45, 7,138 to 7,200 s). It is traced
+[below](#three-more-waits).
 
 A round that commits just after a return follows the download of the one before, so it arrives up to two downloads after its commit.
 The 42 s above is such a case. Dropping a download that is less than half done would make that 1.5 downloads, but a slow peer
@@ -85,6 +85,56 @@ chunks of copies which are all damaged.
 Added and moved members now dial the absent peers that they have not seen since, and a peer without a link to another site dials
 the roster in turn instead of at random. Both stop at 128 peers. Trying every pair of 4,000 peers in time would take each cut-off
 peer 130 dials a second, and the dials inside a minority succeed and cost a handshake each.
+
+### In a fleet of 4,000
+
+| option | result |
+| --- | --- |
+| Dial faster | Not built. A dial inside a minority costs a handshake, and on an overloaded machine a slow handshake looks like a cut, which would cause more of them. |
+| Probe the TCP port, and dial only what answers | 0.17 to 0.24 ms of CPU for both ends, and 0.06 ms if refused, against 2.5 to 3.7 ms with TLS (real sockets, loopback). Chosen. |
+| Each peer probes a random share, by the size of the roll call | Not built. A given member is missed in a share of all sweeps. |
+| The cut-off peers gossip a bitmap of themselves, and each site divides the other members | No probe succeeds until there is a path. Chosen. The bitmap travels in `Link`, since release 0.2.1 closes a connection at an unknown type. |
+| Every pair of peers | Not built. A site of 96 would send 23,000 SYNs a second. |
+| Up to 1,000 probes a second, so that 4 peers try every pair | Built, then lowered to 250: a site of 8 opened 867 flows a second, which would fill a small router's connection table. |
+
+On the reference sites with pieces 8 times larger, 6 single peers and 4 sites were cut off for round 1. Each could then reach one random member with a fast uplink.
+
+| peers, seed | code | found the member, s | held the round, s |
+| --- | --- | --- | --- |
+| 1,000, 3200001 | before | 15, 41.5, and 8 not in 62 | 32, and 9 not in 62 |
+| 1,000, 3200001 | 1,000 probes a second | 1 to 10.5 | 8 to 37 |
+| 4,000, 3200000 | 1,000 probes a second | 1 to 18.5 | 8 to 43.5 |
+| 4,000, 3200002 | 250 probes a second | 7.5 to 18.5 | 19 to 51.5 |
+
+With 475 of the 1,000 peers cut off, handshakes went from 125 to 137 a second, and messages from 11,200 to 12,800, beside 1,700 probes (one run each).
+
+The peer that found the member used to retire that link after two rounds, and so cut its site off again. It now remains a gateway while its dials fail.
+The first sweep went through the roster in order, and so was slower than the old one for a member that it had just learnt of. Such members are now probed at once.
+
+Still open: one peer of a large cut-off site with the only path, and a member that the cut-off peer does not know, which searches only 3 absent peers in 16 s.
+
+## Three more waits
+
+Seed 970052 reached its miss only at the parent of 7befbfd, and not at release 0.2.1.
+
+| what the trace showed | cause | fix | scripted test |
+| --- | --- | --- | --- |
+| Seed 970052: 21 s without a request, and then over 20 s for the last chunk, which every neighbour had | Two requests from the outage were pending at peers that were no longer neighbours, so no link failure could end them. The outage's timeouts had raised the pacer's timeout to 260 s. | Other sources may be asked one step after a link is retired | Over 60 s before, under 32 s after |
+| Seed 980025: 58 s, with up to 25 s for one chunk over the LAN | The three slowest peers were the roots of their sites' trees. Peers whose relay is not yet listening resend their updates to the root, whose download then has a few of the connections on its port. | With over 16 incomplete vectors, a peer delays its replies to pieces from its site while it downloads | 51 s before, 6.2 s after |
+| A peer with the only path out of a site of 32 waited 16 s | It waited for the importers ranked before it | Such a peer waits for one step at most | 39 s before, under 30 s after |
+
+The trace of seed 980025 did not record the updates, so their part is inferred from the roots and from the scripted test. The first script did not
+show it: a box without power drops the SYN, and the retry succeeds. Only a box that is up and refuses the connection sends its children to the root.
+
+## The longest commit gap
+
+The 570 s of seed 2010386 had no fault: the operator had set a collect timeout of 270 s, and a straggler added that to the period of 300 s.
+At the defaults, a straggler and then either one hung disk or two power losses of coordinators exceeded 600 s. `tests/simulation/test_commit_gap.py` has both.
+
+## Fixed seeds
+
+Without its fix, seed 800170 still failed, but seed 911630 passed. Both defects now have a scripted test in `tests/simulation/test_membership.py`
+that fails without the fix. The second asserts the routes, and does not build the cycle itself.
 
 ## Pruning and renewal as random faults
 
