@@ -55,6 +55,62 @@ peers that hold all of a site's remote links, and a way to replace them. At 80 M
 peer fetched the ledger from outside, and the round waited for them. With the ledger over the LAN and no waiting for late
 returners, the round is 1.25 times the usual and the worst site 1.46 M, which includes its control traffic and new TLS handshakes.
 
+## Tracing the spread
+Release 0.2.1 had three misses on the 1,000-peer fleet. A throwaway wrapper logged every chunk request between sites, and when each peer
+had, saved and held a model. The simulated fleet has the same 75 sites, with at most 8 peers each.
+
+### The importers' tree ignored rates
+The tree only put slow sites last. A site with a fifth of the fastest uplink could be near the root, and every site below it then got
+its chunks from that one source. The table has simulated seconds from the proposal, as means and ranges of 12 to 18 rounds.
+
+| fleet | tree | commit | last peer holds the model | round |
+| --- | --- | --- | --- | --- |
+| 4 MB, a quarter of the rates | slow sites last | 2.8 | 6.0 (5.4 to 6.6) | 20.3 |
+| | sorted by uplink, 3 children each | 2.0 | 5.8 (5.2 to 6.5) | 20.1 |
+| | sorted, and only sites with half of the best uplink are parents | 2.0 | 5.2 (5.0 to 5.5) | 19.6 |
+| | **kept:** sorted, with children in proportion to the uplink | 2.1 | 5.3 (5.1 to 5.6) | 19.7 |
+| 80 MB, true rates | slow sites last | 11.4 | 26.1 (24.5 to 31.2) | 100.2 |
+| | kept | 8.5 | 23.9 (23.4 to 24.3) | 98.3 |
+| 4 MB, every uplink at 300 Mbit/s whatever the inventory states | slow sites last | 1.0 | 1.3 (1.0 to 3.3) | 2.9 |
+| | kept | 1.0 | 1.1 (0.9 to 1.2) | 2.8 |
+
+The slowest downlink alone needs 4.3 s in the first fleet, and 21.3 s in the second. The third row's rule needs special cases when only one site is very fast.
+The last fleet imitates the runs on [separate machines](separate-machines.md), but did not reproduce their slow rounds, so those stay unexplained.
+
+The site that sent 5.3 M per round is probably no defect. The slow sites serve nobody, and the busiest site sends 5 to 9 M in a round with either tree.
+
+### F3: a returning site imported twice
+A source counted as fast enough not to dial another if it could send the model in 15 s. At 4 MB every site can, but the slow ones are asked
+only after a stall. So an importer with only slow neighbours or hubs neither dialled nor asked. The second rank started at about the time of its
+stall, and both fetched the same chunks. The two rules now share one definition.
+
+| | site catch-ups | that stalled | with duplicate chunks | longest, s |
+| --- | --- | --- | --- | --- |
+| simulated, before | 138 | 1 | 1 | 14.1 |
+| simulated, after | 138 | 0 | 0 | 6.3 |
+| real, before (2 rounds behind, tmpfs) | 35 | 6 | 4 | 11.5 |
+| real, after (3 rounds behind, disk) | 35 | 0 | 0 | 7.3 |
+
+"After" includes the new tree, which a catch-up does not use. Both real runs shared the machine with other jobs. Left as it is: a peer that is exactly two rounds
+behind steps through the round between, and can fetch two chunks of it (0.13 M at 4 MB).
+
+### The latency is the shared disk's
+Three real rounds of 28 s, in seconds after the proposal:
+
+| step | s |
+| --- | --- |
+| commit | 5.8 to 7.4 |
+| the sites that submit last have the model in memory | 4.9 to 10.3 |
+| they hold it, with its record, on disk | mostly 11 to 13 |
+| the first upload under the next plan starts | 12.7 to 14.0 |
+| the slowest uplinks finish, 14 to 15 s later | 27.6 to 28.4 |
+
+The plan needs a quorum of fsynced promises. Here they take longer than the second for which the updates' fsyncs give way, and then apparently wait behind 8 GB of
+updates, as in [round-speed.md](round-speed.md#small-syncs-starve-behind-large-ones). With 300 of the peers stopped, rounds on the same disk took 20 to 23 s. A longer wait
+was not tried: other jobs made rounds of equal code take 28 to 74 s, and a box with a disk of its own gains nothing.
+
+My first guess was that the slow sites' own model fsync was the whole delay. Sites that held the model after 7.3 s still started at 13 s.
+
 ## Not explained
 On loopback, 6 of 66 timed rounds were 2.5 to 4.7 s slower than their neighbours, and none of the baseline's 30. The delays match those after
 which a peer stops waiting for its site's importer, but that is a guess.

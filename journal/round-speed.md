@@ -80,6 +80,19 @@ Wrong guesses: that the small files load the disk (400 replacements at once take
 At 100 peers no step dominates: 0.22 s until the first relays have their updates, with all cores busy; 0.25 s more up the largest site's tree; 0.07 s
 to combine; 0.2 s to spread; and 0.05 s to sync and vote.
 
+## Release 0.2.1 against 0.2.0 at 500 peers
+They had been measured on different VMs, at 5.44 s against 3.8 and 6.2 s. Alternately on one idle VM, four runs of six rounds each:
+
+| | 0.2.0 (`8a4856c`) | 0.2.1 (`fbea5c9`) |
+| --- | --- | --- |
+| median round of each run, s | 5.18, 4.84, 4.34, 4.79 | 5.60, 5.66, 4.89, 5.09 |
+| mean round of each run, s | 4.82, 5.03, 5.28, 4.73 | 5.12, 5.64, 4.74, 4.87 |
+| p99 latency, s | 7.7, 7.8, 9.0, 6.7 | 7.0, 7.8, 6.4, 6.3 |
+| CPU per peer and round, s | 0.143 to 0.162 | 0.133 to 0.140 |
+
+The median is higher in all four pairs, by 11% overall, and the mean by 3%. Every run has a streak of 3 or 4 rounds of 5 to 9 s, and otherwise rounds of 2 to 4.7 s,
+so the median of six depends on where the streak falls. That fits the disk's throttle, but was not traced. A loss of a few percent is not excluded.
+
 ## Not built
 - **No fsync for an update that commits within a heartbeat.** The acknowledgement rule allows it, and it would remove two thirds of the
   bytes from these benchmarks. It gains nothing with 5-minute rounds, and the figures would no longer include the durability that a
