@@ -13,7 +13,7 @@ import psutil
 
 from promise_check.clients import wait_until
 from promise_check.fleet import Fleet, ScenarioError, require_condition
-from promise_check.liveness import LARGE_PACKET_FAULT
+from promise_check.liveness import BLACK_HOLE_FAULT
 from promise_check.network import LARGE_PACKET_MATCH, run_program
 
 DISK_BYTES = 700 << 20
@@ -60,14 +60,14 @@ async def partition_peers(fleet: Fleet, peers: list[str]) -> None:
     cut_links(fleet, itertools.product(peers, fleet.list_other_members(peers)), "partition", peers)
 
 
-def drop_large_packets(fleet: Fleet, groups: list[list[str]], directions: tuple[str, ...]) -> None:
+def add_black_holes(fleet: Fleet, groups: list[list[str]], directions: tuple[str, ...]) -> None:
     """Put an MTU black hole between each group and all other peers."""
     outbound = [
         pair for group in groups for pair in itertools.product(group, fleet.list_other_members(group))
     ]
     pairs = {"outbound": outbound, "inbound": [pair[::-1] for pair in outbound]}
     fleet.impaired.update(*groups)
-    with fleet.change_conditions(f"{LARGE_PACKET_FAULT} {'+'.join(directions)}", fleet.impaired):
+    with fleet.change_conditions(f"{BLACK_HOLE_FAULT} {'+'.join(directions)}", fleet.impaired):
         fleet.network.drop_packets([pair for name in directions for pair in pairs[name]], LARGE_PACKET_MATCH)
 
 

@@ -10,7 +10,7 @@ from promise_check.record import History, get_update_key
 # Seconds after a change of the conditions in which a 503 or an empty round is not a violation.
 DETECTION_TIME = 30
 MAX_EMPTY_ROUND_SHARE = 0.25
-LARGE_PACKET_FAULT = "drop large packets"
+BLACK_HOLE_FAULT = "black hole"
 
 Delay = tuple[float, float, str]  # Duration, start time and subject.
 
@@ -104,12 +104,12 @@ def check_isolation(history: History) -> Iterator[str]:
 
 
 def check_availability(history: History) -> Iterator[str]:
-    """An intact peer acknowledges under stable conditions, and at any time while others drop large packets."""
+    """An intact peer acknowledges under stable conditions, and at any time beside a black hole."""
     for answer in history.events["answer"]:
         start = answer["time"] - answer["duration"]
         if answer["code"] != 202 and history.is_intact(answer["peer"], start, answer["time"]):
             condition = history.get_condition(answer["time"])
-            if condition["name"].startswith(LARGE_PACKET_FAULT) or start > condition["time"] + DETECTION_TIME:
+            if condition["name"].startswith(BLACK_HOLE_FAULT) or start > condition["time"] + DETECTION_TIME:
                 yield (
                     f"{get_update_key(answer)}, sent to an intact peer at {history.format_time(start)}, "
                     f"got status {answer['code']} after {answer['duration']:.1f} s: {answer['message']}"

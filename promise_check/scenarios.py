@@ -8,12 +8,12 @@ from functools import partial
 from promise_check import faults
 from promise_check.clients import wait_until
 from promise_check.fleet import Fleet, ScenarioError, require_condition
-from promise_check.liveness import LARGE_PACKET_FAULT
+from promise_check.liveness import BLACK_HOLE_FAULT
 from promise_check.network import LARGE_PACKET_MATCH, RANDOM_QUARTER_MATCH
 from promise_check.provisioning import format_addresses
 from promise_check.settings import Settings, compute_quorum_size, create_large_settings
 
-GRAY_DURATION = 120
+LINK_FAULT_DURATION = 120
 BOTH_DIRECTIONS = ("inbound", "outbound")
 OUTAGES = (faults.kill_peers, faults.pause_peers, faults.partition_peers)
 
@@ -46,27 +46,27 @@ async def impair_coordinator(fleet: Fleet, apply_fault) -> None:
     raise ScenarioError("the fault missed the coordinator 10 times")
 
 
-async def run_gray_peers(fleet: Fleet, directions: tuple[str, ...] = BOTH_DIRECTIONS) -> None:
+async def run_black_hole_peers(fleet: Fleet, directions: tuple[str, ...] = BOTH_DIRECTIONS) -> None:
     victims = [
         f"s{site_index}-p{fleet.random.randrange(3)}" for site_index in fleet.random.sample(range(3), 2)
     ]
-    faults.drop_large_packets(fleet, [[peer] for peer in victims], directions)
-    await hold_and_heal(fleet, GRAY_DURATION)
+    faults.add_black_holes(fleet, [[peer] for peer in victims], directions)
+    await hold_and_heal(fleet, LINK_FAULT_DURATION)
 
 
-async def run_gray_coordinator(fleet: Fleet) -> None:
+async def run_black_hole_coordinator(fleet: Fleet) -> None:
     async def apply_fault(directions: tuple[str, ...], coordinator: str) -> None:
-        faults.drop_large_packets(fleet, [[coordinator]], directions)
+        faults.add_black_holes(fleet, [[coordinator]], directions)
 
     for directions in (BOTH_DIRECTIONS, ("inbound",), ("outbound",)):
         await impair_coordinator(fleet, partial(apply_fault, directions))
-        await hold_and_heal(fleet, GRAY_DURATION / 2)
+        await hold_and_heal(fleet, LINK_FAULT_DURATION / 2)
 
 
-async def run_gray_site(fleet: Fleet) -> None:
+async def run_black_hole_site(fleet: Fleet) -> None:
     site = (await faults.find_role(fleet, "hub"))["site"]
-    faults.drop_large_packets(fleet, [fleet.list_site_members(site)], BOTH_DIRECTIONS)
-    await hold_and_heal(fleet, GRAY_DURATION)
+    faults.add_black_holes(fleet, [fleet.list_site_members(site)], BOTH_DIRECTIONS)
+    await hold_and_heal(fleet, LINK_FAULT_DURATION)
 
 
 async def run_degraded_link(fleet: Fleet, action: str, match: str, remote_site_count: int) -> None:
@@ -79,7 +79,7 @@ async def run_degraded_link(fleet: Fleet, action: str, match: str, remote_site_c
     remote_sites = "+".join(fleet.sites[peers[0]] for peers in remote)
     with fleet.change_conditions(f"{action} between {fleet.sites[local[0]]} and {remote_sites}"):
         fleet.network.drop_packets(pairs + [pair[::-1] for pair in pairs], match)
-    await hold_and_heal(fleet, GRAY_DURATION)
+    await hold_and_heal(fleet, LINK_FAULT_DURATION)
 
 
 async def run_slow_link(fleet: Fleet) -> None:
@@ -87,7 +87,7 @@ async def run_slow_link(fleet: Fleet) -> None:
     fleet.network.disable_segmentation_offload()
     with fleet.change_conditions("limit to 128 kbit/s", fleet.members[-1:]):
         fleet.network.limit_rate(fleet.members[-1], 128)  # Until the end of the run.
-    await hold_and_heal(fleet, GRAY_DURATION)
+    await hold_and_heal(fleet, LINK_FAULT_DURATION)
     require_condition(fleet.network.has_delayed_packets(), "no packet was delayed")
 
 
@@ -333,14 +333,14 @@ SCENARIOS = {
     "slow_hub": (run_slow_hub, create_4_mb_settings()),
     "slow_staleness": (run_slow_hub, create_4_mb_settings(max_staleness=2)),
     "slow_coordinator": (partial(run_slow_hub, role="coordinator"), create_4_mb_settings((1,) * 7)),
-    "gray_coordinator": (run_gray_coordinator, Settings()),
-    "gray_peers": (run_gray_peers, Settings()),
-    "gray_inbound": (partial(run_gray_peers, directions=("inbound",)), Settings()),
-    "gray_outbound": (partial(run_gray_peers, directions=("outbound",)), Settings()),
-    "gray_site": (run_gray_site, Settings()),
-    "gray_staleness": (run_gray_peers, Settings(max_staleness=2)),
-    "gray_link": (
-        partial(run_degraded_link, action=LARGE_PACKET_FAULT, match=LARGE_PACKET_MATCH, remote_site_count=1),
+    "black_hole_coordinator": (run_black_hole_coordinator, Settings()),
+    "black_hole_peers": (run_black_hole_peers, Settings()),
+    "black_hole_inbound": (partial(run_black_hole_peers, directions=("inbound",)), Settings()),
+    "black_hole_outbound": (partial(run_black_hole_peers, directions=("outbound",)), Settings()),
+    "black_hole_site": (run_black_hole_site, Settings()),
+    "black_hole_staleness": (run_black_hole_peers, Settings(max_staleness=2)),
+    "black_hole_link": (
+        partial(run_degraded_link, action=BLACK_HOLE_FAULT, match=LARGE_PACKET_MATCH, remote_site_count=1),
         Settings(),
     ),
     "lossy_link": (

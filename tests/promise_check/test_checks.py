@@ -177,11 +177,11 @@ def test_410_is_accepted_only_if_the_settling_round_is_pruned(oldest_round, is_v
     ) == is_violation
 
 
-def test_503_has_no_detection_time_while_large_packets_are_dropped():
+def test_503_has_no_detection_time_beside_a_black_hole():
     refusal = set_fields("answer", {"update_id": "a-11"}, code=503)
     assert "availability" not in find_violations(refusal)
     assert "availability" in find_violations(
-        refusal, set_fields("condition", {"time": 101}, name="drop large packets")
+        refusal, set_fields("condition", {"time": 101}, name="black hole")
     )
 
 
