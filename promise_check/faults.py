@@ -17,6 +17,7 @@ from promise_check.liveness import BLACK_HOLE_FAULT
 from promise_check.network import LARGE_PACKET_MATCH, run_program
 
 DISK_BYTES = 700 << 20
+FENCE_WARNING = b'"message": "fenced: '
 
 
 def _has_exited(process: psutil.Process) -> bool:
@@ -62,13 +63,14 @@ async def partition_peers(fleet: Fleet, peers: list[str]) -> None:
 
 def add_black_holes(fleet: Fleet, groups: list[list[str]], directions: tuple[str, ...]) -> None:
     """Put an MTU black hole between each group and all other peers."""
-    outbound = [
-        pair for group in groups for pair in itertools.product(group, fleet.list_other_members(group))
-    ]
-    pairs = {"outbound": outbound, "inbound": [pair[::-1] for pair in outbound]}
     fleet.impaired.update(*groups)
     with fleet.change_conditions(f"{BLACK_HOLE_FAULT} {'+'.join(directions)}", fleet.impaired):
-        fleet.network.drop_packets([pair for name in directions for pair in pairs[name]], LARGE_PACKET_MATCH)
+        for group in groups:  # One rule each, so that each group's drops are counted.
+            outbound = list(itertools.product(group, fleet.list_other_members(group)))
+            pairs = {"outbound": outbound, "inbound": [pair[::-1] for pair in outbound]}
+            fleet.network.drop_packets(
+                [pair for name in directions for pair in pairs[name]], LARGE_PACKET_MATCH
+            )
 
 
 def heal_faults(fleet: Fleet, expects_drops: bool = True) -> None:
@@ -147,7 +149,7 @@ async def start_fenced_peers(fleet: Fleet, peers: list[str], fenced_peers: list[
     offsets = {path: path.stat().st_size for path in map(fleet.get_log_path, fenced_peers)}
     fleet.start_peers(peers)
     is_fenced = await wait_until(
-        lambda: all(b"fence" in path.read_bytes()[offset:].lower() for path, offset in offsets.items()), 60
+        lambda: all(FENCE_WARNING in path.read_bytes()[offset:] for path, offset in offsets.items()), 60
     )
     require_condition(is_fenced, f"not all of {fenced_peers} were fenced after the loss of their stores")
 

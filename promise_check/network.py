@@ -70,14 +70,14 @@ class Network:
             (self.get_command_prefix(host), "eth0", "dst"),
         ]
 
-    def limit_rate(self, host: str, rate_kbit: int) -> None:
-        """Shape both directions of the link of `host`, with a queue of 2 s. The clients' traffic is exempt."""
+    def limit_rate(self, host: str, rate_kbit: int, queue_seconds: int = 2) -> None:
+        """Shape both directions of the link of `host`. The clients' traffic is exempt."""
         router_address = self.addresses[host].removesuffix("2") + "1"
         for prefix, device, field in self._list_link_ends(host):
             commands = f"""qdisc add dev {device} root handle 1: htb default 1
                 class add dev {device} parent 1: classid 1:1 htb rate {rate_kbit}kbit
                 class add dev {device} parent 1: classid 1:2 htb rate 1gbit
-                qdisc add dev {device} parent 1:1 bfifo limit {rate_kbit * 250}
+                qdisc add dev {device} parent 1:1 bfifo limit {rate_kbit * 125 * queue_seconds}
                 filter add dev {device} parent 1: protocol ip u32 match ip {field} {router_address} flowid 1:2"""
             run_program(*prefix, "tc", "-batch", "-", input_text=commands)
 

@@ -40,6 +40,7 @@ def provision_fleet(
         f"--round-period={settings.round_period}",
         f"--collect-timeout={settings.collect_timeout}",
         f"--max-staleness={settings.max_staleness}",
+        f"--heartbeat-interval={settings.heartbeat_interval}",
     )
 
 

@@ -2,7 +2,7 @@
 
 | kind | meaning |
 | --- | --- |
-| settings | The run's `Settings` |
+| settings, hosts | The run's `Settings`, and each peer's host if they are separate machines |
 | roster, prune | What an operator's command printed: `members` after `round`, or `oldest_round` |
 | condition | From now on, `intact` peers are healthy and connected to a quorum, and `cut_off` ones run without one |
 | disk_loss | The store of `peer` was wiped, restored or damaged, with its copies of `update_ids` |

@@ -11,8 +11,14 @@ PRINTED_VIOLATION_COUNT = 4
 def check_scenario(history: History) -> Iterator[str]:
     for event in history.events["error"]:
         yield f"{history.format_time(event['time'])}: {event['message']}"
-    if not (history.events["load_end"] and history.intact_intervals and history.acknowledgements):
-        yield "the record lacks the end of the load, the conditions or an acknowledged update"
+    kinds = ["load_end", "condition", "update_state"]
+    kinds += ["fit"] if history.settings.has_trainers else []
+    kinds += [] if history.events["hosts"] else ["copies"]  # The disks of separate machines are not read.
+    for kind in kinds:
+        if not history.events[kind]:
+            yield f"the record has no event of kind {kind}"
+    if not history.acknowledgements:
+        yield "the record has no acknowledged update"
 
 
 CHECKS = {

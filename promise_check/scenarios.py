@@ -91,6 +91,17 @@ async def run_slow_link(fleet: Fleet) -> None:
     require_condition(fleet.network.has_delayed_packets(), "no packet was delayed")
 
 
+async def run_slow_reconnect(fleet: Fleet) -> None:
+    """A peer that was cut off must not fill its own slow link with handshakes once the path works again."""
+    victims = fleet.members[-1:]
+    fleet.network.limit_rate(victims[0], 128, queue_seconds=4)
+    await faults.partition_peers(fleet, victims)
+    await hold_and_heal(fleet, 20)
+    faults.add_black_holes(fleet, [victims], BOTH_DIRECTIONS)
+    await hold_and_heal(fleet, 20)
+    require_condition(fleet.network.has_delayed_packets(), "no packet was delayed")
+
+
 async def run_slow_hub(fleet: Fleet, role: str = "hub") -> None:
     """In mid-round, the link of a hub drops to a rate at which one model needs 64 s."""
     fleet.network.disable_segmentation_offload()
@@ -349,6 +360,10 @@ SCENARIOS = {
     ),
     "slow_link": (run_slow_link, Settings((3, 3, 1))),
     "slow_link_long_rounds": (run_slow_link, Settings((3, 3, 1), round_period=20, collect_timeout=15)),
+    "slow_reconnect": (
+        run_slow_reconnect,
+        Settings((2, 2, 1), 500, round_period=5, collect_timeout=4, heartbeat_interval=0.25),
+    ),
     "isolation": (run_isolation, Settings(round_period=5)),
     "hung_disks": (partial(run_failing_disks, mode="hang"), Settings(has_own_disks=True, inclusion_limit=90)),
     "full_disks": (partial(run_failing_disks, mode="fill"), Settings(has_own_disks=True)),

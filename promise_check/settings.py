@@ -12,6 +12,7 @@ class Settings:
     round_period: float = 1
     collect_timeout: float = 2
     max_staleness: int = 288
+    heartbeat_interval: float = 2
     has_trainers: bool = False  # Every second peer runs `--trainer` instead of an HTTP client.
     has_own_disks: bool = False  # Each `data/` is an ext4 mount that can be frozen or filled.
     starts_on_old_release: bool = False

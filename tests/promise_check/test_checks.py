@@ -29,8 +29,7 @@ def create_events():
     def append_event(kind, time, **fields):
         events.append({"kind": kind, "time": time, **fields})
 
-    append_event("settings", 0, settings=dataclasses.asdict(Settings(max_staleness=2)))
-    append_event("hosts", 0, hosts={peer: f"host-{peer}" for peer in PEERS})
+    append_event("settings", 0, settings=dataclasses.asdict(Settings(max_staleness=2, has_trainers=True)))
     append_event("roster", 0, round=-1, members=PEERS, removed=[])
     append_event("condition", 0, name="start", intact=PEERS, cut_off=[])
     append_event("condition", 101, name="partition", intact=MAJORITY, cut_off=["e"])
@@ -147,6 +146,9 @@ EDITS = [
     ("scenario", add_event(kind="error", time=1, message="a rule dropped no packet")),
     ("scenario", remove_events("load_end")),
     ("scenario", remove_events("condition")),
+    ("scenario", remove_events("update_state")),
+    ("scenario", remove_events("fit")),
+    ("scenario", remove_events("copies")),
 ]
 
 
@@ -195,6 +197,7 @@ def test_503_has_no_detection_time_beside_a_black_hole():
 )
 def test_logged_fault_must_show_in_the_record(actions, host, is_violation):
     events = [event for event in create_events() if event["kind"] != "condition"]
+    events.append({"kind": "hosts", "time": 0, "hosts": {peer: f"host-{peer}" for peer in PEERS}})
     steps = [
         {"action": action, "hosts": [host], "start": time, "end": time + 0.5}
         for action, time in zip(actions, (100.5, 129), strict=True)
