@@ -3,7 +3,8 @@
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from simulator import Simulation, Site, create_sites
+from simulator import FleetConfig, Simulation, Site, create_sites
+from simulator.large_fleet import scale_flow_control
 from tests.simulation.test_commit_gap import run_round_with_straggler, wait_for_closing_coordinator
 from tests.simulation.test_data_path import create_config, list_site_tree, run_to_round
 
@@ -60,3 +61,19 @@ def test_updates_go_around_a_relay_whose_port_has_become_slow():
         simulation.run_until(lambda: courier.replicas, 14, "the second copy")
 
         assert relay.id not in courier.replicas.values()
+
+
+def test_no_update_leaves_its_relay_on_a_lan_that_is_slow_for_all():
+    config = FleetConfig(
+        (Site(9, 10.0, 100.0), Site(1, 100.0, 100.0)),
+        Settings(),
+        irregular_update_probability=0.0,
+        scaled_model_bytes=80e6,
+        lan_mbit=50.0,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.run_for(60)
+        parts = [host.peer.parts for host in simulation.hosts[:9]]
+        assert sum(not item.courier.replicas for item in parts) >= 7, "the transfers ended too early"
+        assert not any(item.routes._suspects for item in parts)

@@ -97,9 +97,10 @@ class Transfers:
 
         That happens once per entry: if the next target is slow too, the cause is this peer's own link.
         """
-        seconds = (
-            self.estimate_lan_seconds() if self._context.is_in_site(target) else self.estimate_wan_seconds()
-        )
+        seconds = self.estimate_wan_seconds()  # Going around a relay can cost a further upload.
+        if self._context.is_in_site(target):
+            measured_seconds = self._inbox.geometry.vector_size / self._lan_pacer.saturated_bytes_per_second
+            seconds = max(seconds, self.estimate_lan_seconds(), measured_seconds)
         deadline = asyncio.timeout(
             None if entry in self._redirected_entries else FIRST_THIRD_SECONDS + 2 * seconds
         )
