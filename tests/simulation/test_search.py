@@ -105,3 +105,19 @@ def test_large_minority_probes_each_member_once_per_site_and_sweep(monkeypatch):
         probes.clear()
         simulation.run_for(20.0)
         assert not probes
+
+
+def test_added_member_looks_for_absent_peers_before_a_roll_call_has_listed_it():
+    with run_fleet(6, spares=(0,), settings=Settings(), is_audited=False) as simulation:
+        absent, *others = simulation.hosts
+        simulation.partition([absent], others)
+        cut_id = simulation.partition([absent], simulation.all_hosts[-1:])
+        simulation.run_for(20)
+        commit_change(simulation, others[0], added_count=1)
+        simulation.run_for(20)
+        # Its random dials must not find the absent peer instead.
+        simulation.hosts[-1].peer.parts.links._start_dial = lambda is_in_site: False
+        simulation.run_for(10)
+        simulation.heal_partition(cut_id)
+
+        assert simulation.wait_for_round(simulation.history.latest_round, [absent]) < 35

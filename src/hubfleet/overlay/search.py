@@ -27,12 +27,14 @@ class PeerSearch:
         added or moved ones for those that they have not seen since.
         """
         context, roster, present = self._context, self._context.roster, self._context.ledger.record.present
-        if not has_bit(present, context.peer_id) or not context.is_enrolled:
+        is_newest = context.peer_id >= max(roster.id_count - NEWEST_COUNT, roster.epochs[0].id_count)
+        # The roll call of the round that enrols a member cannot list it.
+        if not (is_newest or has_bit(present, context.peer_id)) or not context.is_enrolled:
             return []
         peer_ids = list(roster.by_id)
         index = peer_ids.index(context.peer_id)
         following = peer_ids[index + 1 :] + peer_ids[:index]
-        if context.peer_id >= max(roster.id_count - NEWEST_COUNT, roster.epochs[0].id_count):
+        if is_newest:
             return [peer_id for peer_id in following if not has_bit(present, peer_id)]
         absent = list(itertools.takewhile(lambda peer_id: not has_bit(present, peer_id), following))
         self._update_entry_round()
