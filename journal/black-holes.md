@@ -36,3 +36,12 @@ Peers of 0.2.1 close a connection at an unknown message, so support is announced
 - A mismatch between two MTUs above 1,500 bytes is not detected.
 - Rounds that close during the 10 to 20 s of a detection can be empty, and an update that is acknowledged while its last round closes expires.
 - The simulator takes a black hole for a cut, so it requires P3 and P4 of the affected peer only after the repair.
+
+## Other defects that the new fault exposed
+3 of 500 random seeds with black holes failed, all on older defects. Each now has a scripted test.
+
+| seed | violation | cause |
+| --- | --- | --- |
+| 3001196 | P4: an isolated peer reported round 2 after round 3 | Its latest model was damaged in `archive/`, which a start did not verify, before the state file named that round |
+| 3001444 | An intact peer was fenced | It crashed after deleting the model of an old vote, and before the state file forgot that vote |
+| 3001451 | P4: no catch-up through a newly added member | Only members of the last roll call searched, and the round that enrols a member cannot list it |

@@ -1,9 +1,13 @@
 """What a peer answers before it knows the latest round: never an error that a client takes as final."""
 
+from unittest import mock
+
+import msgspec
 import pytest
 
 from hubfleet.errors import InvalidUpdateError, UnavailableError
-from simulator import Simulation
+from hubfleet.ledger.roster import Settings
+from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 
@@ -39,3 +43,46 @@ def test_skip_of_an_unknown_round_is_refused_for_good_only_with_a_quorum():
 
         with pytest.raises(UnavailableError, match="hears no quorum"):
             simulation.call_peer(host, lambda peer: peer.submit_skip(100))
+
+
+def test_damage_to_the_latest_round_in_the_archive_fences_a_peer_that_has_just_caught_up():
+    """The state file names that round only from the next promise on."""
+    with Simulation(FleetConfig(create_sites(5), Settings())) as simulation:
+        host, *others = simulation.hosts
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        spread = host.peer.parts.spread
+        with mock.patch.object(spread, "_request_chunks"):
+            simulation.wait_for_round(2, others)
+            simulation.run_for(10)
+        simulation.run_until(lambda: 2 in host.peer.parts.store.archived_rounds, 30, "the archive copy")
+        simulation.run_for(5)
+        host.kill()
+        sha256 = spread.held.record.body.model.sha256.hex()
+        host.flip_bit(f"archive/{2:010}-{sha256}.safetensors")
+        simulation.partition([host], others)
+        host.start()
+        simulation.run_for(30)
+
+        assert host.get_status().fence_reason == "round 2 is missing or damaged"
+        simulation.finish()
+
+
+def test_deleted_model_of_a_vote_fences_no_peer_that_holds_a_later_round():
+    """A crash can come after that deletion, and before the state file forgets the vote."""
+    with Simulation(create_config(3, 3, 3)) as simulation:
+        start_fleet(simulation, 1)
+        host = simulation.hosts[0]
+        state, store = host.peer.parts.state, host.peer.parts.store
+        record = host.ledger.record
+        simulation.wait_for_round(record.round + 5, simulation.hosts)
+        simulation.partition([host], simulation.hosts[1:])
+        simulation.run_for(1)
+        simulation.call_peer(host, lambda peer: store.remove_round(record.round))
+        state.acceptor = msgspec.structs.replace(state.acceptor, voted_record=record.data)
+        simulation.call_peer(host, lambda peer: state.save())
+        host.kill()
+        host.start()
+        simulation.run_for(5)
+
+        assert host.get_status().fence_reason is None

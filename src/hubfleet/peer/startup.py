@@ -39,7 +39,9 @@ async def _find_damage(parts: Parts) -> str | None:
     """Verify every file that this peer may vote on or report, and find the round that it holds."""
     store, state = parts.store, parts.state
     damaged_round = -1
-    for round_number in list(store.recent_rounds):
+    # state.held_round is saved late, and a newer round may have moved to the archive meanwhile.
+    newer_rounds = [number for number in store.archived_rounds if number > state.held_round]
+    for round_number in (*store.recent_rounds, *sorted(newer_rounds)[-1:]):
         for sha256 in store.list_models(round_number):
             if not await store.verify_model(round_number, sha256):
                 damaged_round = max(damaged_round, round_number)
@@ -51,10 +53,9 @@ async def _find_damage(parts: Parts) -> str | None:
     damage = f"round {latest_round} is missing or damaged" if parts.spread.held_round < latest_round else None
     if state.acceptor.voted_record:
         record = EncodedRecord.decode(state.acceptor.voted_record)
-        # Once the commit of that round is stored, the vote is obsolete and its model may be gone.
-        if not store.has_model(record.round, record.body.model.sha256) and not await store.read_commit(
-            record.round
-        ):
+        # Once a commit of that or a later round is stored, the vote is obsolete and its model may be gone.
+        is_obsolete = parts.spread.held_round >= record.round or await store.read_commit(record.round)
+        if not is_obsolete and not store.has_model(record.round, record.body.model.sha256):
             damage = damage or f"the model voted for in round {record.round} is missing"
     return damage
 
