@@ -1,8 +1,8 @@
 """What a peer answers before it knows the latest round: never an error that a client takes as final."""
 
+import asyncio
 from unittest import mock
 
-import msgspec
 import pytest
 
 from hubfleet.errors import InvalidUpdateError, UnavailableError
@@ -72,15 +72,24 @@ def test_deleted_model_of_a_vote_fences_no_peer_that_holds_a_later_round():
     """A crash can come after that deletion, and before the state file forgets the vote."""
     with Simulation(create_config(3, 3, 3)) as simulation:
         start_fleet(simulation, 1)
-        host = simulation.hosts[0]
+        host, voted_rounds = simulation.hosts[0], []
         state, store = host.peer.parts.state, host.peer.parts.store
-        record = host.ledger.record
-        simulation.wait_for_round(record.round + 5, simulation.hosts)
+        write_state = state._write
+
+        async def write_only_records_after_a_vote():
+            acceptor = state.acceptor
+            while voted_rounds:
+                await store.save_commit(host.ledger.commit)
+                await asyncio.sleep(0.1)
+            await write_state()
+            if acceptor.vote and acceptor is state.acceptor:
+                voted_rounds.append(acceptor.round)
+
+        state._write = write_only_records_after_a_vote
+        simulation.run_until(lambda: voted_rounds, 120, "a vote")
+        simulation.wait_for_round(voted_rounds[0] + 3, simulation.hosts)
         simulation.partition([host], simulation.hosts[1:])
-        simulation.run_for(1)
-        simulation.call_peer(host, lambda peer: store.remove_round(record.round))
-        state.acceptor = msgspec.structs.replace(state.acceptor, voted_record=record.data)
-        simulation.call_peer(host, lambda peer: state.save())
+        simulation.call_peer(host, lambda peer: store.remove_round(voted_rounds[0]))
         host.kill()
         host.start()
         simulation.run_for(5)
