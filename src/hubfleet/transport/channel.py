@@ -150,7 +150,8 @@ class Channel:
 
     def close(self) -> None:
         self.is_open = False
-        self.connection.close()
+        # On a slow link, the rest of a request that has timed out would make its retry time out too.
+        self.connection.close(discards_buffer=self.has_timed_out)
         for future in self._pending.values():
             if not future.done():
                 future.set_exception(ConnectionError(f"the connection to peer {self.peer_id} closed"))
