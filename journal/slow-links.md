@@ -47,6 +47,7 @@ empty round or none for 600 s.
 | The pacer forgets its peak after a request of 10 s | Fixed that case, but undid the guard against the [cascade after F1](simulated-scale.md). Reverted |
 | A sender all of whose slices lag reports the hub in its own site | 0 of 12; gaps up to 533 s |
 | The same in a fleet of unstated 10 Mbit/s links, without a fault | Restarted rounds that would have finished. A sum or a spread is now given up only if it would use half of the time left under P5 |
+| 3 sites of 6 with 10 Mbit/s uplinks and a 50 Mbit/s LAN, without a fault | 4 of 15 rounds took over 600 s (0.2.1: 1, and 3 nearly empty). The coordinator resigned for lack of votes in mid-spread. Sent bytes now count as progress: 0 of 15, at most 478 s |
 
 A coordinator that gives up its model has voted for it, and so have its neighbours. They delay their next promise by one heartbeat, so that
 a quorum without that vote forms first. A delayed promise is always safe.

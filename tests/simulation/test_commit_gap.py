@@ -1,6 +1,7 @@
 """Promise P5 at the default settings, when faults hit a round that has waited for a straggler."""
 
 import contextlib
+import io
 
 import pytest
 
@@ -66,3 +67,20 @@ def test_late_failover_leaves_the_new_hub_time_to_receive_the_slices_of_all_site
     with run_round_with_straggler((Site(1, 100.0, 100.0),) * 12) as simulation:
         wait_for_closing_coordinator(simulation).lose_power()
     assert len(simulation.history.views[3].updates) == 11
+
+
+def test_coordinator_does_not_resign_while_its_slow_uplink_sends_the_model():
+    config = FleetConfig(
+        (Site(2, 10.0, 30.0),) * 6,
+        Settings(),
+        irregular_update_probability=0.0,
+        chunk_count=40,
+        scaled_model_bytes=80e6,
+        has_rates_in_roster=False,
+    )
+    timeline = io.StringIO()
+    with scale_flow_control(config.byte_scale), Simulation(config, 1, timeline, True) as simulation:
+        simulation.start_all()
+        simulation.run_until(lambda: 1 in simulation.history.views, MAX_COMMIT_GAP_SECONDS, "round 1")
+        assert len(simulation.history.views[1].updates) == 12
+        assert "resigning" not in timeline.getvalue()

@@ -5,17 +5,16 @@ import logging
 import math
 
 from hubfleet.aggregation.collector import Submit
-from hubfleet.aggregation.lag import MIN_MEASUREMENT_SECONDS, is_lagging
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Notice, Pulse, Report
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.distribution.archive_progress import compute_progress
-from hubfleet.ledger.bitmap import list_bits, make_bitmap
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.peer.collection import Collection, RoundContent
 from hubfleet.peer.hub_plan import HubPlan
 from hubfleet.peer.parts import Parts
+from hubfleet.peer.spread_watch import SpreadWatch
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
@@ -53,18 +52,16 @@ class Coordinator:
         self._proposal: bytes | None = None
         self._staging: Staging | None = None
         self._staged: bytes | None = None
-        self._spread_start: tuple[float, int] | None = None
-        """The time and ModelSpread.remote_served_bytes when a new model was ready, until another site has it."""
+        self._spread_watch: SpreadWatch | None = None
         self._change_deadline = math.inf
         self._is_running = True
-        self._voter_entries: set[int] = set()
+        self._voters = 0
         self._pulse: Pulse | None = None
         self._pulse_time = -math.inf
 
     def get_tallies(self) -> tuple[RollCall, Collection, int]:
         """Return the roll call, the collect phase and the bitmap of voters, for monitoring to read."""
-        voters = make_bitmap(entry >> FLAG_BIT_COUNT for entry in self._voter_entries)
-        return self._roll_call, self._collection, voters
+        return self._roll_call, self._collection, self._voters
 
     def wake(self) -> None:
         self._changed.notify()
@@ -104,11 +101,9 @@ class Coordinator:
         if report.higher_ballot:
             self._is_outbid = True
             self.highest_ballot_number = max(self.highest_ballot_number, report.higher_ballot[0])
-        if (
-            self._proposal
-            and (voters := {entry for entry in report.entries if entry & Flag.VOTED}) - self._voter_entries
-        ):
-            self._voter_entries |= voters
+        voters = make_bitmap(entry >> FLAG_BIT_COUNT for entry in report.entries if entry & Flag.VOTED)
+        if self._proposal and voters & ~self._voters:
+            self._voters |= voters
             self._progress_time = now
         self._changed.notify()
 
@@ -169,6 +164,8 @@ class Coordinator:
             self._quorum_time = now
         elif self._is_outbid and now - self._quorum_time > context.heartbeat_interval / 4:
             return Outcome.OUTBID
+        if self._spread_watch:
+            self._progress_time = max(self._progress_time, self._spread_watch.poll_progress_time())
         if self._should_abandon_model():
             self._proposal = self._staged = None
             return Outcome.RESIGNED
@@ -197,29 +194,12 @@ class Coordinator:
 
     def _should_abandon_model(self) -> bool:
         """Return whether the new model leaves this site so slowly that another coordinator should compute it again."""
-        context, roster = self._context, self._ledger.roster
-        if self._spread_start is None or get_time() - self._spread_start[0] < MIN_MEASUREMENT_SECONDS:
-            return False
-        (start_time, start_bytes), size = self._spread_start, self._ledger.record.body.model.size
-        remote = self._roll_call.get_healthy(get_time()) & roster.bitmap & ~make_bitmap(context.site_peer_ids)
-        if not remote or self.get_tallies()[2] & remote:
-            self._spread_start = None
-            return False
-        downlink_rate = max(roster.by_id[peer_id].downlink_bytes_per_second for peer_id in list_bits(remote))
-        stated_seconds = size / min(context.member.uplink_bytes_per_second, downlink_rate)
-        # The site's gateways serve the model too, and each may have sent as much as this peer.
-        sent_bytes = (self._parts.spread.remote_served_bytes - start_bytes) * min(
-            GATEWAY_COUNT, len(context.site_peer_ids)
-        )
-        if not is_lagging(
-            context.settings,
-            sent_bytes / size,
-            get_time() - start_time,
-            stated_seconds,
-            self._collection.get_spare_seconds(),
+        watch, now = self._spread_watch, get_time()
+        if not watch or not watch.is_too_slow(
+            self._roll_call.get_healthy(now), self._voters, self._collection.get_spare_seconds()
         ):
             return False
-        self._hub_plan.exclude_hub(context.peer_id, "the model leaves its site too slowly")
+        self._hub_plan.exclude_hub(self._context.peer_id, "the model leaves its site too slowly")
         return self._hub_plan.is_coordinator_unfit()
 
     def _advance(self) -> None:
@@ -272,7 +252,7 @@ class Coordinator:
         parts.spread.set_candidate(record, content.model)
         self._progress_time = get_time()
         if content.model is not None:
-            self._spread_start = self._progress_time, parts.spread.remote_served_bytes
+            self._spread_watch = SpreadWatch(parts, content.manifest.size)
         return record.hash
 
     def _send_pulse(self, is_resigning: bool = False) -> None:
