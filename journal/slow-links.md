@@ -64,6 +64,10 @@ With 1 s rounds, a simulated peer on 1 Mbit/s never held a new 1 MB model (P4): 
 | Sources keep offering a round to a peer that is behind, and late replies lengthen the timeouts | 0.5 Mbit/s |
 | Archive repair waits longer for a chunk, and a peer that is behind leaves the election | Also 128 kbit/s with 100 KB. Repeated repairs and unfinished slices had been two thirds of the bytes sent to it |
 
+Real peers at 128 kbit/s with a 2 s queue still miss P4: 103 to 215 s with 1 s rounds (0.2.1: 105 to 118 s), and 19 to 61 s with 20 s rounds. The simulator does not
+shape small frames. With 1 s rounds and a 200-byte model they are 8.5 KB/s each way, half of that link, and the smallest window is 8 s of it. Discarding the kernel's
+buffer after a timeout made no measurable difference there. I stated 1 Mbit/s as an assumption, which narrows the documented promise.
+
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s
 in one simulated run. The link is fully used, but a batch cannot mix base rounds, whose weights differ.

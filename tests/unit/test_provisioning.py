@@ -17,7 +17,7 @@ from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import EncodedRecord
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.provisioning.fleet import STAGING_NAME, build_roster, create_fleet
 from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.provisioning.link_bound import compute_link_bound, find_slow_sites
@@ -237,3 +237,15 @@ def test_heartbeat_that_endangers_the_catch_up_gets_a_warning(heartbeat_interval
     warnings = [item for item in iterate_warnings(roster, 80 * 10**6) if "(P4)" in item]
     assert len(warnings) == bool(late_site_count)
     assert all(f"{late_site_count} of 3 sites may not catch up" in item for item in warnings)
+
+
+@pytest.mark.parametrize(
+    ("uplink_mbit", "round_period", "expected"),
+    [(1.0, 300.0, None), (0.5, 300.0, "below 1 Mbit/s"), (1.0, 420.0, "over 600 s apart")],
+)
+def test_warnings_name_the_limits_of_the_promises(uplink_mbit, round_period, expected):
+    members = tuple(
+        Member(index, f"p{index}", "yard", f"p{index}:1", uplink_mbit, 10.0) for index in range(3)
+    )
+    warnings = list(iterate_warnings(Roster(members, Settings(round_period)), 1000))
+    assert [expected in warning for warning in warnings] == ([True] if expected else [])

@@ -13,6 +13,8 @@ from hubfleet.provisioning.link_bound import (
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.transport.address import parse_address
 
+MIN_LINK_MBIT = 1.0  # The smallest window of the flow control takes one second at this rate.
+
 
 def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
     settings = roster.settings
@@ -24,6 +26,9 @@ def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
             f"uplink_mbit or downlink_mbit is missing for {len(unrated_sites)} of {len(roster.by_site)} "
             f"sites; assuming {DEFAULT_LINK_MBIT:g} Mbit/s"
         )
+    for member in (roster.by_id[peer_ids[0]] for peer_ids in roster.by_site.values()):
+        if any(rate and rate < MIN_LINK_MBIT for rate in (member.uplink_mbit, member.downlink_mbit)):
+            yield f"site {member.site} has a link below {MIN_LINK_MBIT:g} Mbit/s, and may catch up late (P4)"
     local_names = [member.name for member in roster.members if _is_loopback(member.address)]
     if 0 < len(local_names) < len(roster.members):
         yield f"other machines cannot dial the loopback address of {local_names[0]}"
