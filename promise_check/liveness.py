@@ -67,6 +67,17 @@ def measure_inclusion_delays(history: History) -> Iterator[Delay]:
                 yield end - start, start, f"{get_update_key(answer)} stayed deferred"
 
 
+def measure_acknowledgement_delays(history: History) -> Iterator[Delay]:
+    """Yield, for intact peers, the time from an update's first request to a final answer, with retries."""
+    final_answers = [answer for answer in history.events["answer"] if answer["code"] not in (None, 503)]
+    answer_times = {get_update_key(answer): answer["time"] for answer in reversed(final_answers)}
+    for send in history.events["send"]:
+        key = get_update_key(send)
+        for start, end in history.intact_intervals.get(send["peer"], []):
+            start, end = max(start, send["time"]), min(end, answer_times.get(key, math.inf))
+            yield end - start, start, f"{key} was not acknowledged"
+
+
 def measure_isolation_delays(history: History) -> Iterator[Delay]:
     """Yield the time after which a cut-off peer stayed `isolated`. A restarted one may be `recovering`."""
     for peer, intervals in history.cut_off_intervals.items():
@@ -99,13 +110,24 @@ def check_inclusion(history: History) -> Iterator[str]:
     return _report_delays(history, measure_inclusion_delays(history), history.settings.inclusion_limit)
 
 
+def check_acknowledgement_delay(history: History) -> Iterator[str]:
+    return _report_delays(history, measure_acknowledgement_delays(history), history.settings.inclusion_limit)
+
+
 def check_isolation(history: History) -> Iterator[str]:
     return _report_delays(history, measure_isolation_delays(history), history.settings.isolation_limit)
 
 
 def check_availability(history: History) -> Iterator[str]:
-    """An intact peer acknowledges under stable conditions, and at any time beside a black hole."""
+    """An intact peer acknowledges under stable conditions, and at any time beside a black hole.
+
+    A 503 is the documented answer while the second copy crosses the peer's own slow link.
+    `check_acknowledgement_delay` bounds that peer's retries.
+    """
+    slow_peers = {event["peer"] for event in history.events["slow_link"]}
     for answer in history.events["answer"]:
+        if answer["code"] == 503 and answer["peer"] in slow_peers and "second peer" in answer["message"]:
+            continue
         start = answer["time"] - answer["duration"]
         if answer["code"] != 202 and history.is_intact(answer["peer"], start, answer["time"]):
             condition = history.get_condition(answer["time"])

@@ -6,6 +6,7 @@
 | roster, prune | What an operator's command printed: `members` after `round`, or `oldest_round` |
 | condition | From now on, `intact` peers are healthy and connected to a quorum, and `cut_off` ones run without one |
 | disk_loss | The store of `peer` was wiped, restored or damaged, with its copies of `update_ids` |
+| slow_link | The link of `peer` needs more than a request timeout per update |
 | status | A change in a peer's `GET /v1/status`. The state is `down` if it does not answer |
 | send, answer, fit | An update's first request, the result of each request, and a call of a trainer |
 | round, model, copies | A round's record, its recomputed model, and its files when it was first reported |

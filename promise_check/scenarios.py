@@ -85,6 +85,7 @@ async def run_degraded_link(fleet: Fleet, action: str, match: str, remote_site_c
 async def run_slow_link(fleet: Fleet) -> None:
     """The link of a site with one peer has no stated rate, and needs more than a request timeout per model."""
     fleet.network.disable_segmentation_offload()
+    fleet.recorder.append("slow_link", peer=fleet.members[-1])
     with fleet.change_conditions("limit to 128 kbit/s", fleet.members[-1:]):
         fleet.network.limit_rate(fleet.members[-1], 128)  # Until the end of the run.
     await hold_and_heal(fleet, LINK_FAULT_DURATION)

@@ -142,6 +142,7 @@ EDITS = [
     ("isolation", set_fields("status", {"state": "isolated"}, time=116.5)),
     ("isolation", add_event(**create_status(120, "e", 10))),
     ("availability", set_fields("answer", {"update_id": "a-20"}, code=503)),
+    ("acknowledgement_delay", set_fields("answer", {"update_id": "a-20"}, time=263)),
     ("empty_rounds", edit_updates(range(17, 30, 3), list.clear)),
     ("scenario", add_event(kind="error", time=1, message="a rule dropped no packet")),
     ("scenario", remove_events("load_end")),
@@ -177,6 +178,17 @@ def test_410_is_accepted_only_if_the_settling_round_is_pruned(oldest_round, is_v
     assert (
         "update_states" in find_violations(prune, set_fields("update_state", {}, code=410))
     ) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("slow_peer", "message", "is_violation"),
+    [("a", "no second peer", False), ("b", "no second peer", True), ("a", "no holder", True)],
+)
+def test_503_is_accepted_only_for_a_second_copy_over_the_own_slow_link(slow_peer, message, is_violation):
+    refusal = set_fields("answer", {"update_id": "a-20"}, code=503, message=message)
+    violations = find_violations(refusal, add_event(kind="slow_link", time=1, peer=slow_peer))
+    assert ("availability" in violations) == is_violation
+    assert "acknowledgement_delay" in violations
 
 
 def test_503_has_no_detection_time_beside_a_black_hole():
