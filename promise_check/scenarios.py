@@ -82,12 +82,12 @@ async def run_degraded_link(fleet: Fleet, action: str, match: str, remote_site_c
     await hold_and_heal(fleet, LINK_FAULT_DURATION)
 
 
-async def run_slow_link(fleet: Fleet) -> None:
+async def run_slow_link(fleet: Fleet, rate_kbit: int = 128) -> None:
     """The link of a site with one peer has no stated rate, and needs more than a request timeout per model."""
     fleet.network.disable_segmentation_offload()
     fleet.recorder.append("slow_link", peer=fleet.members[-1])
-    with fleet.change_conditions("limit to 128 kbit/s", fleet.members[-1:]):
-        fleet.network.limit_rate(fleet.members[-1], 128)  # Until the end of the run.
+    with fleet.change_conditions(f"limit to {rate_kbit} kbit/s", fleet.members[-1:]):
+        fleet.network.limit_rate(fleet.members[-1], rate_kbit)  # Until the end of the run.
     await hold_and_heal(fleet, LINK_FAULT_DURATION)
     require_condition(fleet.network.has_delayed_packets(), "no packet was delayed")
 
@@ -364,6 +364,11 @@ SCENARIOS = {
     "slow_reconnect": (
         run_slow_reconnect,
         Settings((2, 2, 1), 500, round_period=5, collect_timeout=4, heartbeat_interval=0.25),
+    ),
+    "slow_link_1mbit": (partial(run_slow_link, rate_kbit=1000), Settings((3, 3, 1), 200_000)),
+    "slow_link_1mbit_long_rounds": (
+        partial(run_slow_link, rate_kbit=1000),
+        Settings((3, 3, 1), 200_000, round_period=20, collect_timeout=15),
     ),
     "isolation": (run_isolation, Settings(round_period=5)),
     "hung_disks": (partial(run_failing_disks, mode="hang"), Settings(has_own_disks=True, inclusion_limit=90)),
