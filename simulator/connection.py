@@ -83,7 +83,7 @@ class VirtualConnection:
             self._drain_waiters.append(waiter)
             await waiter
 
-    def close(self, discards_buffer: bool = False) -> None:
+    def close(self) -> None:
         if not self.is_closed:
             self._release()
             self._propagate(_RESET)

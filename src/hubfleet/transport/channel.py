@@ -150,8 +150,7 @@ class Channel:
 
     def close(self) -> None:
         self.is_open = False
-        # On a slow link, the rest of a request that has timed out would make its retry time out too.
-        self.connection.close(discards_buffer=self.has_timed_out)
+        self.connection.close()
         for future in self._pending.values():
             if not future.done():
                 future.set_exception(ConnectionError(f"the connection to peer {self.peer_id} closed"))

@@ -33,11 +33,8 @@ class Connection(Protocol):
     async def drain(self) -> None:
         """Wait until the queued frames have been handed to the kernel, or the connection has closed."""
 
-    def close(self, discards_buffer: bool = False) -> None:
-        """Abort the connection. Idempotent. on_close follows from the event loop, never from this call.
-
-        The kernel still sends what it has buffered, unless discards_buffer is set.
-        """
+    def close(self) -> None:
+        """Abort the connection. Idempotent. on_close follows from the event loop, never from this call."""
 
 
 class FrameHandler(Protocol):

@@ -6,9 +6,7 @@ straight into the payload's buffer, and no per-connection buffer grows (journal/
 
 import asyncio
 import logging
-import socket
 import ssl
-import struct
 from collections import deque
 from collections.abc import Callable
 
@@ -89,15 +87,13 @@ class TlsConnection:
             finally:
                 self._drain_waiters.remove(waiter)
 
-    def close(self, discards_buffer: bool = False) -> None:
+    def close(self) -> None:
         if self._is_closed:
             return
         self._is_closed = True
         self._loop.remove_reader(self._descriptor)
         self._send_queue.clear()
         self._finish_writing()
-        if discards_buffer:
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self._socket.close()
         self._decoder = None  # Breaks the reference cycle, so a partial payload is freed at once.
         self._on_release(self)
