@@ -45,7 +45,8 @@ def test_skip_of_an_unknown_round_is_refused_for_good_only_with_a_quorum():
             simulation.call_peer(host, lambda peer: peer.submit_skip(100))
 
 
-def test_damage_to_the_latest_round_in_the_archive_fences_a_peer_that_has_just_caught_up():
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_damage_to_the_latest_round_in_the_archive_fences_a_peer_that_has_just_caught_up(is_deleted):
     """The state file names that round only from the next promise on."""
     with Simulation(FleetConfig(create_sites(5), Settings())) as simulation:
         host, *others = simulation.hosts
@@ -59,7 +60,9 @@ def test_damage_to_the_latest_round_in_the_archive_fences_a_peer_that_has_just_c
         simulation.run_for(5)
         host.kill()
         sha256 = spread.held.record.body.model.sha256.hex()
-        host.flip_bit(f"archive/{2:010}-{sha256}.safetensors")
+        damage_file = host.disk.files.remove if is_deleted else host.flip_bit
+        host._mark_damaged()
+        damage_file(f"archive/{2:010}-{sha256}.safetensors")
         simulation.partition([host], others)
         host.start()
         simulation.run_for(30)

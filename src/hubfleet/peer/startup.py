@@ -40,8 +40,8 @@ async def _find_damage(parts: Parts) -> str | None:
     store, state = parts.store, parts.state
     damaged_round = -1
     # state.held_round is saved late, and a newer round may have moved to the archive meanwhile.
-    newer_rounds = [number for number in store.archived_rounds if number > state.held_round]
-    for round_number in (*store.recent_rounds, *sorted(newer_rounds)[-1:]):
+    archived_round = max(store.archived_rounds, default=-1)
+    for round_number in list(store.recent_rounds):
         for sha256 in store.list_models(round_number):
             if not await store.verify_model(round_number, sha256):
                 damaged_round = max(damaged_round, round_number)
@@ -49,7 +49,7 @@ async def _find_damage(parts: Parts) -> str | None:
         if parts.spread.held is None and (commit := await parts.history.verify_round(round_number)):
             parts.spread.held = commit
     # An older copy stands for no vote and no report, so losing it needs no fence.
-    latest_round = max(state.held_round, damaged_round)
+    latest_round = max(state.held_round, damaged_round, archived_round)
     damage = f"round {latest_round} is missing or damaged" if parts.spread.held_round < latest_round else None
     if state.acceptor.voted_record:
         record = EncodedRecord.decode(state.acceptor.voted_record)
