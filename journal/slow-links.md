@@ -48,6 +48,7 @@ empty round or none for 600 s.
 | A sender all of whose slices lag reports the hub in its own site | 0 of 12; gaps up to 533 s |
 | The same in a fleet of unstated 10 Mbit/s links, without a fault | Restarted rounds that would have finished. A sum or a spread is now given up only if it would use half of the time left under P5 |
 | 3 sites of 6 with 10 Mbit/s uplinks and a 50 Mbit/s LAN, without a fault | 4 of 15 rounds took over 600 s (0.2.1: 1, and 3 nearly empty). The coordinator resigned for lack of votes in mid-spread. Sent bytes now count as progress: 0 of 15, at most 478 s |
+| The uplink slows a few seconds into the spread | With that rule, a trickle kept the coordinator for over 2,500 s, and the fast start hid it from the projection. Progress now needs a third of the model, and the rate is that of the last 26 s: at most 543 s in 7 cases |
 
 A coordinator that gives up its model has voted for it, and so have its neighbours. They delay their next promise by one heartbeat, so that
 a quorum without that vote forms first. A delayed promise is always safe.
@@ -58,7 +59,7 @@ holder if its first third is late, once.
 ## Rounds shorter than one chunk
 With 1 s rounds, a simulated peer on 1 Mbit/s never held a new 1 MB model (P4): each round replaced the download before its first chunk arrived.
 
-| step | slowest link that kept P4 |
+| step | slowest link that kept P4 (simulated) |
 | --- | --- |
 | A download with a request under way continues | 1 Mbit/s |
 | Sources keep offering a round to a peer that is behind, and late replies lengthen the timeouts | 0.5 Mbit/s |
@@ -66,7 +67,8 @@ With 1 s rounds, a simulated peer on 1 Mbit/s never held a new 1 MB model (P4): 
 
 Real peers at 128 kbit/s with a 2 s queue still miss P4: 103 to 215 s with 1 s rounds (0.2.1: 105 to 118 s), and 19 to 61 s with 20 s rounds. The simulator does not
 shape small frames. With 1 s rounds and a 200-byte model they are 8.5 KB/s each way, half of that link, and the smallest window is 8 s of it. Discarding the kernel's
-buffer after a timeout made no measurable difference there. I stated 1 Mbit/s as an assumption, which narrows the documented promise.
+buffer after a timeout made no measurable difference (701fcfd, reverted). I stated 1 Mbit/s as a limit of P4, which is a miss and no fix. At that rate, a model of 19 s
+with 5 s rounds misses too (65 and 67 s), since a round waits for two downloads of 28 to 38 s.
 
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s

@@ -1,35 +1,41 @@
 """The coordinator's view of how fast a new model leaves its site, before any vote can show it."""
 
-from hubfleet.aggregation.lag import MIN_MEASUREMENT_SECONDS, is_lagging
+from hubfleet.aggregation.lag import get_measurement_seconds, is_lagging
 from hubfleet.distribution.import_policy import MAX_IMPORT_FAN_OUT
 from hubfleet.ledger.bitmap import list_bits, make_bitmap
 from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.tasks import get_time
 
+PROGRESS_SHARE = 1 / 3  # Of the model. With less, a trickle would keep a slow coordinator from stalling.
+
 
 class SpreadWatch:
     def __init__(self, parts: Parts, model_size: int) -> None:
         self._parts = parts
         self._model_size = model_size
-        self._start_time = self._progress_time = get_time()
+        self._window_time = self._progress_time = get_time()
         self._start_bytes = parts.spread.remote_served_bytes
-        self._sent_share = 0.0
+        self._window_share = self._progress_share = 0.0
 
     def _get_sent_share(self) -> float:
         return (self._parts.spread.remote_served_bytes - self._start_bytes) / self._model_size
 
     def poll_progress_time(self) -> float:
-        """Return when a poll last found more bytes sent. Beyond what all importers need, they are no progress."""
-        if self._sent_share < (share := self._get_sent_share()) <= MAX_IMPORT_FAN_OUT:
-            self._sent_share, self._progress_time = share, get_time()
+        """Return when a poll last found another PROGRESS_SHARE sent, up to what all importers need."""
+        if self._progress_share + PROGRESS_SHARE <= (share := self._get_sent_share()) <= MAX_IMPORT_FAN_OUT:
+            self._progress_share, self._progress_time = share, get_time()
         return self._progress_time
 
     def is_too_slow(self, healthy: int, voters: int, spare_seconds: float) -> bool:
-        """healthy and voters are bitmaps of peers. See is_lagging for spare_seconds."""
-        context, elapsed_seconds = self._parts.context, get_time() - self._start_time
-        if elapsed_seconds < MIN_MEASUREMENT_SECONDS:
+        """Judge the rate since the last verdict. healthy and voters are bitmaps. See is_lagging for spare_seconds."""
+        context, elapsed_seconds = self._parts.context, get_time() - self._window_time
+        if elapsed_seconds < 2 * get_measurement_seconds(context.settings):
             return False
+        earlier_share = self._window_share
+        self._window_time, self._window_share = get_time(), self._get_sent_share()
+        if self._window_share >= 1 or 0 < earlier_share == self._window_share:
+            return False  # The importers may have the rest from other peers of this site.
         remote = healthy & context.roster.bitmap & ~make_bitmap(context.site_peer_ids)
         if not remote or voters & remote:
             return False
@@ -38,5 +44,6 @@ class SpreadWatch:
         )
         stated_seconds = self._model_size / min(context.member.uplink_bytes_per_second, downlink_rate)
         # The site's gateways serve the model too, and each may have sent as much as this peer.
-        share = self._get_sent_share() * min(GATEWAY_COUNT, len(context.site_peer_ids))
+        sender_count = min(GATEWAY_COUNT, len(context.site_peer_ids))
+        share = sender_count * (self._window_share - earlier_share) / (1 - earlier_share)
         return is_lagging(context.settings, share, elapsed_seconds, stated_seconds, spare_seconds)
