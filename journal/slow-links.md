@@ -49,6 +49,7 @@ empty round or none for 600 s.
 | The same in a fleet of unstated 10 Mbit/s links, without a fault | Restarted rounds that would have finished. A sum or a spread is now given up only if it would use half of the time left under P5 |
 | 3 sites of 6 with 10 Mbit/s uplinks and a 50 Mbit/s LAN, without a fault | 4 of 15 rounds took over 600 s (0.2.1: 1, and 3 nearly empty). The coordinator resigned for lack of votes in mid-spread. Sent bytes now count as progress: 0 of 15, at most 478 s |
 | The uplink slows a few seconds into the spread | With that rule, a trickle kept the coordinator for over 2,500 s, and the fast start hid it from the projection. Progress now needs a third of the model, and the rate is that of the last 26 s: at most 543 s in 7 cases |
+| The same in a site of 6, at 1.5 Mbit/s | 647 s: four coordinators in turn stalled on the same model. A stall without a vote from another site now gives the model up: at most 472 s in 9 cases. With unstated 10 Mbit/s links and no fault, 1 of 16 rounds restarted and had 2 of 12 updates |
 
 A coordinator that gives up its model has voted for it, and so have its neighbours. They delay their next promise by one heartbeat, so that
 a quorum without that vote forms first. A delayed promise is always safe.
@@ -69,6 +70,9 @@ Real peers at 128 kbit/s with a 2 s queue still miss P4: 103 to 215 s with 1 s r
 shape small frames. With 1 s rounds and a 200-byte model they are 8.5 KB/s each way, half of that link, and the smallest window is 8 s of it. Discarding the kernel's
 buffer after a timeout made no measurable difference (701fcfd, reverted). I stated 1 Mbit/s as a limit of P4, which is a miss and no fix. At that rate, a model of 19 s
 with 5 s rounds misses too (65 and 67 s), since a round waits for two downloads of 28 to 38 s.
+
+Two experiments at 128 kbit/s with 1 s rounds did not remove the miss, in two real runs each. Without archive repair while behind, the lag was 50 and 105 s. With a smallest
+window of 16 KiB and longer timeouts it was 108 and 170 s, and with both 49 and 122 s. Reads smaller than a chunk, and less control traffic per round, are untried.
 
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s

@@ -44,10 +44,10 @@ def test_round_includes_most_updates_in_time(role, direction, phase):
     assert len(simulation.history.views[3].updates) > len(simulation.hosts) / 2
 
 
-@pytest.mark.parametrize("uplink_mbit", [1.5, 3.0])
-def test_round_commits_in_time_if_the_uplink_slows_after_a_part_of_the_model(uplink_mbit):
+@pytest.mark.parametrize(("uplink_mbit", "delay", "site_size"), [(1.5, 3, 3), (3.0, 3, 3), (1.5, 2, 6)])
+def test_round_commits_in_time_if_the_uplink_slows_after_a_part_of_the_model(uplink_mbit, delay, site_size):
     config = FleetConfig(
-        (Site(3, 100.0, 100.0),) * 4,
+        (Site(site_size, 100.0, 100.0),) * 4,
         Settings(hub_count=3),
         irregular_update_probability=0.0,
         chunk_count=80,
@@ -57,10 +57,10 @@ def test_round_commits_in_time_if_the_uplink_slows_after_a_part_of_the_model(upl
         run_to_round(simulation, 1)
         host = wait_for_closing_coordinator(simulation)
         simulation.run_until(lambda: host.peer.parts.follower.pulse.proposal, 60, "the proposal")
-        simulation.run_for(3)
+        simulation.run_for(delay)
         simulation.network.site_ports[config.site_indexes[host.id]].uplink.set_rate(uplink_mbit)
 
-        assert len(run_to_round(simulation, 2).updates) >= 9
+        assert len(run_to_round(simulation, 2).updates) >= 3 * site_size
 
 
 def test_updates_go_around_a_relay_whose_port_has_become_slow():

@@ -195,9 +195,13 @@ class Coordinator:
     def _should_abandon_model(self) -> bool:
         """Return whether the new model leaves this site so slowly that another coordinator should compute it again."""
         watch, now = self._spread_watch, get_time()
-        if not watch or not watch.is_too_slow(
-            self._roll_call.get_healthy(now), self._voters, self._collection.get_spare_seconds()
-        ):
+        if watch is None:
+            return False
+        site = make_bitmap(self._context.site_peer_ids)
+        remote = self._roll_call.get_healthy(now) & self._ledger.roster.bitmap & ~site
+        if not remote or self._voters & remote:
+            return False
+        if not self._is_stalled() and not watch.is_too_slow(remote, self._collection.get_spare_seconds()):
             return False
         self._hub_plan.exclude_hub(self._context.peer_id, "the model leaves its site too slowly")
         return self._hub_plan.is_coordinator_unfit()

@@ -2,7 +2,7 @@
 
 from hubfleet.aggregation.lag import get_measurement_seconds, is_lagging
 from hubfleet.distribution.import_policy import MAX_IMPORT_FAN_OUT
-from hubfleet.ledger.bitmap import list_bits, make_bitmap
+from hubfleet.ledger.bitmap import list_bits
 from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.tasks import get_time
@@ -27,8 +27,11 @@ class SpreadWatch:
             self._progress_share, self._progress_time = share, get_time()
         return self._progress_time
 
-    def is_too_slow(self, healthy: int, voters: int, spare_seconds: float) -> bool:
-        """Judge the rate since the last verdict. healthy and voters are bitmaps. See is_lagging for spare_seconds."""
+    def is_too_slow(self, remote: int, spare_seconds: float) -> bool:
+        """Judge the rate since the last verdict. remote is the bitmap of live peers in other sites.
+
+        See is_lagging for spare_seconds.
+        """
         context, elapsed_seconds = self._parts.context, get_time() - self._window_time
         if elapsed_seconds < 2 * get_measurement_seconds(context.settings):
             return False
@@ -36,9 +39,6 @@ class SpreadWatch:
         self._window_time, self._window_share = get_time(), self._get_sent_share()
         if self._window_share >= 1 or 0 < earlier_share == self._window_share:
             return False  # The importers may have the rest from other peers of this site.
-        remote = healthy & context.roster.bitmap & ~make_bitmap(context.site_peer_ids)
-        if not remote or voters & remote:
-            return False
         downlink_rate = max(
             context.roster.by_id[item].downlink_bytes_per_second for item in list_bits(remote)
         )
