@@ -380,3 +380,58 @@ copy, although two peers of its site were intact. Whether an update can expire u
 | 1,000 peers on one machine | 22 | 19,533 | 22 / 10 |
 | 1,000 peers on 9 machines: 6 power losses and 2 partitions | 114 | 102,802 | 29 / 23 |
 | 9 peers on the same machines | 271 | 2,220 | 15 / 17 |
+
+## The check of release 0.2.2
+
+The earlier scripts were lost, so the checker was written again from the documents, and is now [`promise_check/`](../promise_check/README.md).
+Its README lists the checks, the limits and what is not checked; that is less than the third check covered. It records which peers each fault leaves
+intact or cut off, so every time limit applies in every scenario. A fault without a visible effect fails the run, and a 410 is accepted only
+if the round that settled the update was pruned. `gray_peers` is now `black_hole_peers`.
+
+All runs used real processes. The 32-core VM was shared, with load averages of up to 800, so no time here is a benchmark.
+
+### Findings
+
+No run lost an update outside the documented limits, forked, or computed a wrong model. Every finding is a delay, apart from 6.
+
+| | commit | finding | outcome |
+| --- | --- | --- | --- |
+| 1 | fbea5c9 | All 7 black-hole scenarios failed. Intact peers got 503s, and an acknowledged update waited 115 s. With the coordinator's large outbound packets dropped, no round committed in the 120 s of the fault. No update expired with `max-staleness` 2, since rounds stayed open for 35 s | 18f5dd3 still gave one 503 in two scenarios. All pass from 15de538 on, and on cfcb4db with OpenSSL 3.6.5 |
+| 2 | fbea5c9 | The coordinator's side was `isolated` after 18 to 19 s, also when the majority was killed or paused | 13 s from 18f5dd3 on |
+| 3 | fbea5c9 | With a hung disk in its site, an intact peer got 503 for 191 s, until that disk worked again | 2b72e5a |
+| 4 | 18f5dd3, 1bc5776 | The first black-hole detector took a link of 128 kbit/s for a black hole, and its peer stayed `isolated` | Gone in 15de538 |
+| 5 | 15de538 | An intact peer stayed with a holder or relay whose link had dropped to 500 kbit/s. An acknowledged update waited 103 s | Passes on 3f2d96b and 1b4cb2a. Whether a run meets it depends on the relay |
+| 6 | fbea5c9 | A client that disconnected inside its request caused a logged traceback | dcb3e89 |
+| 7 | all | **Open, P4.** At 128 kbit/s, 6 s per model and rounds of 1 s, the slow peer lacks a committed round for 105 to 202 s. With rounds of 20 s it was 104 s up to 15de538, and 10 to 35 s later | `slow_link` still fails. The guarantees now assume 1 Mbit/s, which narrows the promise |
+| 8 | 1b4cb2a | **Open.** At 1 Mbit/s and the same timing, the slow peer needed 76 s for one acknowledgement, in 1 of 5 runs. That exceeds the checker's 60 s, but no documented limit | `slow_link_1mbit` can fail |
+
+`slow_reconnect` was added for a defect that a review found. It fails on 15de538, and passes on fbea5c9 and 1b4cb2a.
+
+### Runs on 1b4cb2a
+
+| part | seed | passed | rounds | acknowledged | longest gap / catch-up, s |
+| --- | --- | --- | --- | --- | --- |
+| 30 fleets of 5 to 16 peers | 46836 | 28; findings 7 and 8 | 2,234 | 15,229 | 39 / 118, or 28 without `slow_link` |
+| 1,000 peers with 1M floats: F1 to F3 | 46837 | yes | 20 | 17,350 | 16 / 9 |
+| 1,000 peers with 25,000 floats on 9 machines, 30 ms round trip | 73019 | yes | 93 | 83,104 | 14 / 8 |
+
+The machines had 2 partitions and 5 power losses: of 1 machine (twice, once inside a partition), 3, 5 and all 9. Gaps count only the time with a quorum.
+No weight differed from the formula by more than 3.1e-8 x (1 + its magnitude). Cut-off peers were seen `isolated` within 13.1 s in the small fleets, and within
+17.2 s and 15.0 s in the large ones, which are polled every 2 s.
+
+### Changes to the checks
+
+| change | reason |
+| --- | --- |
+| **Relaxed:** the slow peer of `slow_link*` may answer 503 for lack of a second copy. In exchange, every intact peer's retries must end within 60 s | The API documents that answer, and the copy must cross that peer's own link. An independent review accepted it, and the record of finding 4 still fails |
+| A power loss may show as `down` up to one client timeout later, and that timeout is 10 s | A power loss closes no connection, so the first trial wrongly reported that it had no effect |
+| F1 is repeated until the round's record lacks the killed hub | In a trial with 1,000 peers, the round committed 1.5 s after the kill with every update |
+| Drops are counted per victim, the fence warning is matched exactly, and a check without events fails | A review showed that each could pass without evidence |
+
+A proposal to exempt the slow peer of finding 7 from its time limits was declined: that check is what P4 says.
+
+### Wrong guesses and failed trials
+
+- The first trial with 1,000 peers (fbea5c9, seed 3) had a gap of 77 s and no inclusion for 213 s. The clients' one process had no more CPU than each
+  peer, and read the ledger up to 200 s late. It now has priority. The second trial (1bc5776, seed 6) passed, with a gap of 44 s and 116 s of the 120 s allowed for an inclusion.
+- That a black hole would let an intact peer's update expire. It stalled the rounds instead.
