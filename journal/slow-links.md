@@ -72,7 +72,19 @@ buffer after a timeout made no measurable difference (701fcfd, reverted). I stat
 with 5 s rounds misses too (65 and 67 s), since a round waits for two downloads of 28 to 38 s.
 
 Two experiments at 128 kbit/s with 1 s rounds did not remove the miss, in two real runs each. Without archive repair while behind, the lag was 50 and 105 s. With a smallest
-window of 16 KiB and longer timeouts it was 108 and 170 s, and with both 49 and 122 s. Reads smaller than a chunk, and less control traffic per round, are untried.
+window of 16 KiB and longer timeouts it was 108 and 170 s, and with both 49 and 122 s.
+
+Reading each chunk in parts of 0.25 s keeps the link's queue short. Real runs of the promise check that passed:
+
+| version | `slow_link_1mbit` | `slow_link_long_rounds` | `slow_link` |
+| --- | --- | --- | --- |
+| Parts | 2 of 2 | 1 of 2 | 0 of 2 |
+| With the smaller window and longer timeouts | 2 of 2 | 2 of 2 | 0 of 2, and 0 of 4 without archive repair |
+| Parts that count as progress, and faster backoff (`experiments/partial_chunks.patch`) | 3 of 3 | 3 of 3 | 0 of 3 |
+
+The last version also missed P4 in three simulated tests of a slow uplink, probably because a slow source no longer times out. None was kept.
+With the second, the peer received 6.8 KB/s of model bytes, enough for a model every 15 s, and about as much control traffic: 15 pulses a second were the largest part.
+So most model bytes went to archive copies or to downloads that never finished. Which of the two is not traced, and fewer links for a slow site are untried.
 
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s
