@@ -77,6 +77,9 @@ its chunks from that one source. The table has simulated seconds from the propos
 The slowest downlink alone needs 4.3 s in the first fleet, and 21.3 s in the second. The third row's rule needs special cases when only one site is very fast.
 The last fleet imitates the runs on [separate machines](separate-machines.md), but did not reproduce their slow rounds, so those stay unexplained.
 
+**Real processes do not show the gain.** In `sites-1000`, the median latency was 21.5, 21.1 and 22.6 s with `1b4cb2a`, which has other changes too, and 20.8, 20.5
+and 24.7 s with release 0.2.1. The tree is kept for the simulated result, since a real fleet shares neither disk nor cores.
+
 The site that sent 5.3 M per round is probably no defect. The slow sites serve nobody, and the busiest site sends 5 to 9 M in a round with either tree.
 
 ### F3: a returning site imported twice
@@ -94,8 +97,11 @@ stall, and both fetched the same chunks. The two rules now share one definition.
 "After" includes the new tree, which a catch-up does not use. Both real runs shared the machine with other jobs. Left as it is: a peer that is exactly two rounds
 behind steps through the round between, and can fetch two chunks of it (0.13 M at 4 MB).
 
-### The latency is the shared disk's
-Three real rounds of 28 s, in seconds after the proposal:
+The worst site had 1.15 M in that run, but two later runs each had one site above the target. In one (1.23 M), no site stalled or imported twice, but a restarted peer fetched
+two chunks of the round that it had last known. The other (1.72 M, on a busy machine) was not traced.
+
+### The latency depends on the shared machine
+Three real rounds of 28 s on a busy machine, in seconds after the proposal:
 
 | step | s |
 | --- | --- |
@@ -108,6 +114,8 @@ Three real rounds of 28 s, in seconds after the proposal:
 The plan needs a quorum of fsynced promises. Here they take longer than the second for which the updates' fsyncs give way, and then apparently wait behind 8 GB of
 updates, as in [round-speed.md](round-speed.md#small-syncs-starve-behind-large-ones). With 300 of the peers stopped, rounds on the same disk took 20 to 23 s. A longer wait
 was not tried: other jobs made rounds of equal code take 28 to 74 s, and a box with a disk of its own gains nothing.
+
+On the same VM with few other jobs, release 0.2.1 had a p99 of 22.0 s, which meets the target.
 
 My first guess was that the slow sites' own model fsync was the whole delay. Sites that held the model after 7.3 s still started at 13 s.
 
