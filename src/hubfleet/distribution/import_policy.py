@@ -22,8 +22,6 @@ IMPORT_FAN_OUT = 3
 MAX_IMPORT_FAN_OUT = 12  # Where few sites are fast.
 STARVATION_STEP_COUNT = 4
 CATCH_UP_DELAY_HEARTBEATS = 0.5  # After a start, the links inside the site may come up last.
-MAX_HEARTBEAT_SECONDS = 2.0
-"""The delays follow the heartbeat only up to this, since the limit of promise P4 does not follow it."""
 FAST_SOURCE_SECONDS = 15.0
 """A source is fast if it can send the model in this time, or can fill the site's downlink."""
 SOURCE_DRAW_COUNT = 32
@@ -102,7 +100,7 @@ class ImportPolicy:
         self.is_importer = rank == 0
         self.has_only_path = False
         """Whether the peers ranked before this one may be unable to import for it."""
-        heartbeat_interval = min(roster.settings.heartbeat_interval, MAX_HEARTBEAT_SECONDS)
+        heartbeat_interval = roster.settings.catch_up_heartbeat_interval
         self.step_seconds = (
             heartbeat_interval + 4 * record.body.model.chunk_size / member.downlink_bytes_per_second
         )

@@ -14,6 +14,7 @@ from hubfleet.runtime.buffers import compute_digest
 MIN_QUORUM_SIZE = 3
 MAX_PEER_ID = 2**16 - 1
 DEFAULT_LINK_MBIT = 1000.0
+MAX_CATCH_UP_HEARTBEAT_SECONDS = 2.0
 COMMIT_INTERVAL_SECONDS = 600.0  # Promise P5.
 
 PeerId: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_PEER_ID)]
@@ -63,6 +64,11 @@ class Settings(msgspec.Struct, frozen=True):
     def failure_timeout(self) -> float:
         """How long a link, hub or coordinator may be silent before it is presumed dead."""
         return 3.25 * self.heartbeat_interval
+
+    @property
+    def catch_up_heartbeat_interval(self) -> float:
+        """The unit of a catch-up's delays. It is capped, since promise P4's limit does not follow the heartbeat."""
+        return min(self.heartbeat_interval, MAX_CATCH_UP_HEARTBEAT_SECONDS)
 
 
 class FormerMember(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -14,8 +14,6 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.component import Component
 from hubfleet.runtime.tasks import run_concurrently
 
-MAX_HEARTBEAT_SECONDS = 2.0
-"""The times follow the heartbeat only up to this, since the limit of promise P4 does not follow it."""
 SWEEP_HEARTBEATS = 8
 BATCH_COUNT = 64
 SITE_PROBES_PER_SECOND = 250
@@ -42,7 +40,7 @@ class RosterSweep:
 
     @property
     def _heartbeat_interval(self) -> float:
-        return min(self._context.heartbeat_interval, MAX_HEARTBEAT_SECONDS)
+        return self._context.settings.catch_up_heartbeat_interval
 
     def set_running(self, is_running: bool) -> None:
         if is_running and self._task is None:
