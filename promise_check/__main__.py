@@ -9,11 +9,11 @@ import shlex
 import sys
 from pathlib import Path
 
+from promise_check.catalog import SCENARIOS
 from promise_check.machines import convert_fault_log, provision_machines, record_load
 from promise_check.record import load_events
 from promise_check.report import create_report, format_report
 from promise_check.runner import run_scenario, run_scenarios
-from promise_check.scenarios import SCENARIOS
 from promise_check.settings import create_large_settings
 
 

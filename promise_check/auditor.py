@@ -4,9 +4,8 @@ import asyncio
 import hashlib
 import time
 
-import safetensors.numpy
-
 from promise_check.clients import RETRY_CODES, Clients, wait_until
+from promise_check.dtypes import INITIAL_TENSORS, list_tensor_errors, load_weights
 from promise_check.workload import compute_formula_error, create_initial_weights, hash_weights
 
 RECORD_SOURCE_COUNT = 3
@@ -35,15 +34,25 @@ class Auditor:
             await asyncio.sleep(0.05)
 
     async def _follow_ledger(self) -> None:
-        models = {-1: create_initial_weights(self.clients.settings.parameter_count)}
+        settings, trainer_peers = self.clients.settings, self.clients.trainer_peers
+        eight_bit_peers = {
+            peer for peer, site in settings.assign_sites().items() if site in settings.eight_bit_sites
+        }
+        models = {-1: create_initial_weights(settings.parameter_count)}
+        extra_tensors = INITIAL_TENSORS
         while True:
             number = self.verified_round + 1
             content = await self.fetch_round(number, "/model")
             records = await asyncio.gather(*(self.fetch_round(number) for _ in range(RECORD_SOURCE_COUNT)))
-            models[number] = safetensors.numpy.load(content)
+            models[number] = load_weights(content)
+            previous_tensors = extra_tensors
+            extra_tensors = {name: models[number].pop(name) for name in settings.extra_tensors}
             error = await asyncio.to_thread(
-                compute_formula_error, records[0], models, self.clients.trainer_peers
+                compute_formula_error, records[0], models, trainer_peers, eight_bit_peers
             )
+            if eight_bit_peers:
+                exact_error = compute_formula_error(records[0], models, trainer_peers)
+                self.recorder.append("quantization", round=number, formula_error=exact_error)
             for record in records:
                 self.recorder.append("round", **record)
             self.recorder.append(
@@ -52,12 +61,16 @@ class Auditor:
                 model_hash=hashlib.sha256(content).hexdigest(),
                 weights_hash=hash_weights(models[number]),
                 formula_error=error,
+                tensor_errors=list_tensor_errors(records[0], previous_tensors, extra_tensors),
             )
             for update in records[0]["updates"]:
                 self.clients.rounds_by_id[update["update_id"]] = number
                 previous = self.included_base_rounds.get(update["peer"], -1)
                 self.included_base_rounds[update["peer"]] = max(previous, update["base_round"])
-            if not self.clients.trainer_peers:
+            for rejection in records[0]["rejected"]:
+                if rejection["reason"].startswith("outlier"):
+                    self.clients.rounds_by_id[rejection["update_id"]] = number
+            if not trainer_peers:
                 del models[number - 1]
             self.verified_round = number
 
@@ -71,7 +84,7 @@ class Auditor:
         """Ask any peer, faulty ones included, about recent updates."""
         while True:
             await asyncio.sleep(0.1)
-            peers = list(self.clients.statuses)
+            peers = [peer for peer in self.clients.statuses if peer not in self.clients.lost_peers]
             if recent_ids := list(self.clients.base_rounds)[-5 * len(peers) :]:
                 await self._query_update_state(self.random.choice(peers), self.random.choice(recent_ids), 1)
 
@@ -92,7 +105,7 @@ class Auditor:
             code, content = await self.clients.send_request(peer, f"rounds/{number}/model")
             if (
                 code not in (*RETRY_CODES, 200)
-                or (code == 200 and len(holders) >= 5)
+                or (code == 200 and len(holders) >= min(5, self.clients.statuses[peer].get("peer_count", 5)))
                 or time.monotonic() > deadline
             ):
                 break

@@ -7,13 +7,15 @@ import time
 import tomllib
 from collections.abc import Callable, Coroutine
 from pathlib import Path
+from urllib.parse import quote, urljoin
 
 import aiohttp
 import safetensors.numpy
 
+from promise_check.dtypes import create_extra_delta
 from promise_check.record import Recorder
 from promise_check.settings import Settings
-from promise_check.workload import SAMPLE_COUNTS, create_delta
+from promise_check.workload import SAMPLE_COUNTS, create_delta, create_metrics
 
 DOWN_STATUS = {"state": "down", "round": None, "model_hash": None, "is_voter": False, "fence_reason": None}
 RETRY_CODES = (None, 503)
@@ -38,6 +40,8 @@ class Clients:
         self.endpoints: dict[str, tuple[str, str]] = {}
         self.statuses: dict[str, dict] = {}
         self.trainer_peers: set[str] = set()
+        self.lost_peers: set[str] = set()  # A recovery may abandon what these report.
+        self.override_sample_count: Callable[[str, int], int | None] = lambda peer, base_round: None
         self.latest_round = 0
         self.on_new_round: Callable[[dict], None] = lambda status: None
         self.base_rounds: dict[str, int] = {}  # By the id of each acknowledged update.
@@ -72,16 +76,16 @@ class Clients:
         await self.session.close()
 
     async def send_request(
-        self, peer: str, path: str, body: bytes | None = None, timeout: float = 60
+        self, peer: str, path: str, body: bytes | None = None, timeout: float = 60, token: str | None = None
     ) -> tuple:
         """Return the status code, or None without a response, and the decoded JSON or the bytes."""
-        address, token = self.endpoints[peer]
+        address, api_token = self.endpoints[peer]
         try:
             async with self.session.request(
                 "GET" if body is None else "POST",
-                f"http://{address}/v1/{path}",
+                urljoin(f"http://{address}/v1/", path),
                 data=body,
-                headers={"Authorization": f"Bearer {token}"},
+                headers={"Authorization": f"Bearer {api_token if token is None else token}"},
                 timeout=aiohttp.ClientTimeout(total=timeout),
             ) as response:
                 content = await response.read()
@@ -99,7 +103,10 @@ class Clients:
         return [
             peer
             for peer, status in self.statuses.items()
-            if status["state"] == "active" and status["is_voter"] and self.get_round(peer) >= min_round
+            if status["state"] == "active"
+            and status["is_voter"]
+            and self.get_round(peer) >= min_round
+            and peer not in self.lost_peers
         ]
 
     def is_settled(self, update_id: str, as_of_round: int) -> bool:
@@ -116,8 +123,9 @@ class Clients:
             code, body = await self.send_request(peer, f"status{query}", timeout=STATUS_TIMEOUT)
             status = self.statuses[peer] = body if code == 200 else DOWN_STATUS
             if any(status[field] != previous[field] for field in DOWN_STATUS):
-                self.recorder.append("status", peer=peer, **{field: status[field] for field in DOWN_STATUS})
-            if self.get_round(peer) > self.latest_round:
+                kind = "lost_status" if peer in self.lost_peers else "status"
+                self.recorder.append(kind, peer=peer, **{field: status[field] for field in DOWN_STATUS})
+            if self.get_round(peer) > self.latest_round and peer not in self.lost_peers:
                 self.latest_round = status["round"]
                 self.on_new_round(status)
             if code != 200:
@@ -136,23 +144,28 @@ class Clients:
             if number <= base_round or len(unsettled_ids) >= MAX_UNSETTLED_COUNT:
                 continue
             base_round = number
-            key = {"peer": peer, "base_round": base_round, "sample_count": self.random.choice(SAMPLE_COUNTS)}
+            sample_count = self.override_sample_count(peer, base_round) or self.random.choice(SAMPLE_COUNTS)
+            key = {"peer": peer, "base_round": base_round, "sample_count": sample_count}
             self.recorder.append("send", **key)
             while (answer := await self._post_update(key))["code"] in RETRY_CODES and self.is_submitting:
                 await asyncio.sleep(2 * self.settings.poll_interval)
                 await wait_until(lambda: self.statuses[peer] is not DOWN_STATUS, 600)
-            if answer["code"] == 202:
+            if answer["update_id"] in self.base_rounds:
                 unsettled_ids.append(answer["update_id"])
                 if self.random.random() < REPETITION_SHARE:
                     await self._post_update(key)
 
     async def _post_update(self, key: dict) -> dict:
         start = time.monotonic()
-        delta = safetensors.numpy.save(create_delta(self.settings.parameter_count, **key))
+        delta = create_delta(self.settings.parameter_count, **key)
+        delta |= {name: create_extra_delta(name, key) for name in self.settings.extra_tensors}
         path = f"updates?base_round={key['base_round']}&sample_count={key['sample_count']}"
-        code, body = await self.send_request(key["peer"], path, delta)
+        if self.settings.is_observed:
+            path += f"&metrics={quote(json.dumps(create_metrics(key['sample_count'])))}"
+        code, body = await self.send_request(key["peer"], path, safetensors.numpy.save(delta))
         answer = {"code": code, "update_id": body.get("update_id"), "message": body.get("message")}
-        self.recorder.append("answer", **key, **answer, duration=time.monotonic() - start)
-        if code == 202:
+        kind = "lost_answer" if key["peer"] in self.lost_peers else "answer"
+        self.recorder.append(kind, **key, **answer, duration=time.monotonic() - start)
+        if code == 202 and kind == "answer":
             self.base_rounds[body["update_id"]] = key["base_round"]
         return answer

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from collections.abc import AsyncIterator, Iterable
+from pathlib import Path
 
 import psutil
 
@@ -20,7 +21,7 @@ DISK_BYTES = 700 << 20
 FENCE_WARNING = b'"message": "fenced: '
 
 
-def _has_exited(process: psutil.Process) -> bool:
+def has_exited(process: psutil.Process) -> bool:
     try:
         return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
     except psutil.NoSuchProcess:
@@ -29,12 +30,12 @@ def _has_exited(process: psutil.Process) -> bool:
 
 async def kill_peers(fleet: Fleet, peers: list[str], signal_number: int = signal.SIGKILL) -> None:
     processes = fleet.find_processes(peers)
-    require_condition(peers and not any(map(_has_exited, processes)), f"not all of {peers} were running")
+    require_condition(peers and not any(map(has_exited, processes)), f"not all of {peers} were running")
     fleet.stopped.update(peers)
     with fleet.change_conditions(signal.Signals(signal_number).name, peers):
         for process in processes:
             process.send_signal(signal_number)
-    require_condition(await wait_until(lambda: all(map(_has_exited, processes)), 30), f"{peers} did not exit")
+    require_condition(await wait_until(lambda: all(map(has_exited, processes)), 30), f"{peers} did not exit")
 
 
 async def pause_peers(fleet: Fleet, peers: list[str]) -> None:
@@ -106,12 +107,17 @@ async def find_role(fleet: Fleet, role: str, min_held_update_count: int = 0, min
     raise ScenarioError(f"no {role} held {min_held_update_count} updates in 120 s")
 
 
-def _record_disk_loss(fleet: Fleet, peer: str) -> None:
-    def list_update_ids(name: str) -> set[str]:
-        return {path.name.split(".")[0] for path in fleet.get_data_directory(name).glob("updates/*")}
+def list_files(fleet: Fleet, peers: Iterable[str], pattern: str) -> list[Path]:
+    return [path for peer in peers for path in fleet.get_data_directory(peer).glob(pattern)]
 
-    update_ids = list_update_ids(peer)
-    last_copy_ids = update_ids.difference(*map(list_update_ids, fleet.list_other_members([peer])))
+
+def list_update_ids(fleet: Fleet, peers: Iterable[str]) -> set[str]:
+    return {path.name.split(".")[0] for path in list_files(fleet, peers, "updates/*")}
+
+
+def _record_disk_loss(fleet: Fleet, peer: str) -> None:
+    update_ids = list_update_ids(fleet, [peer])
+    last_copy_ids = update_ids - list_update_ids(fleet, fleet.list_other_members([peer]))
     fleet.recorder.append(
         "disk_loss", peer=peer, update_ids=sorted(update_ids), last_copy_ids=sorted(last_copy_ids)
     )
@@ -186,3 +192,40 @@ async def fail_disks(fleet: Fleet, peers: list[str], mode: str) -> AsyncIterator
         for directory in directories:
             script = "fsfreeze --unfreeze ." if mode == "hang" else "rm ballast ballast-tail"
             subprocess.run(["sh", "-c", script], cwd=directory)
+
+
+def set_free_space(fleet: Fleet, peers: list[str], free_mib: int) -> None:
+    """Fill the mounted disks of `peers` up to `free_mib`. The peers still count as intact."""
+    with fleet.change_conditions(f"leave {free_mib} MiB free", peers):
+        for directory in map(fleet.get_data_directory, peers):
+            require_condition(directory.is_mount(), f"{directory} is not a mount point")
+            (directory / "ballast").unlink(missing_ok=True)
+            excess_bytes = shutil.disk_usage(directory).free - (free_mib << 20)
+            run_program("fallocate", "--length", excess_bytes, directory / "ballast")
+
+
+@contextlib.asynccontextmanager
+async def delay_fsyncs(fleet: Fleet, peers: list[str], delay: float) -> AsyncIterator[None]:
+    """Add `delay` seconds to each fsync of `peers`, which still count as intact."""
+    calls = "fsync,fdatasync"
+    options = ["-f", "-qq", f"--trace={calls}", f"--inject={calls}:delay_enter={delay}s"]
+    paths = [fleet.get_peer_directory(peer) / "fsync.trace" for peer in peers]
+    tracers = []
+    try:
+        with fleet.change_conditions(f"delay fsync by {delay} s", peers):
+            for path, process in zip(paths, fleet.find_processes(peers), strict=True):
+                path.write_text("")
+                tracers.append(
+                    subprocess.Popen(
+                        ["strace", *options, f"--output={path}", f"--attach={process.pid}"],
+                        stderr=subprocess.DEVNULL,
+                    )
+                )
+        is_delayed = await wait_until(lambda: all("DELAYED" in path.read_text() for path in paths), 60)
+        require_condition(is_delayed, f"not all of {peers} had an fsync delayed in 60 s")
+        yield
+    finally:
+        for tracer in tracers:
+            tracer.terminate()
+        for tracer in tracers:
+            await asyncio.to_thread(tracer.wait, 30)

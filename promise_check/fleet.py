@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import hashlib
+import inspect
 import itertools
 import json
 import os
 import random
 import subprocess
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import psutil
@@ -16,6 +18,7 @@ import psutil
 from promise_check.auditor import Auditor
 from promise_check.clients import Clients, wait_until
 from promise_check.network import Network, run_program
+from promise_check.observer import Observer
 from promise_check.provisioning import provision_fleet, start_record
 from promise_check.record import RUN_DIRECTORY_VARIABLE
 from promise_check.settings import Settings, compute_quorum_size
@@ -60,6 +63,7 @@ class Fleet:
         self.clients.trainer_peers = set(self.members[::2] if settings.has_trainers else [])
         self.clients.on_new_round = self._record_copies
         self.auditor = Auditor(self.clients)
+        self.observer = Observer(self.clients)
         (directory / "logs").mkdir()
         os.nice(-PRIORITY_BOOST)
 
@@ -113,9 +117,8 @@ class Fleet:
     def classify_peers(self) -> tuple[set[str], set[str]]:
         """Return the intact and the cut-off peers."""
         running = set(self.members) - self.stopped - self.paused
-        return self._find_quorum_component(running - self.impaired), running - self._find_quorum_component(
-            running
-        )
+        cut_off = running - self._find_quorum_component(running) - self.clients.lost_peers
+        return self._find_quorum_component(running - self.impaired), cut_off
 
     @contextlib.contextmanager
     def change_conditions(self, action: str, peers: Iterable[str] = ()) -> Iterator[None]:
@@ -163,6 +166,8 @@ class Fleet:
         for directory in directories:
             self.processes[directory.name] = process
             self.clients.connect_peer(directory)
+            if self.settings.is_observed:
+                self.observer.watch_peer(directory)
 
     def find_processes(self, peers: Iterable[str]) -> list[psutil.Process]:
         """Return the peers' own processes. Under a launcher, a peer's stderr is its log."""
@@ -184,6 +189,49 @@ class Fleet:
             "--json",
         )
         return json.loads(output.splitlines()[-1])
+
+    async def start_command(self, peer: str, *arguments: str) -> asyncio.subprocess.Process:
+        return await asyncio.create_subprocess_exec(
+            *self.command,
+            *arguments,
+            f"--peer-directory={self.get_peer_directory(peer)}",
+            "--json",
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            env={**os.environ, "HUBFLEET_ADMIN_DIRECTORY": str(self.directory / "fleet" / "admin")},
+        )
+
+    async def try_command(self, peer: str, *arguments: str) -> dict:
+        """Run a command through `peer`, and return its `exit_code`, its `stderr` and any JSON result."""
+        process = await self.start_command(peer, *arguments)
+        stdout, stderr = await asyncio.wait_for(process.communicate(), 120)
+        result = json.loads(stdout.splitlines()[-1]) if stdout else {}
+        return {**result, "exit_code": process.returncode, "stderr": stderr.decode()}
+
+    async def observe_value(
+        self, subject: str, expected: object, get_actual: Callable, timeout: float = 30
+    ) -> None:
+        """Record the result of the function or coroutine `get_actual` once it is `expected`, or at `timeout`."""
+        deadline = time.monotonic() + timeout
+        while True:
+            actual = get_actual()
+            actual = await actual if inspect.isawaitable(actual) else actual
+            if actual == expected or time.monotonic() > deadline:
+                return self.record_value(subject, expected, actual)
+            await asyncio.sleep(0.2)
+
+    def record_value(self, subject: str, expected: object, actual: object) -> None:
+        self.recorder.append("observation", subject=subject, expected=expected, actual=actual)
+
+    def list_reporting_peers(self, field: str) -> list[str]:
+        """Return the peers whose status has a true or non-empty `field`."""
+        return sorted(peer for peer, status in self.clients.statuses.items() if status.get(field))
+
+    def read_log_entries(self, peer: str, **fields: object) -> list[dict]:
+        """Return the JSON log entries of `peer` that have `fields`."""
+        lines = self.get_log_path(peer).read_text(errors="replace").split("\n")[:-1]
+        entries = [json.loads(line) for line in lines if line.startswith("{")]
+        return [entry for entry in entries if fields.items() <= entry.items()]
 
     async def wait_for_progress(self) -> None:
         """Wait until every intact peer votes, holds a new round and has a new update included."""

@@ -5,7 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from promise_check.record import History, get_update_key
+from promise_check.record import History, get_update_key, is_frozen
 
 # Seconds after a change of the conditions in which a 503 or an empty round is not a violation.
 DETECTION_TIME = 30
@@ -79,7 +79,7 @@ def measure_acknowledgement_delays(history: History) -> Iterator[Delay]:
 
 
 def measure_isolation_delays(history: History) -> Iterator[Delay]:
-    """Yield the time after which a cut-off peer stayed `isolated`. A restarted one may be `recovering`."""
+    """Yield the time after which a cut-off peer stayed `isolated`. A restarted or frozen one may be `recovering`."""
     for peer, intervals in history.cut_off_intervals.items():
         for start, end in intervals:
             isolation_time, expected_states = start, {"isolated", "recovering", "down"}
@@ -88,6 +88,7 @@ def measure_isolation_delays(history: History) -> Iterator[Delay]:
                     following["time"] > start
                     and status["time"] < end
                     and status["state"] not in expected_states
+                    and not is_frozen(status)
                 ):
                     isolation_time, expected_states = min(following["time"], end), {"isolated"}
             yield isolation_time - start, start, f"cut-off {peer} was not isolated"

@@ -5,12 +5,14 @@ from pathlib import Path
 
 import safetensors.numpy
 
+from promise_check.dtypes import INITIAL_TENSORS
 from promise_check.network import run_program
 from promise_check.record import Recorder
 from promise_check.settings import Settings
 from promise_check.workload import create_initial_weights
 
 FIRST_PORT = 8000
+INVENTORY_HEADER = "name,site,address,api_address"
 
 
 def format_addresses(host_address: str, peer_index: int) -> tuple[str, str]:
@@ -27,10 +29,14 @@ def provision_fleet(
         ",".join([peer, site, *format_addresses(host_addresses[peer], index)])
         for index, (peer, site) in enumerate(settings.assign_sites().items())
     ]
-    (directory / "peers.csv").write_text("\n".join(["name,site,address,api_address", *rows, ""]))
-    safetensors.numpy.save_file(
-        create_initial_weights(settings.parameter_count), directory / "initial.safetensors"
-    )
+    header = INVENTORY_HEADER
+    if settings.eight_bit_sites:
+        header += ",batch_bits"
+        rows = [f"{row},{8 if row.split(',')[1] in settings.eight_bit_sites else 32}" for row in rows]
+    (directory / "peers.csv").write_text("\n".join([header, *rows, ""]))
+    weights = create_initial_weights(settings.parameter_count)
+    weights |= {name: INITIAL_TENSORS[name] for name in settings.extra_tensors}
+    safetensors.numpy.save_file(weights, directory / "initial.safetensors")
     run_program(
         *command,
         "init",

@@ -11,6 +11,13 @@
 | send, answer, fit | An update's first request, the result of each request, and a call of a trainer |
 | round, model, copies | A round's record, its recomputed model, and its files when it was first reported |
 | update_state, archive | An answer of `GET /v1/updates/ID`, and a round's availability at the end |
+| freeze, recovery | The start of `hubfleet recover --yes`, and its result with the survivors' `held_update_ids` |
+| lost_status, lost_answer | The `status` and `answer` of a peer that a recovery removes |
+| fit_failure, slow_fsync | A trainer's injected failure, and a `duration` in which every copy but one needed `delay` |
+| stable_model, open_model | A new `data/model.safetensors`, and whether an earlier one changed while it was open |
+| scrape, overview | `GET /metrics` between two statuses, and the rounds of the dashboard |
+| quantization | A model's difference from the exact formula, in a fleet with 8-bit batches |
+| observation | The `expected` and `actual` result of a documented step |
 | load_end, error | The end of the submissions, and a failure of the scenario or of a peer process |
 """
 
@@ -21,6 +28,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from promise_check.settings import Settings
+from promise_check.workload import OUTLIER_SAMPLE_COUNTS
 
 RECORD_NAME = "record.jsonl"
 RUN_DIRECTORY_VARIABLE = "PROMISE_CHECK_RUN_DIRECTORY"
@@ -45,6 +53,10 @@ def get_update_key(update: dict) -> tuple[str, int, int]:
     return update["peer"], update["base_round"], update["sample_count"]
 
 
+def is_frozen(status: dict) -> bool:
+    return status["state"] == "recovering" and "frozen" in (status["fence_reason"] or "")
+
+
 class History:
     """A record indexed for the checks, with times in seconds since its first event."""
 
@@ -61,6 +73,16 @@ class History:
             get_update_key(event): event for event in (self.events["send"] + self.events["fit"])[::-1]
         }
         self.acknowledgements = [event for event in self.events["answer"] if event["code"] == 202]
+        self.outlier_ids = {
+            answer["update_id"]
+            for answer in self.acknowledgements
+            if answer["sample_count"] in OUTLIER_SAMPLE_COUNTS
+        }
+        self.recovered_rounds = {
+            number
+            for event in self.events["recovery"]
+            for number in range(event["committed_round"] + 1, event["round"] + 1)
+        }
         self.included = [
             {**update, "round": number}
             for number, record in self.rounds.items()

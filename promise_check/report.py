@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from promise_check import liveness, safety
+from promise_check import features, liveness, safety
 from promise_check.record import History
 
 PRINTED_VIOLATION_COUNT = 4
@@ -13,6 +13,7 @@ def check_scenario(history: History) -> Iterator[str]:
         yield f"{history.format_time(event['time'])}: {event['message']}"
     kinds = ["load_end", "condition", "update_state"]
     kinds += ["fit"] if history.settings.has_trainers else []
+    kinds += ["stable_model", "open_model", "scrape", "overview"] if history.settings.is_observed else []
     kinds += [] if history.events["hosts"] else ["copies"]  # The disks of separate machines are not read.
     for kind in kinds:
         if not history.events[kind]:
@@ -23,7 +24,12 @@ def check_scenario(history: History) -> Iterator[str]:
 
 CHECKS = {
     name.removeprefix("check_"): function
-    for name, function in {**vars(safety), **vars(liveness), "check_scenario": check_scenario}.items()
+    for name, function in {
+        **vars(safety),
+        **vars(liveness),
+        **vars(features),
+        "check_scenario": check_scenario,
+    }.items()
     if name.startswith("check_")
 }
 MEASUREMENTS = {

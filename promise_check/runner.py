@@ -8,9 +8,9 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from promise_check.catalog import SCENARIOS
 from promise_check.faults import heal_faults, mount_disk
 from promise_check.fleet import Fleet, require_condition
-from promise_check.scenarios import SCENARIOS
 
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 MIN_FREE_DISK_BYTES = 6 << 30

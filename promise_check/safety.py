@@ -5,7 +5,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from promise_check.record import History, get_update_key
+from promise_check.record import History, get_update_key, is_frozen
 from promise_check.settings import compute_quorum_size
 from promise_check.workload import compute_update_weight
 
@@ -38,7 +38,7 @@ def check_chain(history: History) -> Iterator[str]:
 
 def check_quorum(history: History) -> Iterator[str]:
     for record in history.events["round"]:
-        if record["round"] > 0:
+        if record["round"] > 0 and record["round"] not in history.recovered_rounds:
             members, voters = history.get_members(record["round"]), set(record["voters"])
             if not voters <= members or len(voters) < compute_quorum_size(len(members)):
                 yield f"the {len(voters)} voters of round {record['round']} are no quorum of its roster"
@@ -62,7 +62,7 @@ def check_minority(history: History) -> Iterator[str]:
 
 def check_copies(history: History) -> Iterator[str]:
     for event in history.events["copies"]:
-        if event["copy_count"] < 3:
+        if event["copy_count"] < (1 if event["round"] in history.recovered_rounds else 3):
             yield f"round {event['round']} was reported with {event['copy_count']} verified model files"
 
 
@@ -92,7 +92,10 @@ def check_ledger(history: History) -> Iterator[str]:
             yield f"round {number} gives {key} the weight {update['weight']}"
     for number, record in history.rounds.items():
         for rejection in record["rejected"]:
-            if rejection["update_id"] in history.rounds_by_id or rejection["reason"].startswith("outlier"):
+            is_ordinary = rejection["update_id"] not in history.outlier_ids
+            if rejection["update_id"] in history.rounds_by_id or (
+                is_ordinary and rejection["reason"].startswith("outlier")
+            ):
                 yield f"round {number} rejects an included or ordinary update: {rejection}"
 
 
@@ -112,13 +115,15 @@ def _may_expire(history: History, send: dict) -> bool:
 
 
 def check_acknowledged(history: History) -> Iterator[str]:
-    """An update is excused only if the scenario destroyed two of its copies and left none."""
+    """An ordinary update is excused only if the scenario destroyed two of its copies and left none."""
     losses = history.events["disk_loss"]
     loss_counts = Counter(update_id for event in losses for update_id in event["update_ids"])
     last_copy_ids = {update_id for event in losses for update_id in event["last_copy_ids"]}
     keys = {update["update_id"]: get_update_key(update) for update in history.included}
     for answer in history.acknowledgements:
         update_id, key = answer["update_id"], get_update_key(answer)
+        if update_id in history.outlier_ids:
+            continue
         is_destroyed = update_id in last_copy_ids and loss_counts[update_id] >= 2
         if keys.get(update_id) != key and not is_destroyed and not _may_expire(history, history.sends[key]):
             yield f"{key}, acknowledged as {update_id} at {history.format_time(answer['time'])}, is in no round"
@@ -147,10 +152,17 @@ def check_trainers(history: History) -> Iterator[str]:
 def check_update_states(history: History) -> Iterator[str]:
     """Each answer must equal the state that the ledger gives as of the answer's `as_of_round`."""
     base_rounds = {answer["update_id"]: answer["base_round"] for answer in history.acknowledgements}
+    rejections = {
+        rejection["update_id"]: (number, rejection["reason"])
+        for number, record in history.rounds.items()
+        for rejection in record["rejected"]
+        if rejection["update_id"] in history.outlier_ids
+    }
     for event in history.events["update_state"]:
         body, base_round = event["body"], base_rounds[event["update_id"]]
         number = history.rounds_by_id.get(event["update_id"])
-        last_round = base_round + 1 + history.settings.max_staleness
+        expiry = base_round + 1 + history.settings.max_staleness, "expired"
+        last_round, reason = rejections.get(event["update_id"], expiry)
         if event["code"] != 200:
             is_correct = event["code"] == 410 and (number or base_round + 1) < history.get_oldest_round()
         elif body["state"] == "committed":
@@ -158,7 +170,7 @@ def check_update_states(history: History) -> Iterator[str]:
         elif body["state"] == "deferred":
             is_correct = body["as_of_round"] < (number or last_round)
         else:
-            is_correct = number is None and body["reason"] == "expired" and body["as_of_round"] >= last_round
+            is_correct = number is None and body["reason"] == reason and body["as_of_round"] >= last_round
         if not is_correct:
             yield f"{event['peer']} answered {body} for {event['update_id']}, whose round is {number}"
 
@@ -185,12 +197,22 @@ def check_monotonic(history: History) -> Iterator[str]:
                 yield f"{peer} went back to round {later['round']} at {history.format_time(later['time'])}"
 
 
+def _is_recovery_pending(history: History, start: float, end: float) -> bool:
+    """Whether `recover --yes` began before `end`, and no recovery had followed it by `start`."""
+    recovery_time = max(
+        (event["time"] for event in history.events["recovery"] if event["time"] < start), default=0
+    )
+    return any(recovery_time < event["time"] < end for event in history.events["freeze"])
+
+
 def check_fencing(history: History) -> Iterator[str]:
-    """A peer may be fenced only between a loss of its store and its next report as a voter."""
+    """A peer may be fenced only between a loss of its store, or a recovery, and its next report as a voter."""
     for peer, statuses in history.statuses.items():
         loss_times = [event["time"] for event in history.events["disk_loss"] if event["peer"] == peer]
         voter_time = -math.inf
         for status in statuses:
+            if is_frozen(status) and _is_recovery_pending(history, voter_time, status["time"]):
+                continue
             if status["fence_reason"] and not any(voter_time < time < status["time"] for time in loss_times):
                 yield f"intact {peer} is fenced at {history.format_time(status['time'])}: {status['fence_reason']}"
                 break

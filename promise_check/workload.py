@@ -4,6 +4,7 @@ import functools
 import hashlib
 import math
 import zlib
+from collections.abc import Container
 
 import numpy as np
 
@@ -12,6 +13,11 @@ Weights = dict[str, np.ndarray]
 OFFSET_COUNT = 1 << 20
 BIAS_SIZE = 10
 SAMPLE_COUNTS = range(50, 1500)
+# A reserved sample count selects a multiple of the ordinary delta, so that a record still determines the delta.
+SAMPLE_COUNTS_BY_SCALE = {0: 40, 0.001: 41, 150: 42, 300: 43, 1e30: 44}
+SCALES_BY_SAMPLE_COUNT = {count: scale for scale, count in SAMPLE_COUNTS_BY_SCALE.items()}
+MAX_SAMPLE_COUNT = 1 << 40
+OUTLIER_SAMPLE_COUNTS = (SAMPLE_COUNTS_BY_SCALE[300], SAMPLE_COUNTS_BY_SCALE[1e30], MAX_SAMPLE_COUNT)
 
 
 @functools.cache
@@ -23,11 +29,17 @@ def create_delta(parameter_count: int, peer: str, base_round: int, sample_count:
     """Return a delta that depends only on fields which a round's record lists for the update."""
     offset = zlib.crc32(f"{peer}/{base_round}/{sample_count}".encode()) % OFFSET_COUNT
     values = _create_value_pool(parameter_count)[offset : offset + parameter_count]
+    if sample_count in SCALES_BY_SAMPLE_COUNT:
+        values = values * np.float32(SCALES_BY_SAMPLE_COUNT[sample_count])
     return {"bias": values[:BIAS_SIZE], "kernel": values[BIAS_SIZE:].reshape(-1, BIAS_SIZE)}
 
 
 def create_initial_weights(parameter_count: int) -> Weights:
     return create_delta(parameter_count, "initial", 0, 0)
+
+
+def create_metrics(sample_count: int) -> dict[str, float]:
+    return {"loss": 1.0 + sample_count % 7}
 
 
 def hash_weights(weights: Weights) -> str:
@@ -38,18 +50,24 @@ def compute_update_weight(round_number: int, update: dict) -> float:
     return update["sample_count"] / math.sqrt(max(1, round_number - update["base_round"]))
 
 
-def compute_formula_error(record: dict, models: dict[int, Weights], trainer_peers: set[str]) -> float:
+def compute_formula_error(
+    record: dict, models: dict[int, Weights], trainer_peers: set[str], eight_bit_peers: Container[str] = ()
+) -> float:
     """Return the largest |actual - expected| / (1 + |expected|) in the model of `record`.
 
     `models` has that round, the previous one, and the base rounds of the updates of `trainer_peers`.
+    Each update of `eight_bit_peers` excuses an error of 1/254 of its largest weighted magnitude.
     """
     previous, actual = models[record["round"] - 1], models[record["round"]]
     parameter_count = sum(tensor.size for tensor in previous.values())
     total_sample_count = sum(update["sample_count"] for update in record["updates"])
     expected = {name: tensor.astype(np.float64) for name, tensor in previous.items()}
+    quantization_bound = 0.0
     for update in record["updates"]:
         factor = np.float64(compute_update_weight(record["round"], update) / total_sample_count)
         delta = create_delta(parameter_count, update["peer"], update["base_round"], update["sample_count"])
+        if update["peer"] in eight_bit_peers:
+            quantization_bound += factor * max(np.abs(tensor).max() for tensor in delta.values()) / 254
         for name, tensor in delta.items():
             if update["peer"] in trainer_peers:
                 # The trainer adds the delta in float32, and its peer subtracts the base again.
@@ -57,6 +75,7 @@ def compute_formula_error(record: dict, models: dict[int, Weights], trainer_peer
                 tensor = (base + tensor) - base
             expected[name] += factor * tensor
     errors = [
-        np.max(np.abs(actual[name] - tensor) / (1 + np.abs(tensor))) for name, tensor in expected.items()
+        np.max((np.abs(actual[name] - tensor) - quantization_bound) / (1 + np.abs(tensor)))
+        for name, tensor in expected.items()
     ]
     return float(np.max(errors))

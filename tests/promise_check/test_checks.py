@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from promise_check import workload
+from promise_check import dtypes, workload
 from promise_check.machines import convert_fault_log
 from promise_check.report import CHECKS, create_report
 from promise_check.settings import Settings
@@ -81,7 +81,7 @@ def remove_events(kind, **selector):
 
 
 def add_event(**event):
-    return lambda events: events.append(event)
+    return lambda events: events.append(dict(event))
 
 
 def edit_updates(numbers, edit):
@@ -99,6 +99,39 @@ def find_violations(*edits):
     for edit in edits:
         edit(events)
     return create_report(events)["violations"]
+
+
+def combine_edits(*edits):
+    return lambda events: [edit(events) for edit in edits]
+
+
+def change_settings(**fields):
+    return lambda events: select_events(events, "settings", {})[0]["settings"].update(fields)
+
+
+def add_observer_events(events):
+    change_settings(is_observed=True)(events)
+    set_fields("round", {}, metrics={"loss": 1.0})(events)
+    events += [
+        {**status, "kind": "stable_model", "mode": 0o644} for status in select_events(events, "status", {})
+    ]
+    row = {"round": 5, "update_count": 5, "late_update_count": 0, "rejected_update_count": 0}
+    events += [
+        {"kind": "open_model", "time": 55, "peer": "a", "has_changed": False, "duration": 20},
+        {"kind": "scrape", "time": 55, "peer": "a", "metrics": {"round": 5.0}, "expected": {"round": 5}},
+        {"kind": "overview", "time": 55, "peer": "a", "rounds": [{**row, "metrics": {"loss": 1.0}}]},
+        {"kind": "observation", "time": 55, "subject": "frozen peers", "expected": [], "actual": []},
+    ]
+
+
+def add_stable_model(time, model_hash):
+    return add_event(kind="stable_model", time=time, peer="a", model_hash=model_hash, mode=0o644)
+
+
+def fail_trainer(time, process_id, base_round=19):
+    return add_event(
+        kind="fit_failure", time=time, peer="d", base_round=base_round, process_id=process_id, mode="raise"
+    )
 
 
 DROP_UPDATE = edit_updates(5, lambda updates: updates.pop(0))
@@ -152,9 +185,109 @@ EDITS = [
     ("scenario", remove_events("copies")),
 ]
 
+OUTLIER_REJECTION = {"update_id": "a-4", "reason": "outlier: norm 812 exceeds the limit of 163"}
+OUTLIER_STATE = {"state": "rejected", "reason": OUTLIER_REJECTION["reason"], "as_of_round": 5}
+REJECT_OUTLIER = combine_edits(
+    DROP_UPDATE,
+    *(
+        set_fields(kind, {"peer": "a", "base_round": 4}, sample_count=workload.MAX_SAMPLE_COUNT)
+        for kind in ("send", "answer")
+    ),
+    set_fields("round", {"round": 5}, rejected=[OUTLIER_REJECTION]),
+    set_fields("update_state", {}, body=OUTLIER_STATE),
+)
+RECOVERED_ROUND = {"round": 31, "model_hash": "model-30", "time": 320}
+RECOVER = combine_edits(
+    add_event(kind="freeze", time=315),
+    add_event(**{**create_status(316, "a", None, "recovering"), "fence_reason": "frozen"}),
+    add_event(
+        kind="recovery",
+        time=320,
+        round=31,
+        committed_round=30,
+        removed=["e"],
+        held_update_ids=["e-29", "e-30"],
+        is_history_complete=True,
+    ),
+    add_event(kind="round", **RECOVERED_ROUND, is_recovered=True, voters=[], updates=[], rejected=[]),
+    add_event(kind="model", **RECOVERED_ROUND, weights_hash="weights-30", formula_error=0),
+    add_event(kind="copies", **RECOVERED_ROUND, copy_count=1),
+    add_event(kind="lost_answer", time=300, update_id="e-29", code=202),
+    add_event(kind="lost_status", time=300, round=30),
+)
+QUANTIZE = combine_edits(
+    change_settings(eight_bit_sites=["s0"]), add_event(kind="quantization", time=50, formula_error=1e-4)
+)
+# Each key is an edit that keeps the record valid, and its value lists the edits that then violate a check.
+FEATURE_EDITS = {
+    RECOVER: [
+        ("recovery", set_fields("round", {"round": 31}, is_recovered=False)),
+        ("recovery", set_fields("round", {"round": 31}, voters=PEERS)),
+        ("recovery", set_fields("round", {"round": 5}, is_recovered=True)),
+        ("recovery", set_fields("recovery", {}, round=32)),
+        ("recovery", set_fields("lost_answer", {}, update_id="e-30")),
+        ("recovery", set_fields("lost_status", {}, round=31)),
+        ("recovery", edit_updates(30, lambda updates: updates[-1].update(base_round=31))),
+        ("quorum", set_fields("round", {"round": 30}, voters=[], is_recovered=True)),
+        ("copies", set_fields("copies", {"round": 31}, copy_count=0)),
+        ("fencing", remove_events("freeze")),
+        ("fencing", set_fields("status", {"time": 316}, fence_reason="damaged")),
+        ("fencing", combine_edits(set_fields("freeze", {}, time=280), set_fields("recovery", {}, time=285))),
+    ],
+    REJECT_OUTLIER: [
+        ("outlier_sites", set_fields("answer", {"update_id": "b-5"}, time=41)),
+        ("outliers", set_fields("round", {"round": 5}, rejected=[])),
+        ("outliers", set_fields("round", {"round": 6}, rejected=[OUTLIER_REJECTION])),
+        (
+            "outliers",
+            edit_updates(6, lambda updates: updates[0].update(sample_count=workload.MAX_SAMPLE_COUNT)),
+        ),
+        ("ledger", set_fields("round", {"round": 6}, rejected=[{**OUTLIER_REJECTION, "update_id": "e-10"}])),
+        ("update_states", set_fields("update_state", {}, body={**OUTLIER_STATE, "state": "deferred"})),
+        ("update_states", set_fields("update_state", {}, body={**OUTLIER_STATE, "reason": "expired"})),
+    ],
+    add_observer_events: [
+        ("stable_model", add_stable_model(55, "uncommitted")),
+        ("stable_model", add_stable_model(55, "model-4")),
+        ("stable_model", add_stable_model(55, None)),
+        ("stable_model", set_fields("stable_model", {"round": 5}, mode=0o600)),
+        ("stable_model", set_fields("open_model", {}, has_changed=True)),
+        ("stable_model_delay", remove_events("stable_model", peer="a", round=range(5, 7))),
+        ("stable_model_delay", remove_events("stable_model", peer="e", round=10)),
+        ("round_metrics", set_fields("round", {"round": 6}, metrics={"loss": 1.1})),
+        ("round_metrics", set_fields("round", {"round": 6}, metrics={})),
+        ("metrics", set_fields("scrape", {}, metrics={"round": 4})),
+        ("metrics", set_fields("scrape", {}, metrics={})),
+        ("metrics", set_fields("scrape", {}, expected={"round": None})),
+        ("dashboard", DROP_UPDATE),
+        ("observations", set_fields("observation", {}, actual=["a"])),
+        *(("scenario", remove_events(kind)) for kind in ("stable_model", "open_model", "scrape", "overview")),
+    ],
+    fail_trainer(200.5, process_id=2): [
+        ("trainer_restarts", set_fields("fit_failure", {}, time=201.5)),
+        ("trainer_restarts", set_fields("fit_failure", {}, process_id=1)),
+        ("trainer_restarts", set_fields("fit_failure", {}, base_round=20)),
+        ("trainer_restarts", fail_trainer(199, process_id=3, base_round=18)),
+        ("trainer_restarts", remove_events("fit", base_round=range(20, 22))),
+    ],
+    add_event(kind="slow_fsync", time=100, duration=50, delay=1): [
+        ("durable_acknowledgement", set_fields("answer", {"update_id": "a-6"}, time=62.5)),
+    ],
+    QUANTIZE: [
+        ("quantization", set_fields("quantization", {}, formula_error=5e-8)),
+        ("dtypes", set_fields("model", {"round": 5}, tensor_errors=["I8[0]: 0 + 0.5 is 1, expected 0"])),
+    ],
+}
+EDITS += [
+    (check_name, combine_edits(valid_edit, edit))
+    for valid_edit, edits in FEATURE_EDITS.items()
+    for check_name, edit in edits
+]
 
-def test_valid_record_has_no_violation():
-    assert find_violations() == {}
+
+@pytest.mark.parametrize("edit", [combine_edits(), *FEATURE_EDITS])
+def test_valid_record_has_no_violation(edit):
+    assert find_violations(edit) == {}
 
 
 @pytest.mark.parametrize(("check_name", "edit"), EDITS)
@@ -237,6 +370,61 @@ def test_formula_error_detects_a_missing_staleness_discount():
         )
 
     assert compute_error(0.125) < 1e-7 < compute_error(0.25)
+
+
+@pytest.mark.parametrize(("time", "is_violation"), [(45, False), (55, True)])
+def test_stable_model_may_be_missing_only_until_a_lost_store_has_caught_up(time, is_violation):
+    violations = find_violations(add_observer_events, lose_disk("a", []), add_stable_model(time, None))
+    assert ("stable_model" in violations) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("fence_reason", "is_violation"), [("frozen", False), ("damaged", True), (None, True)]
+)
+def test_only_a_frozen_peer_may_be_recovering_instead_of_isolated(fence_reason, is_violation):
+    edit = set_fields("status", {"state": "isolated"}, state="recovering", fence_reason=fence_reason)
+    assert ("isolation" in find_violations(edit)) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("divisor", "eight_bit_peer", "is_violation"), [(255, "a", False), (250, "a", True), (255, "b", True)]
+)
+def test_formula_error_bounds_the_quantization(divisor, eight_bit_peer, is_violation):
+    update = {"peer": "a", "base_round": 0, "sample_count": 100}
+    previous, delta = workload.create_initial_weights(100), workload.create_delta(100, **update)
+    model = {name: previous[name] + delta[name] * (1 + 1 / divisor) for name in previous}
+    error = workload.compute_formula_error(
+        {"round": 1, "updates": [update]}, {0: previous, 1: model}, set(), {eight_bit_peer}
+    )
+    assert (error > 1e-7) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("name", "previous", "deltas", "expected", "wrong"),
+    [
+        ("I8", 1, (2, 3), 3, 4),
+        ("I8", 127, (1, 1), 127, -128),
+        ("U8", 0, (-1, -1), 0, 255),
+        ("I64", 2**62, (1, 1), 2**62 + 1, 2**62),
+        ("BOOL", False, (0, 1), False, True),
+        ("BOOL", True, (-1, -1), False, True),
+        ("F16", 65504, (100, 100), 65504, np.inf),
+        ("BF16", 1, (0.006, 0.006), 1.0078125, 1),
+        ("F64", 0, (0.1, 0.1), 0.1, np.float32(0.1)),
+    ],
+)
+def test_tensor_errors_follow_the_rule_of_each_dtype(monkeypatch, name, previous, deltas, expected, wrong):
+    monkeypatch.setattr(dtypes, "create_extra_delta", lambda name, update: np.array(update["delta"]))
+    record = {
+        "round": 1,
+        "updates": [{"base_round": 0, "sample_count": 98, "delta": delta} for delta in deltas],
+    }
+    previous, expected, wrong = (
+        {name: np.array(value, dtypes.DTYPES[name])} for value in (previous, expected, wrong)
+    )
+    assert not dtypes.list_tensor_errors(record, previous, expected)
+    assert dtypes.list_tensor_errors(record, previous, wrong)
+    assert dtypes.list_tensor_errors(record, previous, {name: expected[name].reshape(1)})
 
 
 def test_only_the_trainer_imports_from_the_repository():

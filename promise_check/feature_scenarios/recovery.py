@@ -1,0 +1,199 @@
+"""`hubfleet recover`, in each situation of docs/recovery.md."""
+
+import asyncio
+import shutil
+
+from promise_check import faults
+from promise_check.clients import wait_until
+from promise_check.fleet import Fleet, require_condition
+from promise_check.provisioning import INVENTORY_HEADER, format_addresses
+from promise_check.scenarios import change_roster, extend_sample, get_minority_size, hold_and_heal
+
+
+async def exclude_from_history(fleet: Fleet, peers: list[str]) -> None:
+    """Record the answers of `peers` apart from now on, and wait until the others know all earlier ones."""
+    clients = fleet.clients
+    clients.lost_peers.update(peers)
+    number, update_ids = clients.latest_round + 1, set(clients.base_rounds)
+    is_settled = await wait_until(
+        lambda: fleet.auditor.verified_round > number and update_ids <= clients.rounds_by_id.keys(), 60
+    )
+    require_condition(is_settled, f"the updates before round {number} were not included in 60 s")
+
+
+async def recover_fleet(fleet: Fleet, lost: list[str], added: tuple[str, ...] = ()) -> dict:
+    """Run the command without and with `--yes`, and compare its result with the survivors' disks."""
+    survivors, arguments = fleet.list_other_members(lost), ["recover"]
+    peer = fleet.random.choice(survivors)
+    if added:
+        rows = [INVENTORY_HEADER]
+        for name in added:
+            fleet.sites[name] = "added"
+            rows.append(",".join([name, "added", *format_addresses(fleet.network.add_host(name), 0)]))
+        (fleet.directory / "added.csv").write_text("\n".join(rows))
+        arguments.append(f"--inventory={fleet.directory / 'added.csv'}")
+    fenced_peers = fleet.list_reporting_peers("fence_reason")
+    plan = await fleet.try_command(peer, *arguments)
+    fleet.record_value("is_recovered without --yes", False, plan.get("is_recovered", plan))
+    fleet.record_value("fenced peers without --yes", fenced_peers, fleet.list_reporting_peers("fence_reason"))
+    held_update_ids = sorted(faults.list_update_ids(fleet, survivors))
+    held_rounds = {int(path.name[:10]) for path in faults.list_files(fleet, survivors, "*/0*.safetensors")}
+    committed_round = fleet.clients.latest_round
+    fleet.clients.lost_peers.update(lost)
+    fleet.members, fleet.impaired = [*survivors, *added], set()
+    fleet.stopped.update(added)
+    fleet.cut_off = (
+        set()
+    )  # During the command, the survivors leave `isolated` and adopt rounds without a quorum.
+    fleet.recorder.append("freeze")
+    with fleet.change_conditions("recover", survivors):
+        result = await fleet.try_command(peer, *arguments, "--yes")
+    require_condition(result.get("is_recovered") and not result["exit_code"], f"recover returned {result}")
+    fleet.recorder.append("recovery", **result, held_update_ids=held_update_ids)
+    fleet.recorder.append("roster", round=result["round"], members=fleet.members, removed=lost)
+    missing_rounds = set(range(committed_round)) - held_rounds
+    expected = {"survivors": survivors, "removed": lost, "added": added, "missing_rounds": missing_rounds}
+    for field, values in expected.items():
+        fleet.record_value(f"{field} of recover", sorted(values), sorted(result[field]))
+    fleet.record_value(
+        f"committed_round >= {committed_round}", True, result["committed_round"] >= committed_round
+    )
+    return result
+
+
+async def return_lost_peers(fleet: Fleet, lost: list[str]) -> None:
+    """The lost peers reach the members, and stay halted across a restart of every peer."""
+
+    def list_halted_peers() -> list[str]:
+        return [
+            peer for peer in fleet.list_reporting_peers("fence_reason") if fleet.clients.get_round(peer) < 0
+        ]
+
+    faults.heal_faults(fleet)
+    fleet.start_peers(fleet.stopped)
+    await fleet.observe_value("halted peers", sorted(lost), list_halted_peers, 60)
+    await fleet.wait_for_progress()
+    await faults.kill_peers(fleet, fleet.members + lost)
+    await wait_until(lambda: not list_halted_peers(), 30)
+    fleet.start_peers(lost)
+    await fleet.observe_value("halted peers after a restart", sorted(lost), list_halted_peers)
+    await hold_and_heal(fleet, 0)
+
+    async def list_violations() -> object:
+        result = await fleet.try_command(fleet.members[0], "audit", "--all")
+        return result.get("violations", result)
+
+    await fleet.observe_value("violations of audit", [], list_violations, 60)
+
+
+async def run_kept_vote(fleet: Fleet) -> None:
+    """The last peer of a bare quorum dies while the others wait for its vote."""
+    result = await fleet.try_command(fleet.members[0], "recover", "--yes")
+    fleet.record_value("exit code of recover with every peer", 1, result["exit_code"])
+    *early_victims, last_victim = lost = extend_sample(fleet, [], get_minority_size(fleet) + 1)
+    survivors = fleet.list_other_members(lost)
+    await exclude_from_history(fleet, early_victims)
+    await faults.kill_peers(fleet, early_victims)
+    result = await fleet.try_command(survivors[0], "recover", "--yes")
+    fleet.record_value("exit code of recover with a bare quorum", 1, result["exit_code"])
+    await fleet.wait_for_progress()
+
+    def list_candidates() -> list:
+        return faults.list_files(fleet, survivors, f"*/{fleet.clients.latest_round + 1:010}-*.safetensors")
+
+    async with faults.delay_fsyncs(fleet, [last_victim], 2), asyncio.timeout(120):
+        candidates = []
+        while len(candidates) < len(survivors) or candidates != list_candidates():
+            candidates = list_candidates()
+            await asyncio.sleep(0.7)
+        await faults.kill_peers(fleet, [last_victim])
+    await recover_fleet(fleet, lost)
+    await fleet.wait_for_progress()
+    number, model_hash = candidates[0].stem.split("-")
+    record = await fleet.auditor.fetch_round(int(number))
+    fleet.record_value(
+        "model_hash of the round that the survivors voted for", model_hash, record["model_hash"]
+    )
+    fleet.sites["added-p0"] = "added"
+    address, api_address = format_addresses(fleet.network.add_host("added-p0"), 0)
+    await change_roster(
+        fleet, "add", "added-p0", "--site=added", f"--address={address}", f"--api-address={api_address}"
+    )
+    await return_lost_peers(fleet, lost)
+
+
+async def restore_rounds(fleet: Fleet, lost: list[str], missing_rounds: list[int]) -> None:
+    """Copy the rounds from the lost disks to one member. `archive` then requires their 5 holders."""
+    member = fleet.members[0]
+    for number in missing_rounds[:2]:
+        code, _ = await fleet.clients.send_request(member, f"rounds/{number}/model")
+        fleet.record_value(f"status code of the missing round {number}", 503, code)
+    await faults.kill_peers(fleet, [member])
+    for number in missing_rounds:
+        for path in faults.list_files(fleet, lost, f"archive/{number:010}*"):
+            shutil.copy(path, fleet.get_data_directory(member) / "archive")
+    fleet.start_peers([member])
+    await fleet.wait_for_progress()
+
+
+async def run_abandoned_majority(fleet: Fleet) -> None:
+    """A cut-off minority is recovered while the majority commits. The first command is interrupted."""
+    survivors = sorted(extend_sample(fleet, [], get_minority_size(fleet)))
+    lost = fleet.list_other_members(survivors)
+    await exclude_from_history(fleet, lost)
+    fleet.impaired.update(lost)
+    await faults.partition_peers(fleet, survivors)
+    fleet.recorder.append("freeze")
+    command = await fleet.start_command(survivors[0], "recover", "--yes")
+    await fleet.observe_value("frozen peers", survivors, lambda: fleet.list_reporting_peers("fence_reason"))
+    command.kill()
+    await command.wait()
+    await faults.kill_peers(fleet, survivors[-1:])
+    fleet.start_peers(survivors[-1:])
+    await asyncio.sleep(1)
+    await fleet.observe_value(
+        "frozen peers after a restart", survivors, lambda: fleet.list_reporting_peers("fence_reason")
+    )
+    result = await recover_fleet(fleet, lost)
+    await fleet.wait_for_progress()
+    lost_round = max(map(fleet.clients.get_round, lost))
+    require_condition(lost_round > fleet.clients.latest_round, f"the majority is only at round {lost_round}")
+    if result["missing_rounds"]:
+        await restore_rounds(fleet, lost, result["missing_rounds"])
+    await return_lost_peers(fleet, lost)
+
+
+async def run_new_peers(fleet: Fleet) -> None:
+    """Two peers survive, so that the recovery needs new peers and some rounds are missing."""
+    await wait_until(lambda: fleet.clients.latest_round >= 40, 120)
+    holders = [peer for peer in fleet.members if faults.list_files(fleet, [peer], f"*/{1:010}*")]
+    lost = extend_sample(fleet, holders, len(fleet.members) - 2)
+    await exclude_from_history(fleet, lost)
+    await asyncio.sleep(fleet.random.uniform(0, fleet.settings.round_period))
+    await faults.kill_peers(fleet, lost[1:])
+    await asyncio.sleep(20)  # The last lost peer gives its update's second copy to a survivor.
+    await faults.kill_peers(fleet, lost[:1])
+    result = await recover_fleet(fleet, lost, ("added-p0", "added-p1", "added-p2"))
+    await hold_and_heal(fleet, 0)
+    await restore_rounds(fleet, lost, result["missing_rounds"])
+    await return_lost_peers(fleet, lost)
+
+
+async def run_lost_stores(fleet: Fleet) -> None:
+    """Half of the peers, rounded down, lose their stores. All stay members, and no round is lost."""
+    for apply_loss in (faults.wipe_disk, faults.damage_disk, faults.wipe_disk):
+        await asyncio.sleep(fleet.random.uniform(5, 8))
+        victims = sorted(extend_sample(fleet, [], len(fleet.members) // 2))
+        await faults.kill_peers(fleet, victims)
+        for peer in victims[1:]:
+            faults.wipe_disk(fleet, peer)
+        apply_loss(fleet, victims[0])
+        fleet.impaired.update(victims)
+        await faults.start_fenced_peers(fleet, victims, victims)
+        await asyncio.sleep(15)
+        fleet.record_value(
+            "fenced peers without a quorum", victims, fleet.list_reporting_peers("fence_reason")
+        )
+        result = await recover_fleet(fleet, [])
+        fleet.record_value("is_history_complete", True, result["is_history_complete"])
+        await fleet.wait_for_progress()

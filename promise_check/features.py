@@ -1,0 +1,208 @@
+"""Checks of what the manual promises beside P1 to P5. Each yields one message per violation."""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from promise_check.liveness import DETECTION_TIME
+from promise_check.record import History, get_update_key
+from promise_check.safety import FORMULA_TOLERANCE
+from promise_check.workload import OUTLIER_SAMPLE_COUNTS, create_metrics
+
+STABLE_MODEL_LIMIT = 10  # Seconds for the manual's "moments after the peer holds a round".
+RESTART_MARGIN = 20  # Seconds for `fit_timeout`, the trainer's import and the next round.
+RESTART_FAILURES = ("raise", "exit", "crash", "hang", "memory", "shape", "count", "metric")
+
+
+def check_observations(history: History) -> Iterator[str]:
+    for event in history.events["observation"]:
+        if event["actual"] != event["expected"]:
+            time = history.format_time(event["time"])
+            yield f"{time}: {event['subject']}: {event['actual']}, expected {event['expected']}"
+
+
+def check_recovery(history: History) -> Iterator[str]:
+    for record in history.events["round"]:
+        is_recovered = record["round"] in history.recovered_rounds
+        if record.get("is_recovered", False) != is_recovered or (is_recovered and record["voters"]):
+            yield f"round {record['round']} has is_recovered {record.get('is_recovered')} and voters {record['voters']}"
+    acknowledged_ids = {
+        answer["update_id"] for answer in history.events["lost_answer"] if answer["code"] == 202
+    }
+    for recovery in history.events["recovery"]:
+        number = recovery["round"]
+        if (
+            number - recovery["committed_round"] not in (1, 2)
+            or history.rounds.get(number, {}).get("updates") != []
+        ):
+            yield f"round {number} is not an empty round that follows round {recovery['committed_round']} or a vote"
+        for update_id in (
+            acknowledged_ids.intersection(recovery["held_update_ids"]) - history.rounds_by_id.keys()
+        ):
+            yield f"{update_id} of a lost peer had a copy on a survivor, but is in no round"
+        for update in history.included:
+            if update["peer"] in recovery["removed"] and update["base_round"] >= number:
+                yield f"round {update['round']} includes {get_update_key(update)} of the abandoned history"
+        lost_rounds = [
+            status["round"] or 0
+            for status in history.events["lost_status"]
+            if status["time"] < recovery["time"]
+        ]
+        if recovery["is_history_complete"] and max(lost_rounds, default=0) >= number:
+            yield f"is_history_complete is true, but round {number} of the lost peers is abandoned"
+
+
+def check_outliers(history: History) -> Iterator[str]:
+    reasons = defaultdict(list)
+    for record in history.rounds.values():
+        for rejection in record["rejected"]:
+            reasons[rejection["update_id"]].append(rejection["reason"].partition(":")[0])
+    for update_id in sorted(history.outlier_ids - history.rounds_by_id.keys()):
+        if reasons[update_id] != ["outlier"]:
+            yield f"the outlier {update_id} has the rejections {reasons[update_id]}"
+    for update in history.included:
+        if update["sample_count"] in OUTLIER_SAMPLE_COUNTS:
+            yield f"round {update['round']} includes the outlier {get_update_key(update)}"
+
+
+def check_outlier_sites(history: History) -> Iterator[str]:
+    """Without a fault, the round that rejects an outlier includes the earlier updates of its site."""
+    sites, answers = (
+        history.settings.assign_sites(),
+        {answer["update_id"]: answer for answer in history.acknowledgements},
+    )
+    for number, record in history.rounds.items():
+        condition = history.get_condition(history.get_commit_time(number))
+        rejected_ids = history.outlier_ids.intersection(
+            rejection["update_id"] for rejection in record["rejected"]
+        )
+        for outlier, answer in itertools.product(map(answers.get, rejected_ids), answers.values()):
+            if (
+                history.rounds_by_id.get(answer["update_id"], 0) > number
+                and sites.get(answer["peer"]) == sites.get(outlier["peer"])
+                and condition["time"] + DETECTION_TIME
+                < answer["time"]
+                < history.sends[get_update_key(outlier)]["time"]
+                and history.get_members(number) == set(condition["intact"])
+            ):
+                yield f"round {number} rejects {get_update_key(outlier)}, and omits {get_update_key(answer)}"
+
+
+def check_round_metrics(history: History) -> Iterator[str]:
+    for number, record in history.rounds.items():
+        if history.settings.is_observed and (
+            counts := [update["sample_count"] for update in record["updates"]]
+        ):
+            expected = sum(count * create_metrics(count)["loss"] for count in counts) / sum(counts)
+            if not math.isclose(record["metrics"].get("loss", math.nan), expected):
+                yield f"round {number} has the metrics {record['metrics']}, expected a loss of {expected}"
+
+
+def _has_lost_store(history: History, peer: str, start: float, end: float) -> bool:
+    return any(loss["peer"] == peer and start <= loss["time"] <= end for loss in history.events["disk_loss"])
+
+
+def check_stable_model(history: History) -> Iterator[str]:
+    """The file is a committed model and never goes back, unless its store was lost and has not caught up."""
+    rounds_by_hash = {record["model_hash"]: number for number, record in history.rounds.items()}
+    previous_rounds = defaultdict(int)
+    for event in history.events["stable_model"]:
+        peer, time, number = event["peer"], event["time"], rounds_by_hash.get(event["model_hash"], -1)
+        if time < history.load_end and (number < previous_rounds[peer] or event["mode"] != 0o644):
+            report_times = [
+                status["time"]
+                for status in history.statuses[peer]
+                if status["round"] is not None and status["time"] < time
+            ]
+            if not _has_lost_store(history, peer, max(report_times, default=0), time):
+                yield (
+                    f"{peer} has the model {event['model_hash']} with mode {event['mode']:o} at "
+                    f"{history.format_time(time)}, expected round {previous_rounds[peer]} or later with mode 644"
+                )
+        previous_rounds[peer] = max(previous_rounds[peer], number)
+    for event in history.events["open_model"]:
+        start = event["time"] - event["duration"]
+        if event["has_changed"] and not _has_lost_store(history, event["peer"], start, event["time"]):
+            yield f"the model of {event['peer']}, opened at {history.format_time(start)}, changed while it was open"
+
+
+def check_stable_model_delay(history: History) -> Iterator[str]:
+    rounds_by_hash = {record["model_hash"]: number for number, record in history.rounds.items()}
+    for peer, statuses in history.statuses.items() if history.settings.is_observed else ():
+        versions = [event for event in history.events["stable_model"] if event["peer"] == peer]
+        intervals = history.intact_intervals.get(peer, []) + history.cut_off_intervals.get(peer, [])
+        for status, (start, end) in itertools.product(statuses, intervals):
+            deadline = max(start, status["time"]) + STABLE_MODEL_LIMIT
+            if (
+                status["round"] is None
+                or deadline > end
+                or _has_lost_store(history, peer, status["time"], deadline)
+            ):
+                continue
+            hashes = [None, *(event["model_hash"] for event in versions if event["time"] <= deadline)]
+            if rounds_by_hash.get(hashes[-1], -1) < status["round"]:
+                yield f"the model file of {peer} lacks round {status['round']} at {history.format_time(deadline)}"
+
+
+def check_trainer_restarts(history: History) -> Iterator[str]:
+    """A failed trainer is replaced after 1 s, doubling with each consecutive failure, and skips the round."""
+    calls = sorted(
+        history.events["fit"] + history.events["fit_failure"], key=lambda call: (call["peer"], call["time"])
+    )
+    for peer, peer_calls in itertools.groupby(calls, lambda call: call["peer"]):
+        backoff = 0
+        for call, following in itertools.pairwise(peer_calls):
+            backoff = min(60, max(1, 2 * backoff)) if call.get("mode") in RESTART_FAILURES else 0
+            delay = following["time"] - call["time"]
+            subject = f"after the failure at {history.format_time(call['time'])}, the trainer of {peer}"
+            if backoff and not backoff <= delay <= backoff + RESTART_MARGIN:
+                yield f"{subject} was called in {delay:.1f} s, expected a backoff of {backoff} s"
+            if backoff and (
+                following["process_id"] == call["process_id"] or following["base_round"] <= call["base_round"]
+            ):
+                yield f"{subject} kept its process or its base round"
+
+
+def check_durable_acknowledgement(history: History) -> Iterator[str]:
+    """While at most one peer has a fast fsync, no update can be on two disks sooner than the delay."""
+    for fault, answer in itertools.product(history.events["slow_fsync"], history.acknowledgements):
+        start, end = history.sends[get_update_key(answer)]["time"], answer["time"]
+        if fault["time"] - fault["duration"] < start and end < min(fault["time"], start + fault["delay"]):
+            yield f"{get_update_key(answer)} got 202 after {end - start:.2f} s, but an fsync took {fault['delay']} s"
+
+
+def check_dtypes(history: History) -> Iterator[str]:
+    for event in history.events["model"]:
+        for error in event.get("tensor_errors", []):
+            yield f"round {event['round']}: {error}"
+
+
+def check_quantization(history: History) -> Iterator[str]:
+    errors = [event["formula_error"] for event in history.events["quantization"]]
+    if history.settings.eight_bit_sites and max(errors, default=0) <= FORMULA_TOLERANCE:
+        yield f"every model is exact, so the sites {history.settings.eight_bit_sites} sent no 8-bit batch"
+
+
+def check_metrics(history: History) -> Iterator[str]:
+    for event in history.events["scrape"]:
+        for name, expected in event["expected"].items():
+            if (actual := event["metrics"].get(name)) != expected:
+                time = history.format_time(event["time"])
+                yield f"hubfleet_{name} of {event['peer']} is {actual} at {time}, but its status has {expected}"
+
+
+def check_dashboard(history: History) -> Iterator[str]:
+    for event in history.events["overview"]:
+        for row in event["rounds"]:
+            if record := history.rounds.get(row["round"]):
+                expected = {
+                    "update_count": len(record["updates"]),
+                    "late_update_count": sum(
+                        update["base_round"] < row["round"] - 1 for update in record["updates"]
+                    ),
+                    "rejected_update_count": len(record["rejected"]),
+                    "metrics": record["metrics"],
+                }
+                if not expected.items() <= row.items():
+                    yield f"the dashboard of {event['peer']} has {row}, expected {expected}"
