@@ -75,7 +75,7 @@ class Transfers:
         """The peer that last accepted the signatures of each entry."""
         self._redirected_entries: WeakSet[Entry] = WeakSet()
         self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
-        self._wan_pacer = Pacer()
+        self._wan_pacer = Pacer(model_size=inbox.geometry.vector_size)
         context.messenger.serve(Offer, self._serve_offer)
         context.messenger.serve(Piece, self._serve_piece)
 

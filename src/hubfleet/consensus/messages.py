@@ -41,6 +41,8 @@ Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]
 class Pulse(Message, frozen=True):
     """Phase 1 request, roll call, lease renewal and plan; with proposal, also the phase 2 request."""
 
+    is_coalescible = True
+
     round: RoundNumber
     ballot: Ballot
     sequence: int

@@ -44,6 +44,7 @@ class ArchiveCopies:
         """For each round and source that did not deliver it, the time of the next attempt and its delay."""
         self._released: set[int] = set()
         self._pinned: set[int] = set()
+        self._lag_limit: int | None = None
         self._hand_over_limit = 0
         self._hand_over_end_time = -math.inf
         self._write_failure_time = -math.inf
@@ -65,12 +66,21 @@ class ArchiveCopies:
         self._hand_over_end_time = get_time() + HAND_OVER_ROUND_COUNT * round_seconds
         return self._hand_over_limit
 
+    def _get_round_limit(self) -> int | None:
+        """A lagging peer skips rounds and has no bandwidth to fetch them, so they would stay unconfirmed."""
+        if not self._spread.is_lagging:
+            self._lag_limit = None
+        elif self._lag_limit is None:
+            self._lag_limit = max(self._store.archived_rounds, default=-1) + 1
+        limits = self._lag_limit, self._space.state.round_limit
+        return min((limit for limit in limits if limit is not None), default=None)
+
     def _select_rounds(self, request: KeepRounds) -> tuple[list[int], int | None]:
         """Return those of the requested rounds that this peer agrees to hold, and its round limit.
 
         A pinned request is for a change that keeps this peer. If that commits, this peer's removal does not.
         """
-        limit = self._space.state.round_limit
+        limit = self._get_round_limit()
         if get_time() <= self._hand_over_end_time and not request.is_pinned:
             limit = self._hand_over_limit
         elif limit is None or request.known_round_limit == limit:

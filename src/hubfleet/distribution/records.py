@@ -38,6 +38,8 @@ class Committed(Message, frozen=True):
 
 
 class HasRecord(Message, frozen=True):
+    is_coalescible = True
+
     record_hash: Digest
 
 

@@ -50,6 +50,8 @@ class RoundStore:
         self.recent_rounds: dict[int, None] = {}
         """The rounds with any file in rounds/."""
         self.archived_rounds: dict[int, None] = {}
+        self.pinned_round: int | None = None
+        """The round whose commit stays in the cache, however many rounds commit during its download."""
         self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
         self.report_error: Callable[[OSError], None] = lambda error: None
         self._disk = disk
@@ -120,7 +122,7 @@ class RoundStore:
         self._commits.pop(commit.round, None)
         self._commits[commit.round] = commit
         if len(self._commits) > CACHED_COMMIT_COUNT:
-            del self._commits[next(iter(self._commits))]
+            del self._commits[next(number for number in self._commits if number != self.pinned_round)]
 
     def find_cached_commit(self, round_number: int) -> Commit | None:
         return self._commits.get(round_number)

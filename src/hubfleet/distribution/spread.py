@@ -22,6 +22,7 @@ from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
 UPLOAD_SLOT_COUNT = 8
 ADVERTISED_ROUND_COUNT = 3
 PARTIAL_ADVERT_DELAY = 0.02
+LAGGING_COMMIT_COUNT = 4
 
 
 class ModelSpread:
@@ -52,15 +53,27 @@ class ModelSpread:
         self._adverts = AdvertExchange(context, links, self._on_advert)
         self._advert_timer = Debouncer(self._advertise)
         self._served_times: dict[int, float] = {}
+        self._unheld_commit_count = 0
+        """How often the ledger has advanced since this peer last held its latest round."""
         self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
-        self._wan_pacer = Pacer()
+        self._wan_pacer = Pacer(model_size=context.ledger.record.body.model.size)
         context.messenger.serve(ReadModel, self._serve_model, UPLOAD_SLOT_COUNT, sheds_load=True)
+        context.ledger_changed.subscribe(self._count_commit)
         store.changed.subscribe(self._on_store_changed)
         links.down_callbacks.append(self._on_link_down)
 
     @property
     def held_round(self) -> int:
         return self.held.round if self.held else -1
+
+    @property
+    def is_lagging(self) -> bool:
+        """Whether rounds commit faster than this peer downloads them. The rounds of an outage count as one."""
+        return self._unheld_commit_count >= LAGGING_COMMIT_COUNT
+
+    def _count_commit(self) -> None:
+        is_held = self.held_round >= self._context.ledger.round
+        self._unheld_commit_count = 0 if is_held else self._unheld_commit_count + 1
 
     def set_candidate(self, record: EncodedRecord | None, model: Buffer | None = None) -> None:
         """Store the model of a proposed record. model is given by the peer that computed it."""
@@ -164,6 +177,7 @@ class ModelSpread:
     async def _start_download(self, record: EncodedRecord) -> Download:
         abandoned_policy = self._download.policy if self._download else None
         self._download = None  # Frees the buffer of an abandoned download first.
+        self._store.pinned_round = record.round
         manifest = record.body.model
         model = await self.read_model(self.held_round, manifest) if self._has_local_copy(record) else None
         is_catch_up = self.held_round < record.round - 1 and record.round <= self._context.ledger.round
@@ -198,6 +212,8 @@ class ModelSpread:
             commit = self._store.find_cached_commit(round_number)
             if commit and self._store.has_round(commit):
                 self.held = commit
+                if round_number >= self._context.ledger.round:
+                    self._unheld_commit_count = 0
                 self.held_changed.notify()
         self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
 

@@ -17,7 +17,8 @@ from hubfleet.ledger.scale import Scale
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests, compute_digest
 
 MAX_SAMPLE_COUNT = 2**40
-MIN_CHUNK_BYTES = 256 * 2**10
+MIN_CHUNK_BYTES = 8 * 2**10
+USUAL_CHUNK_BYTES = 256 * 2**10
 MAX_CHUNK_BYTES = 2**20
 
 RoundNumber: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
@@ -74,6 +75,12 @@ class Rejection(msgspec.Struct, frozen=True, array_like=True):
     reason: str
 
 
+def compute_chunk_size(model_size: int) -> int:
+    """A small model has 16 chunks, so that one takes little time on any link that can carry the model."""
+    chunk_size = max(model_size // 64, min(USUAL_CHUNK_BYTES, math.ceil(model_size / 16)))
+    return min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, chunk_size))
+
+
 class ModelManifest(msgspec.Struct, frozen=True):
     """Identifies a safetensors file, and verifies each chunk of it."""
 
@@ -84,7 +91,7 @@ class ModelManifest(msgspec.Struct, frozen=True):
 
     @classmethod
     def from_model(cls, model: Buffer, chunk_size: int | None = None) -> Self:
-        chunk_size = chunk_size or min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, len(model) // 64))
+        chunk_size = chunk_size or compute_chunk_size(len(model))
         digests = tuple(compute_block_digests(model, chunk_size))
         return cls(hashlib.sha256(model).digest(), len(model), chunk_size, digests)
 

@@ -22,6 +22,8 @@ FILTERED_ATTEMPT_COUNT = 3  # Later attempts drop the filters, in case no peer t
 
 
 class Cache(Message, frozen=True):
+    is_coalescible = True
+
     round: RoundNumber
     attempt: RoundNumber
     hubs: tuple[PeerId, ...]

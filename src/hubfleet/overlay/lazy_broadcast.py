@@ -15,7 +15,7 @@ class LazyBroadcast:
         self._context = context
         self._links = links
         self._delay_heartbeats = delay_heartbeats
-        self._pending: dict[Channel, bytes] = {}
+        self._pending: dict[Channel, tuple[Message, bytes]] = {}
         self._timer = Debouncer(self._flush)
         links.down_callbacks.append(self.skip_link)
 
@@ -25,9 +25,9 @@ class LazyBroadcast:
         was_idle, self._pending = not self._pending, {}
         for channel in self._links.channels:
             if is_urgent(channel):
-                channel.send_frame(header)
+                channel.send(message, header)
             else:
-                self._pending[channel] = header
+                self._pending[channel] = message, header
         if was_idle and self._pending:
             # With jitter, one end of a link sends first, and the other can skip it.
             self._timer.schedule(
@@ -43,5 +43,5 @@ class LazyBroadcast:
 
     def _flush(self) -> None:
         pending, self._pending = self._pending, {}
-        for channel, header in pending.items():
-            channel.send_frame(header)
+        for channel, (message, header) in pending.items():
+            channel.send(message, header)

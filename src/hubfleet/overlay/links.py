@@ -13,6 +13,7 @@ from hubfleet.overlay.component import Component, ComponentGossip
 from hubfleet.overlay.gateways import GATEWAY_COUNT, select_gateways
 from hubfleet.overlay.search import PeerSearch
 from hubfleet.overlay.sweep import RosterSweep
+from hubfleet.overlay.throttle import LinkThrottle
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Kind, Message, encode_header
 
@@ -33,6 +34,8 @@ class Link(Message, frozen=True):
 
     gossip: ComponentGossip | None = None
     """Either end repeats the message to carry this, since release 0.2.1 closes a link at an unknown type."""
+    is_throttled: bool | None = None
+    """The new value of Channel.is_throttled at the receiver. Releases up to 0.2.2 ignore it."""
 
 
 class Unlink(Message, frozen=True):
@@ -46,6 +49,9 @@ class Links:
         self.up_callbacks: list[Callable[[Channel], None]] = []
         self.down_callbacks: list[Callable[[Channel], None]] = []
         self.hears_quorum: Callable[[], bool] = lambda: True
+        self.throttle = LinkThrottle(
+            context, self.channels, lambda channel, is_throttled: channel.send(Link(None, is_throttled))
+        )
         self._context = context
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
@@ -75,7 +81,7 @@ class Links:
         header = encode_header(Kind.NOTIFICATION, 0, message)
         for channel in self.channels:
             if channel is not skipped:
-                channel.send_frame(header)
+                channel.send(message, header)
 
     def add_link(self, peer_id: int) -> None:
         """Dial peer_id unless it is a neighbour. As in a redraw, the oldest dialled link is then retired."""
@@ -94,6 +100,8 @@ class Links:
         while not context.is_removed and not context.is_halted():
             self._check_isolation()
             self._check_links()
+            self.throttle.update_requests()
+            self.throttle.flush_if_due()
             targets = self._get_target_counts()
             for is_in_site, (target_count, _) in targets.items():
                 while len(self._list_dialled(is_in_site)) + self._count_dialling(is_in_site) < target_count:
@@ -247,6 +255,9 @@ class Links:
                 channel.close()
                 return
             self._add(channel, is_dialled=False)
+        if message.is_throttled is not None:
+            channel.is_throttled = message.is_throttled
+            channel.flush_notifications()
         if message.gossip and self._sweep.is_running:
             self._component.merge_gossip(message.gossip)
 

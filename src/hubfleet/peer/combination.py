@@ -6,7 +6,7 @@ import math
 
 from hubfleet.aggregation.lag import is_lagging
 from hubfleet.aggregation.manifest import Manifest, is_plausible_norm
-from hubfleet.ledger.record import ModelManifest
+from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.buffers import Buffer
@@ -66,7 +66,9 @@ class Combination:
 
         def build_model() -> tuple[Buffer, ModelManifest]:
             model = parts.layout.apply_delta(previous_model, delta)
-            return model, ModelManifest.from_model(model, parent.chunk_size)
+            # Releases up to 0.2.2 gave small models chunks of the usual size too.
+            chunk_size = None if parent.chunk_size == USUAL_CHUNK_BYTES else parent.chunk_size
+            return model, ModelManifest.from_model(model, chunk_size)
 
         return await self._context.disk.run(build_model)
 

@@ -6,7 +6,7 @@ A frame's header is the MessagePack array [kind, request id, message type name, 
 import asyncio
 import enum
 import math
-from typing import TypeVar
+from typing import ClassVar, TypeVar
 
 import msgspec
 
@@ -22,6 +22,9 @@ HARD_TIMEOUT_FACTOR = 12
 
 class Message(msgspec.Struct, frozen=True, array_like=True):
     """Base of everything that is sent. The class name identifies the type on the wire."""
+
+    is_coalescible: ClassVar[bool] = False
+    """Whether a throttled channel may delay this notification, and drop it for a later one of its type."""
 
 
 class Kind(enum.IntEnum):
@@ -77,6 +80,9 @@ class Channel:
         """When a padded probe last passed."""
         self.served_request_count = 0
         """Requests of the other end that are still being handled."""
+        self.is_throttled = False
+        """Whether coalescible notifications wait for flush_notifications."""
+        self._delayed_headers: dict[type[Message], bytes] = {}
         self._counters = counters
         self._pending: dict[int, asyncio.Future[tuple[bytes, Buffer]]] = {}
         self._last_request_id = self._reply_count = 0
@@ -92,8 +98,18 @@ class Channel:
             self._counters.sent_message_count += 1
             self.connection.send(header, payload)
 
-    def send(self, message: Message) -> None:
-        self.send_frame(encode_header(Kind.NOTIFICATION, 0, message))
+    def send(self, message: Message, header: bytes | None = None) -> None:
+        """Send a notification. A broadcast passes its header, to encode it only once."""
+        header = header or encode_header(Kind.NOTIFICATION, 0, message)
+        if self.is_throttled and message.is_coalescible:
+            self._delayed_headers[type(message)] = header
+        else:
+            self.send_frame(header)
+
+    def flush_notifications(self) -> None:
+        for header in self._delayed_headers.values():
+            self.send_frame(header)
+        self._delayed_headers.clear()
 
     def send_keepalive(self) -> None:
         self.send_frame(encode_header(Kind.KEEPALIVE, 0, None))

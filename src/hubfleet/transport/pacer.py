@@ -12,7 +12,9 @@ from contextlib import asynccontextmanager
 from hubfleet.runtime.tasks import Signal, get_time
 
 TARGET_DELAY = 0.5
+CONGESTED_DELAY = 2.0
 MIN_WINDOW_BYTES = 128 * 2**10
+MIN_SMALL_MODEL_WINDOW_BYTES = 16 * 2**10
 MAX_WINDOW_BYTES = 8 * 2**20
 MAX_PIECE_BYTES = 2**20
 MIN_BYTES_PER_SECOND = 16_000
@@ -23,7 +25,11 @@ PEAK_HALF_LIFE_WINDOWS = 4
 
 
 class Pacer:
-    def __init__(self, initial_window_bytes: int | None = None) -> None:
+    def __init__(self, initial_window_bytes: int | None = None, model_size: float = math.inf) -> None:
+        """With a small model_size the window can be smaller, since a link of very low rate can carry that model."""
+        self._model_size = model_size
+        self._min_window_bytes = min(MIN_WINDOW_BYTES, max(MIN_SMALL_MODEL_WINDOW_BYTES, model_size / 8))
+        self._min_bytes_per_second = MIN_BYTES_PER_SECOND * self._min_window_bytes / MIN_WINDOW_BYTES
         self.window_bytes = float(initial_window_bytes or 2 * MIN_WINDOW_BYTES)
         self._bytes_per_second = INITIAL_BYTES_PER_SECOND
         self.saturated_bytes_per_second = math.inf
@@ -58,7 +64,7 @@ class Pacer:
     def finish(self, size: int, start_time: float, error: BaseException | None) -> None:
         delay = max(get_time() - start_time, 1e-3)
         if error is None:
-            self._bytes_per_second = max(MIN_BYTES_PER_SECOND, self._in_flight_bytes / delay)
+            self._bytes_per_second = max(self._min_bytes_per_second, self._in_flight_bytes / delay)
             self._track_peak(size)
             known = self.saturated_bytes_per_second
             rate = max(self._in_flight_bytes / delay, PEAK_SHARE * self._peak_bytes_per_second)
@@ -68,20 +74,28 @@ class Pacer:
             elif self._in_flight_count > 1:
                 # A lone request measures its receiver, such as a new hub to which every site sends at once.
                 self.saturated_bytes_per_second = rate if known == math.inf else 0.9 * known + 0.1 * rate
-            change = size * (TARGET_DELAY - delay) / max(TARGET_DELAY, delay)
-            self.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, self.window_bytes + change))
         elif isinstance(error, TimeoutError):
             self._bytes_per_second = max(
-                MIN_BYTES_PER_SECOND, min(self._bytes_per_second, INITIAL_BYTES_PER_SECOND) / 2
+                self._min_bytes_per_second, min(self._bytes_per_second, INITIAL_BYTES_PER_SECOND) / 2
             )
+        if error is None or delay > CONGESTED_DELAY:
+            self._adjust_window(size, delay)
         self._in_flight_bytes -= size
         self._in_flight_count -= 1
         self._changed.notify()
 
+    def _adjust_window(self, size: int, delay: float) -> None:
+        window_bytes = self.window_bytes
+        if delay > CONGESTED_DELAY:
+            # A small model never fills a large window, which would take many transfers to shrink.
+            window_bytes = min(window_bytes, self._model_size)
+        window_bytes += size * (TARGET_DELAY - delay) / max(TARGET_DELAY, delay)
+        self.window_bytes = min(MAX_WINDOW_BYTES, max(self._min_window_bytes, window_bytes))
+
     def note_late_reply(self, size: int, start_time: float) -> None:
         """Lengthen the timeouts after a request has succeeded that finish had counted as timed out."""
         rate = size / max(get_time() - start_time, 1e-3)
-        self._bytes_per_second = max(MIN_BYTES_PER_SECOND, min(self._bytes_per_second, rate))
+        self._bytes_per_second = max(self._min_bytes_per_second, min(self._bytes_per_second, rate))
 
     def _track_peak(self, size: int) -> None:
         """The peak is throughput over intervals of TARGET_DELAY. It decays with bytes sent, not with idle time."""
