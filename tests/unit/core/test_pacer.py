@@ -46,6 +46,16 @@ def test_window_follows_the_link_rate_between_its_limits(clock):
     assert pacer.saturated_bytes_per_second == math.inf
 
 
+def test_one_slow_transfer_of_a_small_model_shrinks_the_window_below_the_model(clock):
+    pacer = Pacer(MAX_WINDOW_BYTES, model_size=100_000)
+    start_time = pacer.start(100_000)
+    clock.now += 6.0
+    pacer.finish(100_000, start_time, None)
+    assert pacer.window_bytes < 20_000
+    saturate_link(pacer, clock, 1e9)
+    assert pacer.window_bytes == MAX_WINDOW_BYTES
+
+
 def test_two_requests_are_allowed_whatever_their_size(clock):
     pacer = Pacer()
     pacer.start(MAX_WINDOW_BYTES)

@@ -1,0 +1,93 @@
+"""A peer whose downlink needs many rounds for one model."""
+
+from collections import Counter
+
+import msgspec
+import pytest
+
+from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.record import USUAL_CHUNK_BYTES
+from hubfleet.ledger.roster import Settings
+from hubfleet.transport.channel import Envelope
+from simulator import FleetConfig, Simulation, Site, create_sites
+
+CONFIG = FleetConfig(
+    (*create_sites(3, 3), Site(1, 100.0, 100.0)),
+    Settings(round_period=1.0, collect_timeout=0.5),
+    training_time=0.1,
+    coordinates_per_peer=3600,
+    chunk_count=13,
+    has_rates_in_roster=False,
+    irregular_update_probability=0.0,
+)
+LAGGING_ID = 6
+
+
+@pytest.fixture
+def simulation():
+    """The last peer has needed 16 s per model for 40 s."""
+    with Simulation(CONFIG) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(3, simulation.hosts)
+        simulation.network.site_ports[-1].downlink.set_rate(0.05)
+        simulation.run_for(40)
+        yield simulation
+
+
+def count_received_pulses(simulation, seconds):
+    """Return the number of pulses on each link to the lagging peer, in increasing order."""
+    counts = Counter()
+
+    def count_frame(source_id, destination_id, header, payload):
+        if (
+            destination_id == LAGGING_ID
+            and msgspec.msgpack.decode(header, type=Envelope).type_name == "Pulse"
+        ):
+            counts[source_id] += 1
+
+    simulation.network.taps.append(count_frame)
+    simulation.run_for(seconds)
+    return sorted(counts.values())
+
+
+def test_downloads_finish_although_each_outlasts_the_cache_of_commits(simulation):
+    for _ in range(3):
+        round_number = simulation.history.latest_round
+        simulation.run_for(40)
+        assert simulation.hosts[LAGGING_ID].get_status().round >= round_number
+
+
+def test_all_links_but_one_are_throttled_until_the_peer_has_caught_up(simulation):
+    *throttled_counts, unthrottled_count = count_received_pulses(simulation, 24)
+    assert len(throttled_counts) >= 3
+    assert max(throttled_counts) <= 10
+    assert unthrottled_count >= 24
+    assert simulation.hosts[LAGGING_ID].get_status().state == "active"
+
+    simulation.network.site_ports[-1].downlink.set_rate(100.0)
+    simulation.run_for(10)
+    assert not any(link.is_throttled for host in simulation.hosts for link in host.peer.parts.links.channels)
+
+
+def test_other_peers_archive_the_skipped_rounds_until_the_peer_has_caught_up(simulation):
+    simulation.run_for(30)
+    assert len(simulation.hosts[0].peer.parts.store.recent_rounds) < 12
+
+    skipped_rounds = set(range(simulation.history.latest_round))
+    simulation.network.site_ports[-1].downlink.set_rate(100.0)
+    store = simulation.hosts[LAGGING_ID].peer.parts.store
+    simulation.run_until(lambda: skipped_rounds <= store.archived_rounds.keys(), 120, "a copy in each site")
+
+
+def test_small_model_of_an_earlier_release_gets_small_chunks(monkeypatch):
+    create_genesis = Genesis.create
+    monkeypatch.setattr(
+        Genesis, "create", lambda *arguments: create_genesis(*arguments[:3], USUAL_CHUNK_BYTES)
+    )
+    with Simulation(CONFIG) as simulation:
+        simulation.start_all()
+        context = simulation.hosts[0].peer.parts.context
+        assert len(context.ledger.record.body.model.chunk_digests) == 1
+        simulation.wait_for_round(5, simulation.hosts)
+        assert len(context.ledger.record.body.model.chunk_digests) == 13
+        simulation.finish()
