@@ -15,6 +15,7 @@ BLOCK_LENGTH = 2**15
 FLOAT64_MAX = float(np.finfo(np.float64).max)
 FLOAT32_MAX = float(np.finfo(np.float32).max)
 BFLOAT16_MAX = (2 - 2.0**-7) * 2.0**127
+TIE_TOLERANCE = 1e-10
 _MIN_FLOAT32_SQUARES = 1e-30  # A smaller sum of squares may have lost terms to underflow.
 
 
@@ -140,6 +141,13 @@ def subtract_integers(values: Array, base: Array, output: Array) -> None:
         output[block] = np.where(new < old, -magnitude, magnitude)
 
 
+def _round_half_to_even(magnitudes: Array) -> Array:
+    """Weights such as 1/6 are inexact, so the mean of a tie differs slightly from the midpoint."""
+    fractions, integers = np.modf(magnitudes)
+    rounded: Array = np.rint(np.where(np.abs(fractions - 0.5) < TIE_TOLERANCE, integers + 0.5, magnitudes))
+    return rounded
+
+
 def add_integers(base: Array, delta: Array, output: Array) -> None:
     """Store base + round(delta) in output, exactly and saturating. Raises ValueError for a NaN."""
     minimum, maximum = get_integer_range(base.dtype)
@@ -147,7 +155,7 @@ def add_integers(base: Array, delta: Array, output: Array) -> None:
     for block in iterate_blocks(len(base)):
         if np.isnan(delta[block]).any():
             raise ValueError("the delta contains a NaN")
-        rounded = np.rint(np.abs(delta[block]))
+        rounded = _round_half_to_even(np.abs(delta[block]))
         overflows = rounded >= 2.0**64
         magnitude = np.where(overflows, span, np.where(overflows, 0, rounded).astype(np.uint64))
         old = base[block].astype(np.uint64) + bias

@@ -144,9 +144,17 @@ def test_integer_arithmetic_equals_python_integers(dtype, data):
     delta = data.draw(st.floats(-3, 3) | st.floats(allow_nan=False, allow_infinity=False))
     layout, model = create_model(a=np.array(base, dtype))
     result = layout.decode_weights(layout.apply_delta(model, np.float64(delta).tobytes()))
-    assert int(result["a"]) == min(maximum, max(minimum, base + round(delta)))
+    exact_delta = delta // 1 + 0.5 if abs(abs(delta) % 1 - 0.5) < 1e-10 else delta
+    assert int(result["a"]) == min(maximum, max(minimum, base + round(exact_delta)))
     vector = layout.subtract_weights({"a": np.array(trained, dtype)}, model)
     assert layout.decode_vector(vector)["a"] == float(trained - base)
+
+
+def test_tie_with_a_rounding_error_is_rounded_to_even():
+    layout, model = create_model(a=np.zeros(4, np.int32))
+    delta = np.array([11.499999999999998, -2.5000000000000004, 0.5000000000000001, 0.50000001])
+    result = layout.decode_weights(layout.apply_delta(model, delta.tobytes()))
+    assert result["a"].tolist() == [12, -2, 0, 1]
 
 
 @pytest.mark.parametrize("dtype", FLOAT_DTYPES, ids=str)
