@@ -3,8 +3,9 @@
 An update has three measures: the norm of its floating-point tensors, the norm of its integer tensors, and its
 sample count. Each is compared with the median of a reference set: the updates of the same base round, filled
 up to REFERENCE_SIZE peers from the nearest base rounds and from the samples in the last record. A peer counts
-once in that set, so one peer cannot move the median out of the others' range, and two peers that agree on a
-new scale establish it. A value of 0 says nothing about scale and is left out. See journal/faulty-updates.md.
+once in that set, so one peer cannot move the median out of the others' range. A median that is itself far above
+the remembered one counts only once scale_change.py confirms it. A value of 0 says nothing about scale and is left
+out. See journal/faulty-updates.md.
 """
 
 import heapq
@@ -14,6 +15,7 @@ from dataclasses import dataclass
 from itertools import zip_longest
 
 from hubfleet.aggregation.manifest import Manifest, Measures
+from hubfleet.aggregation.scale_change import ScaleChange, judge_scale_change
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Rejection, Update, UpdateKey
 from hubfleet.ledger.scale import Sample, Scale
@@ -52,12 +54,17 @@ def judge_updates(ledger: Ledger, updates: Sequence[tuple[Update, Measures]], va
     rejections: dict[UpdateKey, Rejection] = {}
     scales = []
     for index, scale in enumerate(_list_scales(ledger)):
-        samples = [
-            Sample(item.peer, item.base_round, values[index]) for item, values in updates if values[index]
-        ]
-        limits, medians = _compute_limits(
-            samples, scale, _get_max_ratio(index, scale), fallback_limits[index]
-        )
+        all_samples = [Sample(item.peer, item.base_round, values[index]) for item, values in updates]
+        samples = [sample for sample in all_samples if sample.value]
+        max_ratio, undecided_base_rounds = _get_max_ratio(index, scale), set()
+        limits, medians = _compute_limits(samples, scale, max_ratio, fallback_limits[index])
+        for base_round, limit in _find_jumps(samples, scale, max_ratio, medians).items():
+            change = judge_scale_change(ledger, all_samples, base_round, limit)
+            if change != ScaleChange.CONFIRMED:
+                limits[base_round] = limit
+                del medians[base_round]
+            if change == ScaleChange.UNDECIDED:
+                undecided_base_rounds.add(base_round)
         scales.append(
             Scale(
                 _select_samples(samples, scale),
@@ -73,7 +80,8 @@ def judge_updates(ledger: Ledger, updates: Sequence[tuple[Update, Measures]], va
             # A single update may be the first of a fleet-wide change of scale, which the next round shows.
             sample = Sample(update.peer, update.base_round, value)
             is_new = sample in scales[-1].samples and sample not in scale.samples
-            if not (len(updates) == 1 and is_new and _outlasts_round(ledger, update.base_round)):
+            is_undecided = update.base_round in undecided_base_rounds or (len(updates) == 1 and is_new)
+            if not (is_undecided and _outlasts_round(ledger, update.base_round)):
                 reason = f"outlier: {MEASURE_NAMES[index]} {value:.3g} exceeds the limit of {limit:.3g}"
                 rejections.setdefault(update.key, Rejection(update, reason))
     return Verdict(frozenset(excluded), tuple(rejections.values()), tuple(scales))
@@ -129,17 +137,33 @@ def _compute_limits(
             limits[base_round] = fallback_limit
             continue
         medians[base_round] = median = _find_median(values)
-        limit = max_ratio * max(median, scale.get_peak_median(base_round))
-        # A fleet whose values spread without a gap is heterogeneous, not faulty.
-        for count, value in enumerate(values):
-            if count and value > limit:
-                limit = max(
-                    limit, MAX_PERCENTILE_RATIO * values[count * 9 // 10], MAX_STEP_RATIO * values[count - 1]
-                )
-                if value > limit:
-                    break
-        limits[base_round] = limit
+        limits[base_round] = _extend_limit(max_ratio * max(median, scale.get_peak_median(base_round)), values)
     return limits, medians
+
+
+def _extend_limit(limit: float, sorted_values: Sequence[float]) -> float:
+    """A fleet whose values spread without a gap is heterogeneous, not faulty."""
+    for count, value in enumerate(sorted_values):
+        if count and value > limit:
+            percentile, previous = sorted_values[count * 9 // 10], sorted_values[count - 1]
+            limit = max(limit, MAX_PERCENTILE_RATIO * percentile, MAX_STEP_RATIO * previous)
+            if value > limit:
+                break
+    return limit
+
+
+def _find_jumps(
+    samples: Sequence[Sample], scale: Scale, max_ratio: float, medians: dict[int, float]
+) -> dict[int, float]:
+    """Return the limit that follows from the remembered median, for each base round whose median exceeds it."""
+    jumps = {}
+    for base_round, median in medians.items() if scale.medians else ():
+        remembered = scale.get_peak_median(base_round) or scale.medians[-1][1]
+        if median > max_ratio * remembered:
+            values = sorted([remembered, *(sample.value for sample in samples)])
+            if median > (limit := _extend_limit(max_ratio * remembered, values)):
+                jumps[base_round] = limit
+    return jumps
 
 
 def _group_by_base_round(samples: Iterable[Sample]) -> dict[int, list[Sample]]:
@@ -177,7 +201,7 @@ def _select_spreads(
     """As a fleet converges, most updates shrink, while a peer that meets a rare sample still sends a large one."""
     spreads = [Sample(item.peer, item.base_round, SPREAD_DECAY * item.value) for item in scale.spreads]
     for base_round, group in _group_by_base_round(samples).items():
-        if len(group) >= REFERENCE_SIZE:
+        if len(group) >= REFERENCE_SIZE and base_round in medians:
             included = (item for item in group if item.value <= limits[base_round])
             for item in heapq.nlargest(2, included, key=lambda item: item.value):
                 spreads.append(Sample(item.peer, base_round, item.value / medians[base_round]))
@@ -185,10 +209,11 @@ def _select_spreads(
 
 
 def _merge_medians(scale: Scale, medians: dict[int, float], ledger: Ledger) -> tuple[tuple[int, float], ...]:
-    """Keep, to within a factor of 2, the largest median since each base round of the staleness window."""
+    """Keep, to within a factor of 2, the largest median since each base round of the window, and the latest."""
     merged: list[tuple[int, float]] = []
-    for base_round, median in sorted([*scale.medians, *medians.items()]):
-        if not _outlasts_round(ledger, base_round):
+    pairs = sorted([*scale.medians, *medians.items()])
+    for base_round, median in pairs:
+        if base_round < pairs[-1][0] and not _outlasts_round(ledger, base_round):
             continue
         while merged and merged[-1][1] <= median:
             merged.pop()

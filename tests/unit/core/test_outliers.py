@@ -6,6 +6,7 @@ import pytest
 from hubfleet.aggregation.collector import Collector
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, merge_metrics
 from hubfleet.aggregation.outliers import select_ordinary
+from hubfleet.aggregation.scale_change import ELECTORATE_ROUND_COUNT
 from hubfleet.ledger.record import Commit, Update
 from tests.unit.core.builders import build_next_record, create_ledger, create_roster
 
@@ -143,11 +144,55 @@ def test_fleet_wide_change_of_scale_rejects_nothing(peer_count):
 def test_change_of_scale_whose_updates_arrive_one_per_round_rejects_nothing():
     rounds = Rounds()
     rounds.commit_norms(*[1] * 8)
-    first = rounds.create_manifest(0, 1e6)
-    assert rounds.commit(first) == {0: "deferred"}
-    assert rounds.commit(first, rounds.create_manifest(1, 1e6)) == {}
-    for peer in range(2, 8):
+    pending = []
+    for peer in range(4):
+        pending.append(rounds.create_manifest(peer, 1e6))
+        assert rounds.commit(*pending) == dict.fromkeys(range(peer + 1), "deferred")
+    assert rounds.commit(*pending, rounds.create_manifest(4, 1e6)) == {}
+    for peer in range(5, 8):
         assert rounds.commit(rounds.create_manifest(peer, 1e6)) == {}
+
+
+def test_change_of_scale_is_included_once_the_other_peers_have_stopped_contributing():
+    rounds = Rounds()
+    rounds.commit_norms(*[1] * 8)
+    pending = [rounds.create_manifest(peer, 1e6) for peer in range(2)]
+    for _ in range(ELECTORATE_ROUND_COUNT):
+        assert rounds.commit(*pending) == {0: "deferred", 1: "deferred"}
+    assert rounds.commit(*pending) == {}
+
+
+def test_peers_that_send_zeros_do_not_outvote_a_change_of_scale():
+    rounds = Rounds()
+    for norm in (1, 1e6):
+        assert rounds.commit_norms(norm, norm, *[0] * 6) == {}
+
+
+def test_faulty_minority_that_is_most_of_a_round_is_deferred_and_then_rejected():
+    rounds = Rounds(9)
+    rounds.commit_norms(*[1] * 9)
+    faulty = [rounds.create_manifest(peer, 1e30) for peer in range(3)]
+    punctual, *late = (rounds.create_manifest(peer, 1) for peer in range(3, 9))
+    assert rounds.commit(*faulty, punctual) == dict.fromkeys(range(3), "deferred")
+    reason = "outlier: norm 1e+30 exceeds the limit of 200"
+    assert rounds.commit(*faulty, *late) == dict.fromkeys(range(3), reason)
+
+
+@pytest.mark.parametrize("staleness", [1, 20])
+def test_faulty_site_that_is_alone_in_its_stale_base_round_is_rejected(staleness):
+    rounds = Rounds(9)
+    rounds.commit_norms(*[1] * 9)
+    faulty = [rounds.create_manifest(peer, 1e30) for peer in range(6, 9)]
+    for _ in range(staleness):
+        rounds.commit_norms(*[1] * 6)
+    assert [reason.split(":")[0] for reason in rounds.commit(*faulty).values()] == ["outlier"] * 3
+
+
+def test_faulty_site_that_is_alone_in_its_last_round_is_rejected():
+    rounds = Rounds(max_staleness=0)
+    rounds.commit_norms(*[1] * 8)
+    assert [reason.split(":")[0] for reason in rounds.commit_norms(*[1e30] * 3).values()] == ["outlier"] * 3
+    assert rounds.commit_norms(*[1] * 7, 1e20).keys() == {7}
 
 
 def test_stale_update_is_judged_by_the_norms_of_its_time():
