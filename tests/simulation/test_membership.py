@@ -477,3 +477,62 @@ def test_refusal_explains_members_that_answer_but_cannot_vote():
         simulation.run_until(lambda: request.error, 20, "the refusal")
         assert "3 of its 6 members can vote" in str(request.error)
         assert "5 members answer" in str(request.error)
+
+
+def partition_and_heal_within_round(simulation):
+    """Return the coordinator and two hosts that have promised a higher ballot than the coordinator's."""
+    simulation.run_for(10.0)
+    (coordinator,) = simulation.find_hosts_with_role("coordinator")
+    minority = simulation.list_other_hosts([coordinator])[:2]
+    cut_id = simulation.partition(minority, simulation.list_other_hosts(minority))
+    simulation.run_for(40.0)
+    simulation.heal_partition(cut_id)
+    simulation.run_for(30.0)
+    ballot = coordinator.peer.parts.follower.pulse.ballot
+    assert all(host.peer.parts.state.acceptor.promised > ballot for host in minority)
+    return coordinator, minority
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("operation", ["add", "remove"])
+def test_change_after_a_healed_partition_commits_in_the_open_round(operation, seed):
+    with run_fleet(*[1] * 5, spares=(0,), settings=Settings(), seed=seed) as simulation:
+        coordinator, minority = partition_and_heal_within_round(simulation)
+        removed = simulation.list_other_hosts([coordinator, *minority])[:1]
+        fields = {"added_count": 1} if operation == "add" else {"removed": removed}
+        start_time = simulation.now
+        assert commit_change(simulation, minority[0], **fields) == 3
+        assert simulation.now - start_time < simulation.settings.failure_timeout
+        assert len(simulation.history.views[3].updates) == 5
+
+
+def test_refusal_after_a_healed_partition_counts_the_reconnected_members():
+    with run_fleet(*[1] * 5, spares=(0,) * 5, settings=Settings()) as simulation:
+        _, minority = partition_and_heal_within_round(simulation)
+        request = submit_change(simulation, minority[0], added_count=5)
+        simulation.run_until(lambda: request.error, 10, "the refusal")
+        assert "5 of its 10 members can vote" in str(request.error)
+        assert "add at most 4 at once" in str(request.error)
+
+
+def test_peer_that_outbids_every_ballot_costs_a_change_only_one_ballot(monkeypatch):
+    """Rule S5: otherwise a flapping peer could restart the round for as long as the change is offered."""
+    with run_fleet(*[1] * 5, spares=(0,) * 4, settings=Settings()) as simulation:
+        coordinator, (outbidder, via) = partition_and_heal_within_round(simulation)
+        ballot_number = coordinator.peer.parts.follower.pulse.ballot[0]
+        parts, ballots = outbidder.peer.parts, set()
+
+        def outbid_pulse(pulse):
+            if pulse.ballot[0] > ballot_number and pulse.ballot not in ballots:
+                ballots.add(pulse.ballot)
+                parts.state.acceptor = parts.state.acceptor.promise((pulse.ballot[0] + 1, 0, outbidder.id, 0))
+            return False
+
+        with monkeypatch.context() as patch:
+            patch.setattr(parts.voter, "_may_accept", outbid_pulse)
+            request = submit_change(simulation, via, added_count=4)
+            simulation.run_until(lambda: request.error, 20, "the refusal")
+        assert "4 of its 9 members can vote" in str(request.error)
+        assert len(ballots) == 1
+        removed = simulation.list_other_hosts([coordinator, outbidder, via])
+        assert commit_change(simulation, via, removed=removed) == 3

@@ -165,6 +165,8 @@ class Follower:
         if followed is None or followed.ballot != pulse.ballot:
             # A coordinator with a quorum outranks any challenger without one, whatever its ballot.
             is_weaker = followed and (pulse.has_quorum, pulse.ballot) < (followed.has_quorum, followed.ballot)
+            if followed and followed.coordinator == pulse.coordinator and pulse.ballot > followed.ballot:
+                is_weaker = False  # The coordinator itself has ended the followed ballot.
             if pulse.is_resigning or (self.is_live and is_weaker):
                 return
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live

@@ -191,7 +191,7 @@ class Changes:
                 message += f", so add at most {addable_count} at once"
         if not has_removals and pulse.heard_peer_count > live_count:
             message += (
-                f"; {pulse.heard_peer_count} members answer, but one that is fenced or was cut off "
+                f"; {pulse.heard_peer_count} members answer, but one that is fenced "
                 f"may be unable to vote until round {pulse.round} commits"
             )
         raise ChangeRefusedError(message)

@@ -27,7 +27,7 @@ CHANGE_DELAY_HEARTBEATS = 1.0  # A round with a roster change closes this long a
 
 class Outcome(enum.Enum):
     ENDED = enum.auto()  # The round committed, or a stronger coordinator took over.
-    OUTBID = enum.auto()  # Peers have promised a higher ballot, and no quorum is left for this one.
+    OUTBID = enum.auto()  # A quorum of this roster or the next needs peers that promised a higher ballot.
     RESIGNED = enum.auto()
 
 
@@ -37,6 +37,8 @@ class Coordinator:
         self.highest_ballot_number = ballot[0]
         self.notice_times: dict[Notice, float] = {}
         """When each notice was last reported."""
+        self.may_raise_ballot = True
+        """False from when a change raises the ballot until it is refused, so it restarts the round once (rule S5)."""
         self._parts = parts
         self._context = context = parts.context
         self._ledger = context.ledger
@@ -45,7 +47,7 @@ class Coordinator:
         self._roll_call = RollCall(parts.follower.timeout)
         self._promises = PromiseTally(context.roster)
         self._quorum_time = self._progress_time = get_time()
-        self._is_outbid = False
+        self._is_outbid = self._needs_higher_ballot = False
         self._archived_rounds: set[int] = set()
         self._hub_plan = HubPlan(parts, self._roll_call, previous)
         self._collection = Collection(parts, self._roll_call, self._hub_plan, self._changed)
@@ -126,8 +128,12 @@ class Coordinator:
         )
         live_count = staging.get_live(get_time()).bit_count()
         if live_count < roster.quorum_size:
-            if not self._has_all_promises():
+            if self._is_outbid and self.may_raise_ballot:
+                self._raise_ballot()
+                raise RefusedError("some members have promised a higher ballot")
+            if self._needs_higher_ballot or not self._has_all_promises():
                 raise RefusedError("the roll call is not over")
+            self.may_raise_ballot = True
             if request.was_offered and self._change_deadline == math.inf:
                 self._close_early()
         elif self._staging and self._staging.change != request.change:
@@ -138,6 +144,13 @@ class Coordinator:
             self._staging = staging
             self._close_early()
         return live_count
+
+    def _raise_ballot(self) -> None:
+        """Repeat phase 1 above the ballots that peers promised during a partition, unless the round is closing."""
+        _, _, is_closed = self._collection.get_progress()
+        if not is_closed and not self._proposal and self._change_deadline == math.inf:
+            self._needs_higher_ballot, self.may_raise_ballot = True, False
+            self._changed.notify()
 
     def _close_early(self) -> None:
         self._change_deadline = get_time() + CHANGE_DELAY_HEARTBEATS * self._context.heartbeat_interval
@@ -160,6 +173,8 @@ class Coordinator:
         is_displaced = self._pulse and follower.pulse and follower.pulse.ballot != self._ballot
         if context.ledger is not self._ledger or is_displaced:
             return Outcome.ENDED
+        if self._needs_higher_ballot:
+            return Outcome.OUTBID
         if self._has_quorum():
             self._quorum_time = now
         elif self._is_outbid and now - self._quorum_time > context.heartbeat_interval / 4:

@@ -108,15 +108,17 @@ class RoundDriver:
         outcome, previous = Outcome.OUTBID, parts.follower.pulse
         promised = parts.state.acceptor.promised
         number = max(parts.follower.highest_ballot_number, promised[0] if promised else 0)
+        may_raise_ballot = True
         while outcome == Outcome.OUTBID:
             ballot = number + 1, -rank, context.peer_id, context.rng.getrandbits(63)
             logger.debug("coordinating round %d with ballot %s", context.ledger.round + 1, ballot)
             self._coordinator = coordinator = Coordinator(parts, ballot, previous)
+            coordinator.may_raise_ballot = may_raise_ballot
             try:
                 outcome = await coordinator.run()
             finally:
                 self._coordinator = None
-            number = coordinator.highest_ballot_number
+            number, may_raise_ballot = coordinator.highest_ballot_number, coordinator.may_raise_ballot
         if outcome == Outcome.RESIGNED:
             self._resigned_time = get_time()
 
