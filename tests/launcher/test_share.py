@@ -46,7 +46,7 @@ def test_each_host_runs_its_own_peers(command, tmp_path):
     ):
         assert (first.stdout.readline(), second.stdout.readline()) == (
             "Started 2 peers.\n",
-            "Started 1 peers.\n",
+            "Started 1 peer.\n",
         )
         client = Client.from_peer_directory(tmp_path / "fleet" / "peers" / "c")
         client.wait_for_round(1, TIMEOUT_SECONDS)

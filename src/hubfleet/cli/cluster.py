@@ -10,6 +10,7 @@ from typing import Annotated
 
 import typer
 
+from hubfleet.api.monitoring.diagnosis import format_count
 from hubfleet.cli.common import JsonOption, TrainerOption
 from hubfleet.cli.progress import JsonReporter, TextReporter
 from hubfleet.cluster.local_fleet import FleetOptions, open_local_fleet
@@ -132,7 +133,7 @@ def run_provisioned_peers(
     raise_interrupt_on_signal()
     with suppress(KeyboardInterrupt), ProcessGroup(paths_by_name, trainer, log_directory) as processes:
         processes.start_all()
-        print(f"Started {len(paths_by_name)} peers.", flush=True)
+        print(f"Started {format_count(len(paths_by_name), 'peer')}.", flush=True)
         running_names = set(paths_by_name)
         while running_names:
             time.sleep(_EXIT_POLL_SECONDS)
