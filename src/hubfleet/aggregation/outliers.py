@@ -15,7 +15,8 @@ from dataclasses import dataclass
 from itertools import zip_longest
 
 from hubfleet.aggregation.manifest import Manifest, Measures
-from hubfleet.aggregation.scale_change import ScaleChange, judge_scale_change
+from hubfleet.aggregation.scale_change import ScaleChange, ScaleVote
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Rejection, Update, UpdateKey
 from hubfleet.ledger.scale import Sample, Scale
@@ -54,24 +55,11 @@ def judge_updates(ledger: Ledger, updates: Sequence[tuple[Update, Measures]], va
     rejections: dict[UpdateKey, Rejection] = {}
     scales = []
     for index, scale in enumerate(_list_scales(ledger)):
-        all_samples = [Sample(item.peer, item.base_round, values[index]) for item, values in updates]
-        samples = [sample for sample in all_samples if sample.value]
-        max_ratio, undecided_base_rounds = _get_max_ratio(index, scale), set()
-        limits, medians = _compute_limits(samples, scale, max_ratio, fallback_limits[index])
-        for base_round, limit in _find_jumps(samples, scale, max_ratio, medians).items():
-            change = judge_scale_change(ledger, all_samples, base_round, limit)
-            if change != ScaleChange.CONFIRMED:
-                limits[base_round] = limit
-                del medians[base_round]
-            if change == ScaleChange.UNDECIDED:
-                undecided_base_rounds.add(base_round)
-        scales.append(
-            Scale(
-                _select_samples(samples, scale),
-                _merge_medians(scale, medians, ledger),
-                _select_spreads(samples, scale, limits, medians),
-            )
+        samples = [Sample(item.peer, item.base_round, values[index]) for item, values in updates]
+        limits, undecided_base_rounds, next_scale = _judge_measure(
+            ledger, scale, samples, _get_max_ratio(index, scale), fallback_limits[index]
         )
+        scales.append(next_scale)
         for update, values in updates:
             value, limit = values[index], limits.get(update.base_round, math.inf)
             if value <= limit:
@@ -101,6 +89,31 @@ def select_ordinary(ledger: Ledger, manifests: Sequence[Manifest]) -> list[Manif
         if all(value <= limit for value, limit in zip(item.peak_measures, limits, strict=True))
     ]
     return ordinary or [min(manifests, key=lambda item: item.peak_measures)]
+
+
+def _judge_measure(
+    ledger: Ledger, scale: Scale, all_samples: Sequence[Sample], max_ratio: float, fallback_limit: float
+) -> tuple[dict[int, float], set[int], Scale]:
+    """Return the limits by base round, the base rounds whose change of scale is undecided, and the next scale."""
+    samples = [sample for sample in all_samples if sample.value]
+    limits, medians = _compute_limits(samples, scale, max_ratio, fallback_limit)
+    jump_limits = _compute_jump_limits(samples, scale, max_ratio, fallback_limit)
+    exceeding = make_bitmap(item.peer for item in samples if item.value > jump_limits[item.base_round])
+    vote, undecided_base_rounds = ScaleVote(ledger, scale, all_samples, exceeding), set()
+    for base_round in [number for number, median in medians.items() if median > jump_limits[number]]:
+        change = vote.judge_change(base_round)
+        if change != ScaleChange.CONFIRMED:
+            limits[base_round] = jump_limits[base_round]
+            del medians[base_round]
+        if change == ScaleChange.UNDECIDED:
+            undecided_base_rounds.add(base_round)
+    next_scale = Scale(
+        _select_samples(samples, scale),
+        _merge_medians(scale, medians, ledger),
+        _select_spreads(samples, scale, limits, medians),
+        vote.build_ordinary_peers(limits),
+    )
+    return limits, undecided_base_rounds, next_scale
 
 
 def _get_max_ratio(index: int, scale: Scale) -> float:
@@ -152,18 +165,17 @@ def _extend_limit(limit: float, sorted_values: Sequence[float]) -> float:
     return limit
 
 
-def _find_jumps(
-    samples: Sequence[Sample], scale: Scale, max_ratio: float, medians: dict[int, float]
+def _compute_jump_limits(
+    samples: Sequence[Sample], scale: Scale, max_ratio: float, fallback_limit: float
 ) -> dict[int, float]:
-    """Return the limit that follows from the remembered median, for each base round whose median exceeds it."""
-    jumps = {}
-    for base_round, median in medians.items() if scale.medians else ():
-        remembered = scale.get_peak_median(base_round) or scale.medians[-1][1]
-        if median > max_ratio * remembered:
-            values = sorted([remembered, *(sample.value for sample in samples)])
-            if median > (limit := _extend_limit(max_ratio * remembered, values)):
-                jumps[base_round] = limit
-    return jumps
+    """Return by base round the largest value that the remembered medians alone allow."""
+    limits = dict.fromkeys((sample.base_round for sample in samples), fallback_limit)
+    values = sorted(sample.value for sample in samples)
+    for base_round in limits if scale.medians else ():
+        median = scale.get_peak_median(base_round) or scale.medians[-1][1]
+        limit = max_ratio * median
+        limits[base_round] = limit if values[-1] <= limit else _extend_limit(limit, sorted([median, *values]))
+    return limits
 
 
 def _group_by_base_round(samples: Iterable[Sample]) -> dict[int, list[Sample]]:

@@ -1,6 +1,6 @@
 """Tells a fleet-wide change of scale from faulty peers that are most of one round's updates. No I/O.
 
-The electorate is the peers that have contributed recently, since a late site can be alone in its base round.
+The peers with a recently included value vote for the old scale, since a late site can be alone in its base round.
 """
 
 import enum
@@ -8,12 +8,12 @@ import functools
 import operator
 from collections.abc import Sequence
 
-from hubfleet.ledger.bitmap import decode_bitmap, make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.scale import Sample
+from hubfleet.ledger.scale import Sample, Scale
 
-ELECTORATE_ROUND_COUNT = 8
-"""A peer that stops contributing delays a change of scale by at most this many rounds."""
+GENERATION_ROUND_COUNT = 8
+"""A peer that stops contributing delays a change of scale by one to two generations."""
 
 
 class ScaleChange(enum.Enum):
@@ -22,29 +22,46 @@ class ScaleChange(enum.Enum):
     UNDECIDED = enum.auto()
 
 
-def judge_scale_change(
-    ledger: Ledger, samples: Sequence[Sample], base_round: int, limit: float
-) -> ScaleChange:
-    """Return whether most contributors exceed limit from base_round on. samples has the open round's updates."""
-    exceeding = make_bitmap(sample.peer for sample in samples if sample.value > limit)
-    recent_base_round = ledger.round - ELECTORATE_ROUND_COUNT
-    electorate = make_bitmap(sample.peer for sample in samples if sample.value)
-    electorate |= _find_contributors(ledger, samples, recent_base_round)
-    if 2 * exceeding.bit_count() > electorate.bit_count():
-        return ScaleChange.CONFIRMED
-    unchanged = _find_contributors(ledger, samples, max(base_round, recent_base_round)) & ~exceeding
-    return (
-        ScaleChange.REFUTED if 2 * unchanged.bit_count() >= electorate.bit_count() else ScaleChange.UNDECIDED
-    )
+class ScaleVote:
+    def __init__(self, ledger: Ledger, scale: Scale, samples: Sequence[Sample], exceeding: int) -> None:
+        """samples are those of the open round, zeros included. exceeding is the bitmap of the peers at a new scale."""
+        self._ledger = ledger
+        self._samples = samples
+        self._exceeding = exceeding
+        generations = [decode_bitmap(data) for data in scale.ordinary_peers]
+        if exceeding and not scale.samples:  # These are the first updates, and any member may still send one.
+            generations[0] = ledger.roster.bitmap
+        sampled = make_bitmap(sample.peer for sample in samples)
+        self._newer, self._older = (bitmap & ledger.roster.bitmap & ~sampled for bitmap in generations)
 
+    def judge_change(self, base_round: int) -> ScaleChange:
+        """Return whether most contributors have the new scale from base_round on."""
+        nonzero = make_bitmap(sample.peer for sample in self._samples if sample.value)
+        ordinary = (self._newer | self._older | nonzero) & ~self._exceeding
+        if self._exceeding.bit_count() > ordinary.bit_count():
+            return ScaleChange.CONFIRMED
+        unchanged = ordinary & self._find_contributors(base_round)
+        is_refuted = 2 * unchanged.bit_count() >= (ordinary | self._exceeding).bit_count()
+        return ScaleChange.REFUTED if is_refuted else ScaleChange.UNDECIDED
 
-def _find_contributors(ledger: Ledger, samples: Sequence[Sample], first_base_round: int) -> int:
-    """Return the bitmap of the peers with an update from first_base_round on, except those that now send zeros."""
-    settled = (
-        decode_bitmap(data) for base, data in ledger.settled.bitmaps.items() if base >= first_base_round
-    )
-    # With a max_staleness of 0, only the record remembers the previous round's contributors.
-    recorded = make_bitmap(peer for peer, base in ledger.record.outcomes if base >= first_base_round)
-    earlier = functools.reduce(operator.or_, settled, recorded)
-    current = make_bitmap(item.peer for item in samples if item.value and item.base_round >= first_base_round)
-    return current | earlier & ~make_bitmap(item.peer for item in samples if not item.value)
+    def build_ordinary_peers(self, limits: dict[int, float]) -> tuple[bytes, bytes]:
+        """Return Scale.ordinary_peers for the next record. limits has the largest accepted value by base round."""
+        accepted = make_bitmap(
+            sample.peer
+            for sample in self._samples
+            if sample.value and sample.value <= limits[sample.base_round]
+        )
+        if self._ledger.round % GENERATION_ROUND_COUNT == 0:
+            return encode_bitmap(accepted), encode_bitmap(self._newer)
+        return encode_bitmap(accepted | self._newer), encode_bitmap(self._older)
+
+    def _find_contributors(self, first_base_round: int) -> int:
+        """Return the bitmap of the peers with an update from first_base_round on."""
+        bitmaps = self._ledger.settled.bitmaps
+        settled = (
+            decode_bitmap(data) for base_round, data in bitmaps.items() if base_round >= first_base_round
+        )
+        current = make_bitmap(
+            sample.peer for sample in self._samples if sample.base_round >= first_base_round
+        )
+        return functools.reduce(operator.or_, settled, current)

@@ -20,6 +20,9 @@ class Scale(msgspec.Struct, frozen=True, array_like=True):
     """Pairs of a base round and a median, in decreasing order of the median: the reference for stale updates."""
     spreads: tuple[Sample, ...] = ()
     """The largest recent ratios of an included value to its median, of two peers, in decreasing order."""
+    ordinary_peers: tuple[bytes, bytes] = (b"", b"")
+    """Bitmaps of the peers whose latest value was non-zero and accepted, in this generation of rounds and in the
+    one before. Releases up to 0.2.2 omit it."""
 
     def get_peak_median(self, base_round: int) -> float:
         """Return the largest median among the updates of base_round and later base rounds, or 0."""

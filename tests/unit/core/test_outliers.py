@@ -6,7 +6,7 @@ import pytest
 from hubfleet.aggregation.collector import Collector
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, merge_metrics
 from hubfleet.aggregation.outliers import select_ordinary
-from hubfleet.aggregation.scale_change import ELECTORATE_ROUND_COUNT
+from hubfleet.aggregation.scale_change import GENERATION_ROUND_COUNT
 from hubfleet.ledger.record import Commit, Update
 from tests.unit.core.builders import build_next_record, create_ledger, create_roster
 
@@ -84,7 +84,8 @@ def test_large_heterogeneous_fleet_loses_nothing_but_the_absurd_update():
             for peer in range(1, 4000)
         ]
         assert rounds.commit(rounds.create_manifest(0, 1000), *honest).keys() == {0}
-    assert len(msgspec.msgpack.encode(rounds.ledger.record.body.scales)) < 300
+    bitmap_bytes = 2 * 2 * 4000 // 8  # Two generations, for the norm and for the sample count.
+    assert len(msgspec.msgpack.encode(rounds.ledger.record.body.scales)) < 300 + bitmap_bytes
 
 
 def test_long_tail_of_a_converged_fleet_is_included():
@@ -157,7 +158,7 @@ def test_change_of_scale_is_included_once_the_other_peers_have_stopped_contribut
     rounds = Rounds()
     rounds.commit_norms(*[1] * 8)
     pending = [rounds.create_manifest(peer, 1e6) for peer in range(2)]
-    for _ in range(ELECTORATE_ROUND_COUNT):
+    for _ in range(2 * GENERATION_ROUND_COUNT):
         assert rounds.commit(*pending) == {0: "deferred", 1: "deferred"}
     assert rounds.commit(*pending) == {}
 
@@ -166,6 +167,28 @@ def test_peers_that_send_zeros_do_not_outvote_a_change_of_scale():
     rounds = Rounds()
     for norm in (1, 1e6):
         assert rounds.commit_norms(norm, norm, *[0] * 6) == {}
+
+
+def test_earlier_zeros_do_not_outvote_a_change_of_scale():
+    rounds = Rounds(9)
+    for norm in (1, 1, 1e6, 1e6):
+        trained = [rounds.create_manifest(peer, norm) for peer in range(6, 9)]
+        rounds.commit_norms(*[0] * 6)
+        assert rounds.commit(*trained) == {}
+
+
+def test_rejected_updates_do_not_outvote_a_change_of_scale():
+    rounds = Rounds(max_staleness=0)
+    rounds.commit_norms(*[1] * 8)
+    assert len(rounds.commit_norms(*[1e6] * 4)) == 4
+    assert rounds.commit(*(rounds.create_manifest(peer, 1e6) for peer in range(4, 8))) == {}
+
+
+def test_faulty_site_that_sends_the_first_updates_is_deferred_and_then_rejected():
+    rounds = Rounds(9)
+    manifests = [rounds.create_manifest(peer, 1e30 if peer < 3 else 1) for peer in range(9)]
+    assert rounds.commit(*manifests[:3]) == dict.fromkeys(range(3), "deferred")
+    assert [reason.split(":")[0] for reason in rounds.commit(*manifests).values()] == ["outlier"] * 3
 
 
 def test_faulty_minority_that_is_most_of_a_round_is_deferred_and_then_rejected():
