@@ -85,12 +85,13 @@ class Pacer:
         self._changed.notify()
 
     def _adjust_window(self, size: int, delay: float) -> None:
-        window_bytes = self.window_bytes
+        # A long round trip alone must not shrink the window below MIN_WINDOW_BYTES.
+        window_bytes, min_bytes = self.window_bytes, min(self.window_bytes, MIN_WINDOW_BYTES)
         if delay > CONGESTED_DELAY:
             # A small model never fills a large window, which would take many transfers to shrink.
-            window_bytes = min(window_bytes, self._model_size)
+            window_bytes, min_bytes = min(window_bytes, self._model_size), self._min_window_bytes
         window_bytes += size * (TARGET_DELAY - delay) / max(TARGET_DELAY, delay)
-        self.window_bytes = min(MAX_WINDOW_BYTES, max(self._min_window_bytes, window_bytes))
+        self.window_bytes = min(MAX_WINDOW_BYTES, max(min_bytes, window_bytes))
 
     def note_late_reply(self, size: int, start_time: float) -> None:
         """Lengthen the timeouts after a request has succeeded that finish had counted as timed out."""

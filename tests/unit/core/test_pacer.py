@@ -56,6 +56,15 @@ def test_one_slow_transfer_of_a_small_model_shrinks_the_window_below_the_model(c
     assert pacer.window_bytes == MAX_WINDOW_BYTES
 
 
+def test_long_round_trip_leaves_a_small_model_the_usual_smallest_window(clock):
+    pacer = Pacer(model_size=100_000)
+    for _ in range(100):
+        start_time = pacer.start(32_000)
+        clock.now += 1.2
+        pacer.finish(32_000, start_time, None)
+    assert pacer.window_bytes == MIN_WINDOW_BYTES
+
+
 def test_two_requests_are_allowed_whatever_their_size(clock):
     pacer = Pacer()
     pacer.start(MAX_WINDOW_BYTES)
