@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Collection
 
 from hubfleet.context import PeerContext
+from hubfleet.distribution.duplicates import DuplicateBackoff
 from hubfleet.distribution.import_policy import ImportPolicy
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.ledger.record import EncodedRecord, RoundNumber
@@ -50,6 +51,9 @@ class Download:
         self._changed = changed
         self._progress_time = get_time()
         self._requested = 0
+        self._duplicates = DuplicateBackoff(
+            lambda source: context.roster.all_by_id.get(source, context.member).site
+        )
         self._request_counts: Counter[int] = Counter()
         self._slow_sources: set[int] = set()
         self._retry_times: dict[int, float] = {}
@@ -72,6 +76,8 @@ class Download:
             else chunks
             for item, chunks in sources.items()
         }
+        for source in sources:
+            sources[source] &= ~self._duplicates.get_excluded_chunks(source, now)
         while pacer.has_room():
             needed = self.buffer.all_chunks & ~self.buffer.chunks & ~self._requested
             candidates = [
@@ -127,13 +133,15 @@ class Download:
             await asyncio.wait([fetch, link_failure], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
             pacer.finish(request.size, start_time, fetch.result() if fetch.done() else TimeoutError())
             self._requested &= ~chunks
+            self._duplicates.note_delay(source, chunks, get_time() - start_time, get_time())
             if not fetch.done():
                 self._slow_sources.add(source)
                 self.failing_sources.add(source)
                 self._request_counts[source] += MAX_REQUESTS_PER_SOURCE
                 self._changed.notify()
-                if await fetch is None:
-                    pacer.note_late_reply(request.size, start_time)
+                with self._duplicates.track_overdue(chunks, link_failure.done):
+                    if await fetch is None:
+                        pacer.note_late_reply(request.size, start_time)
                 self._request_counts[source] -= MAX_REQUESTS_PER_SOURCE
             elif fetch.result() is None and get_time() - start_time < TARGET_DELAY + (
                 MAX_REQUESTS_PER_SOURCE * request.size / self.policy.get_rate(source)
