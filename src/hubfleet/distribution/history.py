@@ -175,9 +175,8 @@ class History:
         chunk_seconds = buffer.manifest.chunk_size / rate
         # Every peer of this site may be reading, and every upload slot of the holder may be taken.
         extra_timeout = chunk_seconds * max(len(context.site_peer_ids), UPLOAD_SLOT_COUNT)
-        if (
-            is_repair
-        ):  # The stated rates may be wrong, and each retry would use the link that new rounds need.
+        if is_repair:
+            # The stated rates may be wrong, and each retry would use the link that new rounds need.
             extra_timeout = max(extra_timeout, MAX_CHUNK_SECONDS)
         while not buffer.is_complete:
             if is_repair:

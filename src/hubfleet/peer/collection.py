@@ -24,9 +24,8 @@ logger = logging.getLogger(__name__)
 
 EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the deadline, for an update in its last round.
 MAX_EXTENSION_SECONDS = 60.0  # How far the replacement of hubs, or of batches, can move the collect deadline.
-COMMIT_RESERVE_SECONDS = (
-    60.0  # What those extensions leave of promise P5 for the sum, the spread and the votes.
-)
+COMMIT_RESERVE_SECONDS = 60.0
+"""What those extensions leave of promise P5 for the sum, the spread and the votes."""
 
 
 @dataclass(frozen=True)

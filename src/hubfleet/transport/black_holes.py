@@ -33,9 +33,8 @@ VERIFICATION_TIMEOUT_FACTOR = 12
 DIAL_DIAGNOSIS_TIMEOUT_FACTOR = 24
 MAX_DIAL_DIAGNOSIS_COUNT = 4
 MAX_DEFERRED_COUNT = 256
-PROBE_CALL_TIMEOUT_SECONDS = (
-    3600.0  # Never reached. That timeout would follow keepalives, and retire the channel.
-)
+PROBE_CALL_TIMEOUT_SECONDS = 3600.0
+"""Never reached. That timeout would follow keepalives, and retire the channel."""
 
 
 class Probe(Message, frozen=True):
