@@ -65,3 +65,19 @@ instead: in a simulation with `max-staleness` 0, all 11 other updates of the sit
 
 Chosen: only for a batch in its last round, the coordinator makes the verdict on its outliers final and starts a new plan that
 names them as conflicts. Relays already batch again without a conflicting key, so the wire protocol is unchanged.
+
+## A faulty site that is most of a round
+The promise check had 3 of 9 peers send 1e30. In one round a healthy site was late, the three were the median, and the model was ruined. A faulty site that is late
+itself is alone in its base round, so that case needed no bad luck. "Two peers establish a scale" cannot tell either from a fleet-wide change.
+
+A median that is an outlier among the remembered medians now needs a majority of the recent contributors. Its updates stay deferred meanwhile, so a real change
+accumulates over rounds.
+
+| who counts as a contributor | result |
+| --- | --- |
+| The roster, or the roll call | Not built: a fleet in which few peers train could never change its scale. |
+| The settled keys of 8 base rounds, which needs no new state | A review showed that zeros and rejected updates then vote against a change. With six peers sending zeros, all of 50 rounds were rejected. |
+| **Chosen:** two bitmaps per measure in the record, of the peers whose latest value was accepted | No rejection in that case. It adds 2 KB to a record at 4,000 peers. |
+
+The cost: with `max-staleness` 0, a change that only half of the peers show in its first round is rejected in that round. If most peers stop as the scale changes, the
+others wait for 8 to 16 rounds.

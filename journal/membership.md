@@ -83,3 +83,8 @@ verified (`tests/simulation/test_membership.py`).
 - If the peer that the command talks to restarts in mid-round, a refusal for lack of a live majority may be reported
   although an earlier coordinator of that round still commits the change. `members replace` then issues the lost directory.
 - Updates whose two copies are both removed, as with a whole site, are not handed over.
+
+## A change after a healed partition
+The cut-off minority had promised higher ballots, so it could not promise the coordinator's. The coordinator had a quorum without it, and never raised its ballot.
+A change that needed those peers was refused until the next commit. The coordinator now repeats phase 1 once before a refusal. Followers accept a higher ballot of their own
+coordinator at once: the change commits in 4.6 to 5.1 s, against 18 to 19 s when they wait for the timeout (6 simulated runs each).

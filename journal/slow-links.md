@@ -80,11 +80,47 @@ Reading each chunk in parts of 0.25 s keeps the link's queue short. Real runs of
 | --- | --- | --- | --- |
 | Parts | 2 of 2 | 1 of 2 | 0 of 2 |
 | With the smaller window and longer timeouts | 2 of 2 | 2 of 2 | 0 of 2, and 0 of 4 without archive repair |
-| Parts that count as progress, and faster backoff (`experiments/partial_chunks.patch`) | 3 of 3 | 3 of 3 | 0 of 3 |
+| Parts that count as progress, and faster backoff (a patch under `experiments/` in 8a131d8) | 3 of 3 | 3 of 3 | 0 of 3 |
 
 The last version also missed P4 in three simulated tests of a slow uplink, probably because a slow source no longer times out. None was kept.
 With the second, the peer received 6.8 KB/s of model bytes, enough for a model every 15 s, and about as much control traffic: 15 pulses a second were the largest part.
-So most model bytes went to archive copies or to downloads that never finished. Which of the two is not traced, and fewer links for a slow site are untried.
+So most model bytes went to archive copies or to downloads that never finished.
+
+## Congestion collapse with a small model
+I should have traced before experimenting. A log of every frame of the slow peer showed a collapse: 23% of the inbound packets dropped, 66 handshakes in 93 s, and up to
+four whole models requested at once. The 100 KB model was one chunk, so a request showed no progress, timed out, and was repeated while it was still arriving.
+
+The smallest chunk and window were absolute sizes. But a link that meets P4 carries the model in under a minute, so **a fixed share of the model is short on every such link**.
+That needs no partial chunks. Real runs of `slow_link`, each row adding to the one above:
+
+| change | runs | time behind, s |
+| --- | --- | --- |
+| 0.2.2 | 1 | 98 |
+| 16 chunks of at least 8 KiB, a smallest window of an eighth of the model, and a window that one slow transfer collapses | 8 | 37 to 60 |
+| A lagging peer declines archive copies | 6 | 37 to 54. No gain here, but the other peers stop keeping every round that it skips |
+| It throttles all links but one: 21 pulses a second become 6.5, and 5 to 6 KB/s of model bytes become 7.7 | 6 | 30 to 36, once 53 |
+| The download's commit stays in the cache | 6 | 26 to 39 |
+| Backoff from slow duplicates | 8 | 26 to 37 |
+
+The run of 53 s discarded a download at 11 of 13 chunks, because its commit had left a cache of 8. In the simulator, 0.2.2 never catches up for that reason. Real peers
+had hidden it: their congested ledger requests skipped most commits.
+
+My first window shrank to the new floor at any delay above the target. A review found that rounds on a 0.6 s round trip then took 10.4 s instead of 6.0 s (simulated, 100 KB).
+The floor now applies only after a delay of 2 s: 6.1 s. On a 1.2 s round trip they still take 14.4 s instead of 11.9 s.
+
+At 1 Mbit/s with 19 s per model, a download now takes 22 s. The first one after the rate drops takes up to 50 s, since the whole model is already requested, and slices
+are under way if the peer is a hub. The runs' longest times behind:
+
+| option | runs | median, s | over 60 s |
+| --- | --- | --- | --- |
+| None | 13 | 55 | 2 |
+| One duplicate request at a time | 7 | 53 | 1 |
+| Resetting connections that time out | 11 | 58 | 3 |
+| A pause after any slow duplicate, with or without the reset. It also delays the escape from a slow source | 23 | 50 | 2 |
+| **Kept:** a pause per site of the source, only for overdue requests of several chunks | 11 | 49 | 1 |
+
+An upload there takes 60 to 85 s instead of 19 s, which fails the checker's limit of 60 s between included updates. Four pieces in flight instead of two did not help,
+and neither did 32 chunks by much (3 runs each). Its replies and TCP's acknowledgements wait in the downlink's queue. A pacer that measures one-way delay is untried.
 
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s

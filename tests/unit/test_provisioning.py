@@ -241,7 +241,7 @@ def test_heartbeat_that_endangers_the_catch_up_gets_a_warning(heartbeat_interval
 
 @pytest.mark.parametrize(
     ("uplink_mbit", "round_period", "expected"),
-    [(1.0, 300.0, None), (0.5, 300.0, "below 1 Mbit/s"), (1.0, 420.0, "over 600 s apart")],
+    [(0.128, 300.0, None), (0.1, 300.0, "below 0.128 Mbit/s"), (1.0, 420.0, "over 600 s apart")],
 )
 def test_warnings_name_the_limits_of_the_promises(uplink_mbit, round_period, expected):
     members = tuple(

@@ -13,7 +13,7 @@ from hubfleet.provisioning.link_bound import (
 from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.transport.address import parse_address
 
-MIN_LINK_MBIT = 1.0  # The smallest window of the flow control takes one second at this rate.
+MIN_LINK_MBIT = 0.128  # The smallest window of the flow control takes one second at this rate.
 
 
 def iterate_warnings(roster: Roster, model_size: int) -> Iterator[str]:
