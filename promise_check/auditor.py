@@ -116,9 +116,9 @@ class Auditor:
     async def finish_run(self) -> None:
         """End the load, wait for the updates to settle, and audit the updates and every round."""
         clients = self.clients
-        clients.is_submitting = False
         self.recorder.append("load_end")
         self.sampler.cancel()
+        await clients.stop_submitting()
         last_round = clients.latest_round
         await wait_until(lambda: self.verified_round >= last_round + 2, 2 * AUDIT_TIMEOUT)
         await wait_until(

@@ -48,6 +48,7 @@ class Clients:
         self.rounds_by_id: dict[str, int] = {}  # Filled by the auditor.
         self.is_submitting = True
         self.tasks: list[asyncio.Task] = []
+        self.submission_tasks: list[asyncio.Task] = []
 
     def start_task(self, coroutine: Coroutine) -> asyncio.Task:
         def record_failure(task: asyncio.Task) -> None:
@@ -67,7 +68,12 @@ class Clients:
             self.statuses[peer] = DOWN_STATUS
             self.start_task(self._watch_status(peer))
             if peer not in self.trainer_peers:
-                self.start_task(self._submit_updates(peer))
+                self.submission_tasks.append(self.start_task(self._submit_updates(peer)))
+
+    async def stop_submitting(self) -> None:
+        """Send no new update, and wait until each request in flight has its answer or its timeout."""
+        self.is_submitting = False
+        await asyncio.gather(*self.submission_tasks, return_exceptions=True)
 
     async def close(self) -> None:
         for task in self.tasks:
@@ -149,7 +155,9 @@ class Clients:
             self.recorder.append("send", **key)
             while (answer := await self._post_update(key))["code"] in RETRY_CODES and self.is_submitting:
                 await asyncio.sleep(2 * self.settings.poll_interval)
-                await wait_until(lambda: self.statuses[peer] is not DOWN_STATUS, 600)
+                await wait_until(
+                    lambda: self.statuses[peer] is not DOWN_STATUS or not self.is_submitting, 600
+                )
             if answer["update_id"] in self.base_rounds:
                 unsettled_ids.append(answer["update_id"])
                 if self.random.random() < REPETITION_SHARE:
