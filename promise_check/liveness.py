@@ -88,7 +88,7 @@ def measure_isolation_delays(history: History) -> Iterator[Delay]:
                     following["time"] > start
                     and status["time"] < end
                     and status["state"] not in expected_states
-                    and not is_frozen(status)
+                    and not (is_frozen(status) and history.is_recovery_pending(start, status["time"]))
                 ):
                     isolation_time, expected_states = min(following["time"], end), {"isolated"}
             yield isolation_time - start, start, f"cut-off {peer} was not isolated"

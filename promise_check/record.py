@@ -123,6 +123,13 @@ class History:
     def get_oldest_round(self) -> int:
         return max((event["oldest_round"] for event in self.events["prune"]), default=0)
 
+    def is_recovery_pending(self, start: float, end: float) -> bool:
+        """Whether `recover --yes` began before `end`, and no recovery had followed it by `start`."""
+        recovery_time = max(
+            (event["time"] for event in self.events["recovery"] if event["time"] < start), default=0
+        )
+        return any(recovery_time < event["time"] < end for event in self.events["freeze"])
+
     def is_intact(self, peer: str, start: float, end: float) -> bool:
         end = min(end, self.load_end)
         return any(first <= start and end <= last for first, last in self.intact_intervals.get(peer, []))

@@ -197,21 +197,13 @@ def check_monotonic(history: History) -> Iterator[str]:
                 yield f"{peer} went back to round {later['round']} at {history.format_time(later['time'])}"
 
 
-def _is_recovery_pending(history: History, start: float, end: float) -> bool:
-    """Whether `recover --yes` began before `end`, and no recovery had followed it by `start`."""
-    recovery_time = max(
-        (event["time"] for event in history.events["recovery"] if event["time"] < start), default=0
-    )
-    return any(recovery_time < event["time"] < end for event in history.events["freeze"])
-
-
 def check_fencing(history: History) -> Iterator[str]:
     """A peer may be fenced only between a loss of its store, or a recovery, and its next report as a voter."""
     for peer, statuses in history.statuses.items():
         loss_times = [event["time"] for event in history.events["disk_loss"] if event["peer"] == peer]
         voter_time = -math.inf
         for status in statuses:
-            if is_frozen(status) and _is_recovery_pending(history, voter_time, status["time"]):
+            if is_frozen(status) and history.is_recovery_pending(voter_time, status["time"]):
                 continue
             if status["fence_reason"] and not any(voter_time < time < status["time"] for time in loss_times):
                 yield f"intact {peer} is fenced at {history.format_time(status['time'])}: {status['fence_reason']}"

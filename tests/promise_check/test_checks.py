@@ -379,11 +379,21 @@ def test_stable_model_may_be_missing_only_until_a_lost_store_has_caught_up(time,
 
 
 @pytest.mark.parametrize(
-    ("fence_reason", "is_violation"), [("frozen", False), ("damaged", True), (None, True)]
+    ("fence_reason", "event_times", "is_violation"),
+    [
+        ("frozen", {"freeze": 112}, False),
+        ("frozen", {}, True),
+        ("frozen", {"freeze": 114}, True),
+        ("frozen", {"freeze": 50, "recovery": 55}, True),
+        ("damaged", {"freeze": 112}, True),
+        (None, {"freeze": 112}, True),
+    ],
 )
-def test_only_a_frozen_peer_may_be_recovering_instead_of_isolated(fence_reason, is_violation):
+def test_only_a_frozen_peer_may_be_recovering_instead_of_isolated(fence_reason, event_times, is_violation):
     edit = set_fields("status", {"state": "isolated"}, state="recovering", fence_reason=fence_reason)
-    assert ("isolation" in find_violations(edit)) == is_violation
+    time_edits = [set_fields(kind, {}, time=time) for kind, time in event_times.items()]
+    recovery_edits = [RECOVER, *time_edits] if event_times else []
+    assert ("isolation" in find_violations(edit, *recovery_edits)) == is_violation
 
 
 @pytest.mark.parametrize(
