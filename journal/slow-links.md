@@ -116,8 +116,11 @@ are under way if the peer is a hub. The runs' longest times behind:
 | None | 13 | 55 | 2 |
 | One duplicate request at a time | 7 | 53 | 1 |
 | Resetting connections that time out | 11 | 58 | 3 |
-| A pause after any slow duplicate, with or without the reset. It also delays the escape from a slow source | 23 | 50 | 2 |
-| **Kept:** a pause per site of the source, only for overdue requests of several chunks | 11 | 49 | 1 |
+| A pause after any slow duplicate, with or without the reset. It also delays the escape from a slow source | 24 | 50 | 2 |
+| A pause per site of the source, only for overdue requests of several chunks | 11 | 49 | 1 |
+
+A review found that this pause renewed itself while the source was slow as well: 5 of 20 simulated catch-ups missed P4 (0.2.2: 4). It is **kept, but only once per site**: 1 of 20,
+as without it, though the median is 34 s instead of 25 s.
 
 An upload there takes 60 to 85 s instead of 19 s, which fails the checker's limit of 60 s between included updates. Four pieces in flight instead of two did not help,
 and neither did 32 chunks by much (3 runs each). Its replies and TCP's acknowledgements wait in the downlink's queue. A pacer that measures one-way delay is untried.

@@ -31,7 +31,8 @@ class DuplicateBackoff:
     def note_delay(self, source: int, chunks: int, delay: float, now: float) -> None:
         """Record that a request for chunks has ended, or has become overdue, after delay seconds."""
         if delay > CONGESTED_DELAY and chunks & self._get_overdue_chunks():
-            self._retry_times[self._get_site(source)] = now + BACKOFF_SECONDS
+            # Only once, since the overdue request's source may be slow as well (promise P4).
+            self._retry_times.setdefault(self._get_site(source), now + BACKOFF_SECONDS)
 
     def get_excluded_chunks(self, source: int, now: float) -> int:
         is_delayed = self._retry_times and now < self._retry_times.get(self._get_site(source), now)
