@@ -22,7 +22,7 @@ exonerate it. A normal round has no announcement.
 
 Integer tensors have a norm of their own: a BatchNorm counter that advances by 500 would hide weights that move by 1,000
 times 0.001. The record keeps three samples of distinct peers for rounds with few updates, and the decreasing sequence
-of medians for stale ones. Both are under 300 bytes at 4,000 peers. The samples include outliers. Otherwise a change of
+of medians for stale ones. Those two are under 300 bytes at 4,000 peers. The samples include outliers. Otherwise a change of
 scale whose updates arrive one per round would never be accepted.
 
 ## Wrong guesses
@@ -80,4 +80,7 @@ accumulates over rounds.
 | **Chosen:** two bitmaps per measure in the record, of the peers whose latest value was accepted | No rejection in that case. It adds 2 KB to a record at 4,000 peers. |
 
 The cost: with `max-staleness` 0, a change that only half of the peers show in its first round is rejected in that round. If most peers stop as the scale changes, the
-others wait for 8 to 16 rounds.
+others wait for 8 to 16 rounds. With warm restarts and 30% of the peers in each round, 142 of 1,405 updates were rejected at `max-staleness` 0 (0.2.2: 2), 44 at 1,
+and none at the default (in one process).
+
+A second review found that a site with tiny updates lowered the remembered median, which made every other site a jump. A sudden fall now needs the majority too.

@@ -107,6 +107,10 @@ def _judge_measure(
             del medians[base_round]
         if change == ScaleChange.UNDECIDED:
             undecided_base_rounds.add(base_round)
+    # A minority with very small values must not make the other peers' scale look like a jump.
+    floor = scale.medians[-1][1] * MAX_STEP_RATIO / max_ratio if scale.medians else 0.0
+    if not vote.is_majority(make_bitmap(item.peer for item in samples if item.value < floor)):
+        medians = {number: median for number, median in medians.items() if median >= floor}
     next_scale = Scale(
         _select_samples(samples, scale),
         _merge_medians(scale, medians, ledger),

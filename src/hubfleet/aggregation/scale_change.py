@@ -33,16 +33,20 @@ class ScaleVote:
             generations[0] = ledger.roster.bitmap
         sampled = make_bitmap(sample.peer for sample in samples)
         self._newer, self._older = (bitmap & ledger.roster.bitmap & ~sampled for bitmap in generations)
+        nonzero = make_bitmap(sample.peer for sample in samples if sample.value)
+        self._electorate = self._newer | self._older | nonzero
 
     def judge_change(self, base_round: int) -> ScaleChange:
         """Return whether most contributors have the new scale from base_round on."""
-        nonzero = make_bitmap(sample.peer for sample in self._samples if sample.value)
-        ordinary = (self._newer | self._older | nonzero) & ~self._exceeding
-        if self._exceeding.bit_count() > ordinary.bit_count():
+        if self.is_majority(self._exceeding):
             return ScaleChange.CONFIRMED
-        unchanged = ordinary & self._find_contributors(base_round)
-        is_refuted = 2 * unchanged.bit_count() >= (ordinary | self._exceeding).bit_count()
+        unchanged = self._electorate & ~self._exceeding & self._find_contributors(base_round)
+        is_refuted = 2 * unchanged.bit_count() >= self._electorate.bit_count()
         return ScaleChange.REFUTED if is_refuted else ScaleChange.UNDECIDED
+
+    def is_majority(self, peers: int) -> bool:
+        """Return whether the bitmap peers has more than half of the recent contributors."""
+        return 2 * peers.bit_count() > self._electorate.bit_count()
 
     def build_ordinary_peers(self, limits: dict[int, float]) -> tuple[bytes, bytes]:
         """Return Scale.ordinary_peers for the next record. limits has the largest accepted value by base round."""
@@ -51,7 +55,7 @@ class ScaleVote:
             for sample in self._samples
             if sample.value and sample.value <= limits[sample.base_round]
         )
-        if self._ledger.round % GENERATION_ROUND_COUNT == 0:
+        if self._samples and self._ledger.round % GENERATION_ROUND_COUNT == 0:
             return encode_bitmap(accepted), encode_bitmap(self._newer)
         return encode_bitmap(accepted | self._newer), encode_bitmap(self._older)
 

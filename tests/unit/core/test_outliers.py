@@ -191,6 +191,21 @@ def test_faulty_site_that_sends_the_first_updates_is_deferred_and_then_rejected(
     assert [reason.split(":")[0] for reason in rounds.commit(*manifests).values()] == ["outlier"] * 3
 
 
+def test_site_with_tiny_updates_does_not_make_outliers_of_the_other_sites():
+    rounds = Rounds(9, max_staleness=0)
+    rounds.commit_norms(*[1] * 9)
+    for first_peer, norm in [(0, 1e-6), (3, 1), (6, 1)] * 8:
+        assert rounds.commit(*(rounds.create_manifest(first_peer + index, norm) for index in range(3))) == {}
+
+
+def test_empty_rounds_do_not_end_the_votes_for_the_present_scale():
+    rounds = Rounds(9)
+    rounds.commit_norms(*[1] * 9)
+    for _ in range(3 * GENERATION_ROUND_COUNT):
+        rounds.commit()
+    assert rounds.commit_norms(1e30, 1e30) == {0: "deferred", 1: "deferred"}
+
+
 def test_faulty_minority_that_is_most_of_a_round_is_deferred_and_then_rejected():
     rounds = Rounds(9)
     rounds.commit_norms(*[1] * 9)
