@@ -435,3 +435,26 @@ A proposal to exempt the slow peer of finding 7 from its time limits was decline
 - The first trial with 1,000 peers (fbea5c9, seed 3) had a gap of 77 s and no inclusion for 213 s. The clients' one process had no more CPU than each
   peer, and read the ledger up to 200 s late. It now has priority. The second trial (1bc5776, seed 6) passed, with a gap of 44 s and 116 s of the 120 s allowed for an inclusion.
 - That a black hole would let an intact peer's update expire. It stalled the rounds instead.
+
+## The check of release 0.2.3
+
+13 feature scenarios were added. On 0.2.2 they found [outliers being included](faulty-updates.md) and misrounded integer ties.
+Findings 7 and 8 are addressed in [slow-links.md](slow-links.md). One run of `slow_link_1mbit` reported a lost update because it was acknowledged
+0.04 s before the run ended, so `finish_run` now waits for requests in flight.
+
+Each part ran once, on a 32-core VM. The run on separate machines was skipped because of the two failures.
+
+| part | commit | seed | passed | rounds | acknowledged updates | longest gap / catch-up, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 43 fleets of 3 to 16 real processes | 61f7e3e | 537360 | **41**; findings 9 and 10 | 2,878 | 19,197 | 120 under load (45 in the 41) / 26 |
+| 1,000 real processes with 1M floats: F1 to F3 | 61f7e3e | 876547 | yes | 24 | 19,874 | 33 / 38 |
+| Simulated | 61f7e3e | 5742007:5742507 | 500 of 500 | 6,327 | 75,209 | 431 / not reported |
+| Simulated, with black holes | 61f7e3e | 7023155:7023355 | 200 of 200 | 2,044 | 20,902 | 369 / not reported |
+
+No run forked or computed a wrong model. In both failures, a coordinator whose link had become slow kept its role. The causes are inferred from
+the logs and the source, and were not reproduced. `hub_plan.py`, `spread_watch.py` and `lag.py` are the same as in 0.2.2.
+
+| | finding | likely cause |
+| --- | --- | --- |
+| 9 | **Open.** In `slow_coordinator`, no round committed in the 368 s from the second fault to the end of the record, so P5's 600 s is unconfirmed. Six updates stayed `deferred`, each with two holders. One request for an archived model with 5 holders timed out | The coordinator excluded a healthy hub instead of itself, and probably went on to spread the model at 64 s per copy. `SpreadWatch` counts up to 12 models of served bytes as progress, duplicates included, and stops judging the rate after one. The archive request probably went to the slow peer, and has a timeout of 60 s |
+| 10 | **Open.** In `slow_link_long_rounds`, a round took 66 s, and updates of peers on fast links stayed `deferred` for 120 s. All were included | The slow coordinator's roll call expired, so it dropped the other hub without a replacement and was the only hub. It coordinated the next round in the same way, which was empty |
