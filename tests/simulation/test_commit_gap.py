@@ -15,7 +15,7 @@ MIXED_SITES = (Site(1, 10.0, 30.0),) * 6 + (Site(1, 100.0, 100.0),) * 9
 
 
 @contextlib.contextmanager
-def run_round_with_straggler(sites=MIXED_SITES, settings=None, chunk_count=20):
+def run_round_with_straggler(sites=MIXED_SITES, settings=None, chunk_count=20, seed=0):
     """Yield a fleet just after round 2, and require round 3 in time. One trainer never finishes its update."""
     config = FleetConfig(
         sites,
@@ -24,7 +24,7 @@ def run_round_with_straggler(sites=MIXED_SITES, settings=None, chunk_count=20):
         chunk_count=chunk_count,
         scaled_model_bytes=80e6,
     )
-    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+    with scale_flow_control(config.byte_scale), Simulation(config, seed) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
         simulation.run_for(30.0)
@@ -33,7 +33,7 @@ def run_round_with_straggler(sites=MIXED_SITES, settings=None, chunk_count=20):
         commit_time = simulation.history.get_latest_commit_time()
         yield simulation
         simulation.wait_for_round(3)
-        assert simulation.now - commit_time < MAX_COMMIT_GAP_SECONDS
+        assert simulation.history.reports[3].time - commit_time < MAX_COMMIT_GAP_SECONDS
         simulation.run_until(lambda: 3 in simulation.history.views, 10, "the view of round 3")
         assert simulation.history.views[3].updates
 
@@ -55,7 +55,27 @@ def test_round_commits_in_time_if_the_disk_of_its_coordinator_hangs_at_the_deadl
     assert len(simulation.history.views[3].updates) > len(simulation.hosts) / 2
 
 
-@pytest.mark.parametrize(("loss_count", "min_update_count"), [(1, 14), (2, 8), (3, 1)])
+@pytest.mark.parametrize("seed", range(4))
+def test_late_coordinator_loss_defers_only_updates_that_must_cross_a_slow_uplink_again(seed):
+    """That takes 64 s of the 74 s that remain, while all sites send to the same two hubs."""
+    with run_round_with_straggler(seed=seed) as simulation:
+        coordinator = wait_for_closing_coordinator(simulation)
+        deferrable = {
+            f"p{host.id}"
+            for host in simulation.hosts[:6]
+            if coordinator.id in host.peer.parts.courier.replicas.values()
+        }
+        coordinator.lose_power()
+        views, expected = simulation.history.views, {f"p{host.id}" for host in simulation.hosts[1:]}
+        simulation.run_until(lambda: 4 in views, 2 * MAX_COMMIT_GAP_SECONDS, "the view of round 4")
+        included = [
+            {item.peer for item in views[number].updates if item.base_round == 2} for number in (3, 4)
+        ]
+        assert included[0] >= expected - deferrable
+        assert included[0] | included[1] == expected
+
+
+@pytest.mark.parametrize(("loss_count", "min_update_count"), [(2, 8), (3, 1)])
 def test_round_commits_in_time_if_coordinators_lose_power_while_they_combine(loss_count, min_update_count):
     with run_round_with_straggler() as simulation:
         for _ in range(loss_count):

@@ -7,6 +7,7 @@ import msgspec
 
 from hubfleet.aggregation.authorship import sign_update
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.lag import CarrierWatch
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
@@ -77,10 +78,12 @@ class Courier:
 
     async def _keep_copy_on(self, entry: Entry, holder: int) -> bool:
         """Repeat the offer for as long as holder confirms it. Return whether it ever did."""
-        has_confirmed = False
+        watch = None
         while True:
             start_time = get_time()
             try:
+                if watch:
+                    watch.check_progress()
                 await self._transfers.push_vector(entry, holder, Purpose.ORIGINAL)
             except OSError as error:
                 logger.debug(
@@ -88,9 +91,9 @@ class Courier:
                 )
                 self._confirmed_times.pop(entry, None)
                 self._routes.suspect(holder, error, start_time)
-                return has_confirmed
-            if not has_confirmed:
-                has_confirmed, self.replicas[entry] = True, holder
+                return watch is not None
+            if watch is None:
+                watch, self.replicas[entry] = CarrierWatch(self._context, holder), holder
                 self._confirmed_times[entry] = get_time()
                 self.changed.notify()
             await asyncio.sleep(self._context.heartbeat_interval)

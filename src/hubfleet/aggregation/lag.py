@@ -13,11 +13,23 @@ from hubfleet.runtime.tasks import get_time
 MIN_MEASUREMENT_SECONDS = 10.0
 MAX_REMAINING_SECONDS = 60.0
 MAX_SLOWDOWN_FACTOR = 4
+MAX_CARRIED_ROUND_COUNT = 3
 
 
 def get_measurement_seconds(settings: Settings) -> float:
     """Return how long a transfer runs before it is judged. By then, a dead peer has left the roll call."""
     return max(MIN_MEASUREMENT_SECONDS, 2 * settings.failure_timeout)
+
+
+def is_overdue(
+    settings: Settings, elapsed_seconds: float, usual_seconds: float, spare_seconds: float
+) -> bool:
+    """Return whether a transfer takes so much longer than usual that starting again is cheaper.
+
+    is_lagging allows minutes, since it knows only stated rates. usual_seconds includes a measured time.
+    """
+    timeout = max(get_measurement_seconds(settings), MAX_SLOWDOWN_FACTOR * usual_seconds)
+    return timeout <= min(elapsed_seconds, spare_seconds)
 
 
 def is_lagging(
@@ -36,6 +48,26 @@ def is_lagging(
         elapsed_seconds >= get_measurement_seconds(settings)
         and elapsed_seconds * (1 - finished_share) > max_seconds * finished_share
     )
+
+
+class CarrierWatch:
+    """A peer of another site may confirm a vector every heartbeat, and yet be too slow to send its slices."""
+
+    def __init__(self, context: PeerContext, holder: int) -> None:
+        """holder has just received the whole vector."""
+        self._context = context
+        self._is_carrier = not context.is_in_site(holder)
+        self._last_round = context.ledger.round + MAX_CARRIED_ROUND_COUNT
+        self._deadline = get_time() + get_measurement_seconds(context.settings)
+
+    def check_progress(self) -> None:
+        """Raise TimeoutError if the vector should have been settled by now."""
+        if (
+            self._is_carrier
+            and self._context.ledger.round >= self._last_round
+            and get_time() > self._deadline
+        ):
+            raise TimeoutError(f"the vector is unsettled after {MAX_CARRIED_ROUND_COUNT} rounds")
 
 
 @dataclass(eq=False)

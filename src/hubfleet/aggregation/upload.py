@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from hubfleet.aggregation.collector import Submit
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
-from hubfleet.aggregation.lag import SliceProgress, find_lagging_hubs
+from hubfleet.aggregation.lag import CarrierWatch, SliceProgress, find_lagging_hubs
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
@@ -44,8 +44,10 @@ class Uploader:
     def is_too_slow_for_hub(self) -> bool:
         """Return whether the inventory overstates this link so much that a hub here would hold up the round."""
         rate = self._transfers.measured_uplink_bytes_per_second
-        is_overstated = rate < self._context.member.uplink_bytes_per_second / 8
-        settings = self._context.settings
+        member, roster, settings = self._context.member, self._context.roster, self._context.settings
+        # The sites share the downlinks of the hubs, which are about as fast as that of a candidate for a hub.
+        shared_rate = roster.hub_count * member.downlink_bytes_per_second / len(roster.by_site)
+        is_overstated = rate < min(member.uplink_bytes_per_second / 8, shared_rate / 2)
         return is_overstated and self._inbox.geometry.vector_size / rate > max(
             settings.collect_timeout / 4, settings.failure_timeout
         )
@@ -60,15 +62,19 @@ class Uploader:
         self, entry: Entry, target: int, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:
         """Keep the whole batch on a relay or a carrier. Returns no keys if target fails."""
+        watch = None
         while True:
             start_time = get_time()
             try:
+                if watch:
+                    watch.check_progress()
                 if conflicts := await self._transfers.push_vector(entry, target, Purpose.BATCH):
                     return conflicts
             except OSError as error:
                 logger.debug("peer %d does not take a batch: %s", target, error)
                 self._routes.suspect(target, error, start_time)
                 return []
+            watch = watch or CarrierWatch(self._context, target)
             on_delivered()
             await asyncio.sleep(self._context.heartbeat_interval)
 

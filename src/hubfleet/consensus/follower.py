@@ -34,6 +34,8 @@ class Follower:
         """When the open round first opened, or will open."""
         self.commit_time = -math.inf
         """When a round that this peer followed last committed."""
+        self.spread_seconds = math.inf
+        """The time from the proposal to the commit of the latest followed round that changed the model."""
         self.highest_ballot_number = 0
         self.heard_peer_count = 0
         """The size of the latest finished roll call, or of the one in progress if that is larger."""
@@ -47,6 +49,7 @@ class Follower:
         self._records = records
         self._round = context.ledger.round + 1
         self._failure_count = 0
+        self._candidate_time = math.inf
         self._connected_time = -math.inf
         self._roll_call_end_time = -math.inf
         self._sequences: dict[object, int] = {}
@@ -180,6 +183,8 @@ class Follower:
             pulse.has_quorum and get_time() - self.heard_time > 0.75 * self._context.heartbeat_interval
         )
         self.pulse, self.heard_time = pulse, get_time()
+        if pulse.candidate:
+            self._candidate_time = min(self._candidate_time, self.heard_time)
         is_new = self.heard_time < self._roll_call_end_time
         self.heard_peer_count = max(pulse.heard_peer_count, self.heard_peer_count if is_new else 0)
         if pulse.heard_peer_count >= self._context.roster.quorum_size:
@@ -229,6 +234,8 @@ class Follower:
                 self.open_time = min(self.open_time, now + round_period)
             else:
                 self.open_time = max(now, self.open_time + round_period)
+            if context.ledger.record.body.batches and self._candidate_time <= now:
+                self.spread_seconds = now - self._candidate_time
             self.quorum_time = self.commit_time = now
             self.heard_peer_count = context.ledger.record.present.bit_count()
             self._roll_call_end_time = now + context.settings.request_timeout
@@ -236,6 +243,7 @@ class Follower:
             self.open_time = None
         self._round = context.ledger.round + 1
         self.pulse, self.highest_ballot_number, self._failure_count = None, 0, 0
+        self._candidate_time = math.inf
         self._sequences.clear()
         self._votes = VoteTally()
         self._tree.drop_unsent_messages()

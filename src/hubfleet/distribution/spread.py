@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.adverts import AdvertExchange
+from hubfleet.distribution.adverts import ALL_CHUNKS, AdvertExchange
 from hubfleet.distribution.download import MAX_CHUNK_SECONDS, Download
 from hubfleet.distribution.import_policy import find_upstream
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
@@ -41,6 +41,8 @@ class ModelSpread:
         self.catch_up_served_bytes = 0
         self.remote_served_bytes = 0
         """To peers of other sites."""
+        self.get_unfit_sources: Callable[[], set[int]] = set
+        """The neighbours that report a slow link or a fault. From another site, they serve only after a stall."""
         self._context = context
         self._links = links
         self._board = board
@@ -91,6 +93,11 @@ class ModelSpread:
         }
         return round_number in self._served_times
 
+    def has_remote_source(self, record: EncodedRecord) -> bool:
+        """Return whether a neighbour in another site offers the whole model of record."""
+        sources = self._list_sources(record).items()
+        return any(chunks == ALL_CHUNKS and not self._context.is_in_site(item) for item, chunks in sources)
+
     async def read_model(self, round_number: int, manifest: ModelManifest) -> Buffer | None:
         """Return the verified model if it is in memory or on disk."""
         if self._cached and self._cached.manifest.sha256 == manifest.sha256:
@@ -121,16 +128,16 @@ class ModelSpread:
 
     def _request_chunks(self, download: Download) -> None:
         context, plan, buffer, now = self._context, self._board.plan, download.buffer, get_time()
-        busy_hubs = plan.hubs if plan and download.is_catch_up else ()
+        avoided = self.get_unfit_sources().union(plan.hubs if plan and download.is_catch_up else ())
         sources, missing = self._list_sources(download.record), buffer.all_chunks & ~buffer.chunks
         if download.record.round <= context.ledger.round:
-            avoided = {*busy_hubs, *download.failing_sources}
-            peer_id = download.policy.find_new_source(sources, missing, avoided, now, context.rng)
+            excluded = avoided | download.failing_sources
+            peer_id = download.policy.find_new_source(sources, missing, excluded, now, context.rng)
             if peer_id is not None:
                 self._links.add_link(peer_id)
         download.was_cut_off |= not self._links.hears_quorum()
         download.policy.has_only_path = self._links.may_have_only_path()
-        local, remote = download.policy.split_sources(sources, missing, busy_hubs, now)
+        local, remote = download.policy.split_sources(sources, missing, avoided, now)
         download.request_chunks(local, self._lan_pacer)
         download.request_chunks(remote, self._wan_pacer)
 

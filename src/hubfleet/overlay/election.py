@@ -99,7 +99,9 @@ class Election:
         withdrawn = {self._peer_id} if self.is_withdrawn else set()
         for sender, cache in caches:
             is_current = (cache.round, cache.attempt) == (self.round, self.attempt)
-            frequencies.update({sender, *cache.links, *(cache.hubs if is_current else ())})
+            # The links of an earlier attempt include the hubs that have just failed.
+            links = cache.links if is_current or not self.attempt else ()
+            frequencies.update({sender, *links, *(cache.hubs if is_current else ())})
             if is_current and self._is_in_large_site(sender):
                 frequencies.update(cache.hubs)
             if cache.is_withdrawn:

@@ -98,12 +98,15 @@ class Elevator:
         self._links.broadcast(self._build_cache(election))
         return election
 
-    def _build_cache(self, election: Election) -> Cache:
-        withdrawn = {
+    def get_withdrawn_neighbours(self) -> set[int]:
+        return {
             channel.peer_id
             for channel, caches in self._caches.items()
-            if election.is_filtered and caches and caches[max(caches)].is_withdrawn
+            if caches and caches[max(caches)].is_withdrawn
         }
+
+    def _build_cache(self, election: Election) -> Cache:
+        withdrawn = self.get_withdrawn_neighbours() if election.is_filtered else ()
         return election.build_cache(
             peer_id for peer_id in self._links.get_peer_ids() if peer_id not in withdrawn
         )

@@ -104,7 +104,8 @@ class Collection:
             self.deadline = self.open_time + self._context.settings.collect_timeout
             self._start_plan(limit=math.inf)
         if self._combination and get_time() < self._get_extension_limit():
-            self._hub_plan.exclude_lagging_hub(self._combination.list_lagging_hubs(self.get_spare_seconds()))
+            hubs = self._combination.list_lagging_hubs(self.get_usual_seconds(), self.get_spare_seconds())
+            self._hub_plan.exclude_lagging_hub(hubs)
         if self._hub_plan.replace_lost_hubs():
             self._start_plan()
         if self._combining is None and self._should_close() and not self._request_new_batches():
@@ -119,6 +120,12 @@ class Collection:
     def get_spare_seconds(self) -> float:
         """Return how much longer the round can take without endangering promise P5."""
         return min(self._get_close_limit() - get_time(), COMMIT_INTERVAL_SECONDS)
+
+    def get_usual_seconds(self) -> float:
+        """Return how long one model may need between sites, by the previous round and by the stated rates."""
+        ledger = self._ledger
+        stated_seconds = ledger.record.body.model.size / ledger.roster.slowest_uplink_bytes_per_second
+        return max(stated_seconds, self._parts.follower.spread_seconds)
 
     def cancel(self) -> None:
         if self._combining:

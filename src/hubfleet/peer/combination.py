@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 
-from hubfleet.aggregation.lag import is_lagging
+from hubfleet.aggregation.lag import is_lagging, is_overdue
 from hubfleet.aggregation.manifest import Manifest, is_plausible_norm
 from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
 from hubfleet.overlay.plan import Plan
@@ -29,17 +29,18 @@ class Combination:
         self._gather_time = get_time()
         self._progress: dict[int, float] = {}
 
-    def list_lagging_hubs(self, spare_seconds: float) -> list[int]:
+    def list_lagging_hubs(self, usual_seconds: float, spare_seconds: float) -> list[int]:
         """Return the hubs whose sum arrives too slowly, whichever end is the cause."""
         context = self._context
         uplink_rates = (context.roster.by_id[hub].uplink_bytes_per_second for hub in self._plan.hubs)
         stated_seconds = self._parent.size / min(context.member.downlink_bytes_per_second, *uplink_rates)
+        seconds = get_time() - self._gather_time
+        is_late = is_overdue(context.settings, seconds, usual_seconds, spare_seconds)
         return [
             hub
             for hub, share in self._progress.items()
-            if is_lagging(
-                context.settings, share, get_time() - self._gather_time, stated_seconds, spare_seconds
-            )
+            if (is_late and not math.isclose(share, 1))
+            or is_lagging(context.settings, share, seconds, stated_seconds, spare_seconds)
         ]
 
     async def compute_model(

@@ -184,6 +184,8 @@ class Coordinator:
         if self._should_abandon_model():
             self._proposal = self._staged = None
             return Outcome.RESIGNED
+        if self._promises.has_quorum and not self._ledger.roster.is_quorum(self._roll_call.get_heard(now)):
+            self._hub_plan.exclude_hub(context.peer_id, "a quorum's answers no longer reach it in time")
         # A quorum that answers without promising waits for its disks, and a new ballot would add writes.
         is_answering = self._ledger.roster.is_quorum(self._roll_call.get_healthy(now))
         if (
@@ -216,7 +218,11 @@ class Coordinator:
         remote = self._roll_call.get_healthy(now) & self._ledger.roster.bitmap & ~site
         if not remote or self._voters & remote:
             return False
-        if not self._is_stalled() and not watch.is_too_slow(remote, self._collection.get_spare_seconds()):
+        usual_seconds, spare_seconds = (
+            self._collection.get_usual_seconds(),
+            self._collection.get_spare_seconds(),
+        )
+        if not self._is_stalled() and not watch.is_too_slow(remote, usual_seconds, spare_seconds):
             return False
         self._hub_plan.exclude_hub(self._context.peer_id, "the model leaves its site too slowly")
         return self._hub_plan.is_coordinator_unfit()
@@ -271,7 +277,7 @@ class Coordinator:
         parts.spread.set_candidate(record, content.model)
         self._progress_time = get_time()
         if content.model is not None:
-            self._spread_watch = SpreadWatch(parts, content.manifest.size)
+            self._spread_watch = SpreadWatch(parts, record)
         return record.hash
 
     def _send_pulse(self, is_resigning: bool = False) -> None:

@@ -52,6 +52,7 @@ class Parts:
             has_slow_link=uploader.is_too_slow_for_hub,
         )
         self.spread = spread = ModelSpread(context, links, board, store, state.report_error)
+        spread.get_unfit_sources = elevator.get_withdrawn_neighbours
         placement = Placement(context.roster)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
         self.history = History(context, links, store, spread, placement)

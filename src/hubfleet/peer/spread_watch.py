@@ -1,8 +1,9 @@
 """The coordinator's view of how fast a new model leaves its site, before any vote can show it."""
 
-from hubfleet.aggregation.lag import get_measurement_seconds, is_lagging
+from hubfleet.aggregation.lag import get_measurement_seconds, is_lagging, is_overdue
 from hubfleet.distribution.import_policy import MAX_IMPORT_FAN_OUT
 from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.record import EncodedRecord
 from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.peer.parts import Parts
 from hubfleet.runtime.tasks import get_time
@@ -11,10 +12,11 @@ PROGRESS_SHARE = 1 / 3  # Of the model. With less, a trickle would keep a slow c
 
 
 class SpreadWatch:
-    def __init__(self, parts: Parts, model_size: int) -> None:
+    def __init__(self, parts: Parts, record: EncodedRecord) -> None:
         self._parts = parts
-        self._model_size = model_size
-        self._window_time = self._progress_time = get_time()
+        self._record = record
+        self._model_size = record.body.model.size
+        self._start_time = self._window_time = self._progress_time = get_time()
         self._start_bytes = parts.spread.remote_served_bytes
         self._window_share = self._progress_share = 0.0
 
@@ -27,12 +29,15 @@ class SpreadWatch:
             self._progress_share, self._progress_time = share, get_time()
         return self._progress_time
 
-    def is_too_slow(self, remote: int, spare_seconds: float) -> bool:
+    def is_too_slow(self, remote: int, usual_seconds: float, spare_seconds: float) -> bool:
         """Judge the rate since the last verdict. remote is the bitmap of live peers in other sites.
 
         See is_lagging for spare_seconds.
         """
         context, elapsed_seconds = self._parts.context, get_time() - self._window_time
+        is_late = is_overdue(context.settings, get_time() - self._start_time, usual_seconds, spare_seconds)
+        if is_late and not self._parts.spread.has_remote_source(self._record):
+            return True  # Bytes count as sent once they are queued, so the rate below can be far too high.
         if elapsed_seconds < 2 * get_measurement_seconds(context.settings):
             return False
         earlier_share = self._window_share
