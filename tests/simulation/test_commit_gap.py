@@ -72,15 +72,20 @@ def test_late_coordinator_loss_defers_only_updates_that_must_cross_a_slow_uplink
             {item.peer for item in views[number].updates if item.base_round == 2} for number in (3, 4)
         ]
         assert included[0] >= expected - deferrable
+        assert len(expected - included[0]) <= 1
         assert included[0] | included[1] == expected
 
 
-@pytest.mark.parametrize(("loss_count", "min_update_count"), [(2, 8), (3, 1)])
-def test_round_commits_in_time_if_coordinators_lose_power_while_they_combine(loss_count, min_update_count):
+@pytest.mark.parametrize("loss_count", [2, 3])
+def test_round_commits_in_time_if_coordinators_lose_power_while_they_combine(loss_count):
+    """The second loss comes at about 540 s and takes the last carrier, so few updates can be included."""
     with run_round_with_straggler() as simulation:
         for _ in range(loss_count):
             wait_for_closing_coordinator(simulation).lose_power()
-    assert len(simulation.history.views[3].updates) >= min_update_count
+        views = simulation.history.views
+        simulation.run_until(lambda: 4 in views, 2 * MAX_COMMIT_GAP_SECONDS, "the view of round 4")
+        included = {item.peer for number in (3, 4) for item in views[number].updates if item.base_round == 2}
+        assert included >= {f"p{host.id}" for host in simulation.hosts[1:] if host.is_running}
 
 
 def test_late_failover_leaves_the_new_hub_time_to_receive_the_slices_of_all_sites():

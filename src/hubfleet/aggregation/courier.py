@@ -93,7 +93,7 @@ class Courier:
                 self._routes.suspect(holder, error, start_time)
                 return watch is not None
             if watch is None:
-                watch, self.replicas[entry] = CarrierWatch(self._context, holder), holder
+                watch, self.replicas[entry] = CarrierWatch(self._context, holder, self._board.plan), holder
                 self._confirmed_times[entry] = get_time()
                 self.changed.notify()
             await asyncio.sleep(self._context.heartbeat_interval)

@@ -8,12 +8,13 @@ from dataclasses import dataclass, field
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.roster import Settings
+from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.tasks import get_time
 
 MIN_MEASUREMENT_SECONDS = 10.0
 MAX_REMAINING_SECONDS = 60.0
 MAX_SLOWDOWN_FACTOR = 4
-MAX_CARRIED_ROUND_COUNT = 3
+MAX_CARRIED_ROUND_COUNT = 2
 
 
 def get_measurement_seconds(settings: Settings) -> float:
@@ -53,21 +54,25 @@ def is_lagging(
 class CarrierWatch:
     """A peer of another site may confirm a vector every heartbeat, and yet be too slow to send its slices."""
 
-    def __init__(self, context: PeerContext, holder: int) -> None:
-        """holder has just received the whole vector."""
+    def __init__(self, context: PeerContext, holder: int, plan: Plan | None) -> None:
+        """holder has just received the whole vector, under plan."""
         self._context = context
-        self._is_carrier = not context.is_in_site(holder)
-        self._last_round = context.ledger.round + MAX_CARRIED_ROUND_COUNT
+        self._holder = holder
+        self._was_hub = plan is not None and holder in plan.hubs
+        self._start_round = context.ledger.round
         self._deadline = get_time() + get_measurement_seconds(context.settings)
 
     def check_progress(self) -> None:
-        """Raise TimeoutError if the vector should have been settled by now."""
-        if (
-            self._is_carrier
-            and self._context.ledger.round >= self._last_round
-            and get_time() > self._deadline
-        ):
-            raise TimeoutError(f"the vector is unsettled after {MAX_CARRIED_ROUND_COUNT} rounds")
+        """Raise TimeoutError if the vector should have been settled by now. A replaced hub gets only one round."""
+        ledger = self._context.ledger
+        round_count = ledger.round - self._start_round
+        was_replaced = self._was_hub and self._holder not in ledger.record.body.hubs
+        is_late = (
+            round_count >= (1 if was_replaced else MAX_CARRIED_ROUND_COUNT) and get_time() > self._deadline
+        )
+        # A round without any update says nothing about this carrier.
+        if is_late and ledger.record.body.batches and not self._context.is_in_site(self._holder):
+            raise TimeoutError(f"the vector is still unsettled in round {ledger.round}")
 
 
 @dataclass(eq=False)

@@ -57,6 +57,7 @@ class Relay:
         site_wait: SiteWait,
     ) -> None:
         self._context = context
+        self._board = board
         self._routes = routes
         self._inbox = inbox
         self._uploader = uploader
@@ -69,7 +70,7 @@ class Relay:
         self._unsummable: set[Entry] = set()
         """Inputs whose sum came out wrong here, and which are sent on one by one."""
         self._batching: dict[Group, asyncio.Task[None]] = {}
-        self._changed = Signal(inbox.changed)
+        self._changed = Signal(inbox.changed, board.changed)
         self._admitted_changed = Signal()
         self._roster = context.roster
         board.changed.subscribe(self._forget_taken)
@@ -132,11 +133,13 @@ class Relay:
                 output.task.cancel()
 
     def _admit_inputs(self) -> None:
+        """An own update is relayed by its second holder, unless this peer is the only hub."""
+        is_only_hub = self._board.plan is not None and self._board.plan.hubs == (self._context.peer_id,)
         for entry in self._inbox.list_complete(Purpose.ORIGINAL, Purpose.BATCH):
             manifest = entry.manifest
             is_own = entry.purpose == Purpose.ORIGINAL and manifest.updates[0].peer == self._context.peer_id
             # A copy that release 0.1.0 stored has no signature, and waits for its owner's offer.
-            if is_own or not manifest.signatures:
+            if (is_own and not is_only_hub) or not manifest.signatures:
                 continue
             if self._admitted.keys().isdisjoint(manifest.keys) and self._is_valid(entry):
                 self._admitted.update({update.key: entry for update in manifest.updates})

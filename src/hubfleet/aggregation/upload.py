@@ -74,7 +74,7 @@ class Uploader:
                 logger.debug("peer %d does not take a batch: %s", target, error)
                 self._routes.suspect(target, error, start_time)
                 return []
-            watch = watch or CarrierWatch(self._context, target)
+            watch = watch or CarrierWatch(self._context, target, self._board.plan)
             on_delivered()
             await asyncio.sleep(self._context.heartbeat_interval)
 

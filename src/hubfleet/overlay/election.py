@@ -85,6 +85,11 @@ class Election:
     def is_filtered(self) -> bool:
         return self.attempt < FILTERED_ATTEMPT_COUNT
 
+    @property
+    def avoids_withdrawn(self) -> bool:
+        """Most later attempts do too, since a fenced peer wastes the attempt that elects it."""
+        return self.attempt % (FILTERED_ATTEMPT_COUNT + 1) != FILTERED_ATTEMPT_COUNT
+
     def note_evidence(self, sender: int, cache: Cache, now: float) -> None:
         """Record which peers cache shows to be alive."""
         for peer_id, beat in (*zip(cache.hubs, cache.hub_beats, strict=False), (sender, cache.beat)):
@@ -113,7 +118,7 @@ class Election:
             for peer_id in frequencies
             if peer_id in self.roster.by_id and self._evidence_times.get(peer_id, now) >= oldest_time
         ]
-        if self.is_filtered:
+        if self.avoids_withdrawn:
             candidates = [peer_id for peer_id in candidates if peer_id not in withdrawn] or candidates
         hubs = self.extend_hubs([], candidates, frequencies, self.is_filtered)
         has_changed = self.hubs.keys() != set(hubs)

@@ -106,7 +106,7 @@ class Elevator:
         }
 
     def _build_cache(self, election: Election) -> Cache:
-        withdrawn = self.get_withdrawn_neighbours() if election.is_filtered else ()
+        withdrawn = self.get_withdrawn_neighbours() if election.avoids_withdrawn else ()
         return election.build_cache(
             peer_id for peer_id in self._links.get_peer_ids() if peer_id not in withdrawn
         )

@@ -56,7 +56,7 @@ class Collection:
         self._changed = changed
         self._expiring_base_round = self._ledger.round - context.settings.max_staleness
         self._expiring_owners: set[int] = set()
-        self._rebatch_limit = math.inf
+        self._rebatch_limit = self._plan_time = math.inf
         self._commit_time = parts.follower.commit_time
         """When the interval of promise P5 began: at the previous commit, or when the fleet started."""
         self._on_time = self._ledger.record.present or context.roster.bitmap
@@ -108,6 +108,9 @@ class Collection:
             self._hub_plan.exclude_lagging_hub(hubs)
         if self._hub_plan.replace_lost_hubs():
             self._start_plan()
+        if len(self._hub_plan.hubs) > 1 and self._is_out_of_time():
+            self._hub_plan.remove_other_hubs()
+            self._start_plan()
         if self._combining is None and self._should_close() and not self._request_new_batches():
             self._combining = self._context.tasks.spawn(self._combine())
 
@@ -144,6 +147,7 @@ class Collection:
         slice_seconds = self._ledger.record.body.model.size / len(hubs) / rate
         repair_seconds = min(settings.collect_timeout, settings.request_timeout + 1.5 * slice_seconds)
         self.deadline = max(self.deadline, min(get_time() + repair_seconds, limit))
+        self._plan_time = get_time()
         self.plan_id = 1 + self._context.rng.getrandbits(31)
         self._collector = Collector(self._ledger, self._parts.layout.value_count, self._collector.rejected)
         self.cancel()
@@ -164,6 +168,12 @@ class Collection:
         if get_time() >= commit_limit:
             return math.inf
         return max(commit_limit - COMMIT_RESERVE_SECONDS, self.open_time + settings.collect_timeout)
+
+    def _is_out_of_time(self) -> bool:
+        """Return whether promise P5 closes the round while most sites still resend, and would starve the sums."""
+        if self._combining or not self._get_close_limit() <= get_time() < self.deadline:
+            return False
+        return 4 * self._collector.contributors.bit_count() < self._list_awaited().bit_count()
 
     def _request_new_batches(self) -> bool:
         """Start a plan that refuses the outliers whose batches would take valid updates to expiry (promise P3).
@@ -200,9 +210,8 @@ class Collection:
         if not all(map(self._collector.has_key, expiring_keys)):
             # Closing now would reject an update of which a copy is alive (promise P3).
             return now >= self.deadline + EXPIRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
-        is_complete = (
-            not self._list_awaited() & ~contributors or now >= self._get_close_limit()
-        ) and contributors
+        is_late = now >= max(self._get_close_limit(), self._plan_time + self._context.heartbeat_interval)
+        is_complete = (not self._list_awaited() & ~contributors or is_late) and contributors
         return now >= self.deadline or bool(
             now >= self.open_time and is_complete and self._hub_plan.is_roll_call_over()
         )

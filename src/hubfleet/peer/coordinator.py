@@ -184,7 +184,9 @@ class Coordinator:
         if self._should_abandon_model():
             self._proposal = self._staged = None
             return Outcome.RESIGNED
-        if self._promises.has_quorum and not self._ledger.roster.is_quorum(self._roll_call.get_heard(now)):
+        is_heard = self._ledger.roster.is_quorum(self._roll_call.get_heard(now))
+        is_restart_cheap = self._collection.get_usual_seconds() < context.heartbeat_interval
+        if self._promises.has_quorum and not is_heard and is_restart_cheap:
             self._hub_plan.exclude_hub(context.peer_id, "a quorum's answers no longer reach it in time")
         # A quorum that answers without promising waits for its disks, and a new ballot would add writes.
         is_answering = self._ledger.roster.is_quorum(self._roll_call.get_healthy(now))

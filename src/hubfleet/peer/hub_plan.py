@@ -120,6 +120,10 @@ class HubPlan:
         is_excluded = has_bit(self._unfit_peers, own_id) and not has_bit(self._list_hub_candidates(), own_id)
         return is_excluded and self._parts.elevator.current.is_filtered
 
+    def remove_other_hubs(self) -> None:
+        """The updates in the coordinator's site then need no link, which is the last way to keep promise P5."""
+        self.hubs, self.shares = [self._context.peer_id], self.shares[:1]
+
     def replace_lost_hubs(self) -> bool:
         """Return whether the hubs changed.
 
