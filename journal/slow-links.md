@@ -125,6 +125,36 @@ as without it, though the median is 34 s instead of 25 s.
 An upload there takes 60 to 85 s instead of 19 s, which fails the checker's limit of 60 s between included updates. Four pieces in flight instead of two did not help,
 and neither did 32 chunks by much (3 runs each). Its replies and TCP's acknowledgements wait in the downlink's queue. A pacer that measures one-way delay is untried.
 
+## A slow coordinator in short rounds
+The next promise check failed twice, both times because the coordinator's link had become slow. Once nothing committed for 368 s. The lag rules know only stated rates, so
+they allow minutes, and they count queued bytes as sent. But each peer knows how long the last round's spread took, which is about the cost of a restart.
+
+| change | real runs that passed | longest gap, s |
+| --- | --- | --- |
+| None; the coordinator drops to 128 kbit/s, 20 s rounds | 3 of 8 | 79 |
+| A sum or a spread is given up after 13 s and 4 such spreads, and a coordinator that loses a quorum's answers resigns | 14 of 14 | 56 |
+| An earlier form of that, in `slow_coordinator` | 12 of 14: an update stayed with its slow carrier until the fault ended | 30 |
+| The sender leaves a carrier after 3 rounds | 7 of 8: deferred for 64 s | 48 |
+| After 2 rounds | 11 of 12: deferred for 63 s | 47 |
+| After 1 round if the carrier was replaced as a hub | 10 of 10 | 47 |
+
+A review narrowed two rules. Resigning after one pause of a bare quorum took a gap from 376 to 561 s at 80 MB, so it now needs a spread below one heartbeat.
+Leaving carriers after empty rounds cut the included updates from 15 and 17 to 9 and 10 where every upload outlasts the collect timeout. They are now 13 and 14 (simulated).
+
+### Tests that passed by their seed
+Two bitmaps in the record shifted the timing, and four simulated tests failed. Over 16 seeds, three of them fail on 0.2.2 too.
+
+| test | cause | change | failing seeds of 16, 0.2.2 / after |
+| --- | --- | --- | --- |
+| A coordinator loses power late, or its disk hangs | Fast sites measured a shared hub as their own slow link and withdrew, so a 10 Mbit/s site coordinated | A rate counts as slow only below half of the site's share of the hubs | P5: 2 / 0. Fewer updates than expected: 3 / 4 to 5 |
+| All hubs are killed | Stale link lists elected the dead hubs again | A repeated election ignores them | 0 / 0, and 1 in between |
+| A slow site delays nobody | A fast peer waited for a chunk from the slow site | Withdrawn neighbours serve only after a stall | 2 / 2, not traced |
+
+The needless withdrawals had also scattered the second copies of one-peer sites over peers that were no longer hubs. Without that, two lost coordinators take every copy with them, all
+sites resend at once, and 11 of 12 runs with two or three losses missed P5. At 540 s such a round now continues with the coordinator as its only hub: none of 24 runs missed P5
+(0.2.2: 2). **The price is that this round has 1 to 4 updates, where 0.2.2 mostly had 9 to 14**; the rest follow in the next round. The test of two losses therefore no longer asks for 8.
+Resending to peers that are not hubs gave up to 10, but deferred more after a single loss, and was not kept.
+
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s
 in one simulated run. The link is fully used, but a batch cannot mix base rounds, whose weights differ.
