@@ -26,6 +26,8 @@ def test_isolated_peer_does_not_deny_the_update_of_a_member_that_it_may_have_mis
         with pytest.raises(NotFoundError):
             simulation.call_peer(host, lambda peer: peer.get_update(update_id))
         simulation.partition([host], simulation.hosts[1:])
+        with pytest.raises(UnavailableError):
+            simulation.call_peer(host, lambda peer: peer.get_update(update_id))
         simulation.run_until(lambda: host.get_status().state == "isolated", 60, "the isolation")
 
         with pytest.raises(UnavailableError):

@@ -117,6 +117,17 @@ class Peer:
             and (self.parts.follower.hears_quorum() or recovery.is_poll_recent())
         )
 
+    async def _confirm_quorum(self) -> bool:
+        """Return whether a quorum promises after this call began. A peer notices a partition only after a timeout."""
+        follower, start_time = self.parts.follower, get_time()
+
+        def is_confirmed() -> bool:
+            pulse, elapsed_milliseconds = follower.pulse, 1000 * (follower.heard_time - start_time)
+            return bool(pulse and pulse.has_quorum and pulse.quorum_age_milliseconds < elapsed_milliseconds)
+
+        timeout = self._context.settings.failure_timeout
+        return self._hears_quorum() and await follower.pulsed.wait_until(is_confirmed, timeout)
+
     def _is_contributing(self) -> bool:
         parts, open_time = self.parts, self.parts.follower.open_time
         # A failover extends a round for resending updates, not for more training.
@@ -323,7 +334,7 @@ class Peer:
         """Raises NotFoundError or UnavailableError."""
         await self._wait_for_ledger()
         key = parse_update_key(update_id)
-        if key and key[0] >= self._context.roster.id_count and not self._hears_quorum():
+        if key and key[0] >= self._context.roster.id_count and not await self._confirm_quorum():
             raise UnavailableError(f"the peer hears no quorum, and does not know the peer id {key[0]}")
         return await self._updates.get_state(update_id)
 
