@@ -456,5 +456,39 @@ the logs and the source, and were not reproduced. `hub_plan.py`, `spread_watch.p
 
 | | finding | likely cause |
 | --- | --- | --- |
-| 9 | **Open.** In `slow_coordinator`, no round committed in the 368 s from the second fault to the end of the record, so P5's 600 s is unconfirmed. Six updates stayed `deferred`, each with two holders. One request for an archived model with 5 holders timed out | The coordinator excluded a healthy hub instead of itself, and probably went on to spread the model at 64 s per copy. `SpreadWatch` counts up to 12 models of served bytes as progress, duplicates included, and stops judging the rate after one. The archive request probably went to the slow peer, and has a timeout of 60 s |
-| 10 | **Open.** In `slow_link_long_rounds`, a round took 66 s, and updates of peers on fast links stayed `deferred` for 120 s. All were included | The slow coordinator's roll call expired, so it dropped the other hub without a replacement and was the only hub. It coordinated the next round in the same way, which was empty |
+| 9 | In `slow_coordinator`, no round committed in the 368 s from the second fault to the end of the record, so P5's 600 s is unconfirmed. Six updates stayed `deferred`, each with two holders. One request for an archived model with 5 holders timed out | The coordinator excluded a healthy hub instead of itself, and probably went on to spread the model at 64 s per copy. `SpreadWatch` counts up to 12 models of served bytes as progress, duplicates included, and stops judging the rate after one. The archive request probably went to the slow peer, and has a timeout of 60 s |
+| 10 | In `slow_link_long_rounds`, a round took 66 s, and updates of peers on fast links stayed `deferred` for 120 s. All were included | The slow coordinator's roll call expired, so it dropped the other hub without a replacement and was the only hub. It coordinated the next round in the same way, which was empty |
+
+### After the fixes for findings 9 and 10
+
+Both failures are addressed in [slow-links.md](slow-links.md#a-slow-coordinator-in-short-rounds). Each part then ran once, with fresh seeds.
+
+| part | commit | seed | passed | rounds | acknowledged updates | longest gap / catch-up, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 43 fleets of 3 to 16 real processes | 60e98a6 | 501777 | **42**; finding 11 | 2,932 | 19,563 | 44 / 46 |
+| 1,000 real processes with 1M floats: F1 to F3 | 60e98a6 | 128119 | yes | 24 | 20,333 | 31 / 30 |
+| Simulated | 60e98a6 | 8115550:8116050 | 500 of 500 | 6,644 | 78,512 | 399 / not reported |
+| Simulated, with black holes | 60e98a6 | 9305556:9305756 | 200 of 200 | 1,987 | 19,952 | 387 / not reported |
+| 1,000 peers with 25,000 floats on 9 separate machines | 9b93a44 | 25791 | yes | 64 | 53,076 | 16 / 6 |
+
+The machines were VMs of 8 cores in 3 sites, with a tunnelled network and a 30 ms round trip, so their times are no benchmark. They had 3 partitions
+and 5 power losses: of 1 machine (twice, once inside a partition), 3, 5 and all 9. Every acknowledged update was included, and no log had a traceback.
+Cut-off peers were seen `isolated` within 14.7 s there, and within 19.0 s of the 20 s allowed among the 1,000 peers on one machine.
+
+| | finding | cause and outcome |
+| --- | --- | --- |
+| 11 | **A wrong answer, P3.** In `roster_changes`, a peer answered 404, "no update can have this id", for a committed update. It had been cut off 9.4 s earlier, and the update's member had been added since. Nothing was lost | The peer answered 503 for an unknown member only once it had noticed the loss of its quorum. 9b93a44 requires a fresh quorum for that 404, and has a simulated test. **This check has not verified that fix:** the run on separate machines has no roster change |
+
+Every `slow_*` scenario passed, with all acknowledged updates included:
+
+| scenario | rounds | acknowledged updates | longest gap / catch-up / inclusion, s |
+| --- | --- | --- | --- |
+| `slow_coordinator` | 36 | 221 | 43 / 1 / 43 |
+| `slow_hub` | 43 | 340 | 23 / 6 / 23 |
+| `slow_staleness` | 31 | 245 | 44 / 7 / 44 |
+| `slow_link` | 153 | 905 | 6 / 46 / 28 |
+| `slow_link_long_rounds` | 12 | 73 | 39 / 20 / 40 |
+| `slow_link_1mbit` | 116 | 688 | 6 / 26 / 27 |
+| `slow_link_1mbit_long_rounds` | 11 | 65 | 37 / 13 / 37 |
+| `slow_reconnect` | 15 | 61 | 9 / 4 / 11 |
+| `slow_fsync` | 57 | 296 | 21 / 28 / 36 |
