@@ -87,6 +87,11 @@ class _Connection(web.RequestHandler):
             self._first_request_timer.cancel()
             self._first_request_timer = None
 
+    def log_exception(self, *args: object, **kwargs: object) -> None:
+        # aiohttp raises this after a complete response, if the shutdown timeout expires in the same loop iteration.
+        if not (self._force_close and isinstance(kwargs.get("exc_info"), asyncio.InvalidStateError)):
+            super().log_exception(*args, **kwargs)
+
     def handle_error(
         self,
         request: web.BaseRequest,
