@@ -477,7 +477,7 @@ Cut-off peers were seen `isolated` within 14.7 s there, and within 19.0 s of the
 
 | | finding | cause and outcome |
 | --- | --- | --- |
-| 11 | **A wrong answer, P3.** In `roster_changes`, a peer answered 404, "no update can have this id", for a committed update. It had been cut off 9.4 s earlier, and the update's member had been added since. Nothing was lost | The peer answered 503 for an unknown member only once it had noticed the loss of its quorum. 9b93a44 requires a fresh quorum for that 404, and has a simulated test. **This check has not verified that fix:** the run on separate machines has no roster change |
+| 11 | **A wrong answer, P3.** In `roster_changes`, a peer answered 404, "no update can have this id", for a committed update. It had been cut off 9.4 s earlier, and the update's member had been added since. Nothing was lost | The peer answered 503 for an unknown member only once it had noticed the loss of its quorum. 9b93a44 requires a fresh quorum for that 404, and has a simulated test. The scenario passed in both later runs |
 
 Every `slow_*` scenario passed, with all acknowledged updates included:
 
@@ -492,3 +492,18 @@ Every `slow_*` scenario passed, with all acknowledged updates included:
 | `slow_link_1mbit_long_rounds` | 11 | 65 | 37 / 13 / 37 |
 | `slow_reconnect` | 15 | 61 | 9 / 4 / 11 |
 | `slow_fsync` | 57 | 296 | 21 / 28 / 36 |
+
+### Runs after finding 11
+
+| part | commit | seed | passed |
+| --- | --- | --- | --- |
+| 43 small fleets | 9b93a44 | 407126 | **42**; finding 12 |
+| 1,000 real processes with 1M floats | 9b93a44 | 407127 | yes: 22 rounds, 18,349 updates, longest gap 20 s |
+| Simulated | 9b93a44 | 9300000:9300500 | 500 of 500, longest gap 442 s |
+| 43 small fleets | e7b2e0b | 518289 | **41**; findings 13 and 14 |
+
+| | finding | outcome |
+| --- | --- | --- |
+| 12 | Two peers logged a traceback from aiohttp as they stopped | A request ended in the same loop iteration as the shutdown timeout, after its response was complete. e7b2e0b no longer logs it |
+| 13 | **Open, S9.** At the end of `slow_link_1mbit`, one round had 4 holders instead of 5 | Not traced. The slow peer may have failed to answer, or a copy that it declined or never fetched may have had no substitute |
+| 14 | **Open.** `f1_f2_f3` ended early, since each of 5 hubs was killed only after its work | No promise was violated, but the scenario did not finish |
