@@ -107,8 +107,10 @@ async def run_kept_vote(fleet: Fleet) -> None:
             candidates = list_candidates()
             await asyncio.sleep(0.7)
         await faults.kill_peers(fleet, [last_victim])
-    await recover_fleet(fleet, lost)
+    result = await recover_fleet(fleet, lost)
     await fleet.wait_for_progress()
+    if result["missing_rounds"]:  # The 5 lost peers were the holders of these rounds.
+        await restore_rounds(fleet, lost, result["missing_rounds"])
     number, model_hash = candidates[0].stem.split("-")
     record = await fleet.auditor.fetch_round(int(number))
     fleet.record_value(
@@ -124,6 +126,9 @@ async def run_kept_vote(fleet: Fleet) -> None:
 
 async def restore_rounds(fleet: Fleet, lost: list[str], missing_rounds: list[int]) -> None:
     """Copy the rounds from the lost disks to one member. `archive` then requires their 5 holders."""
+    for number in missing_rounds:
+        holders = [peer for peer in lost if faults.list_files(fleet, [peer], f"*/{number:010}-*.safetensors")]
+        fleet.record_value(f"lost copies of the missing round {number}, up to 5", 5, min(5, len(holders)))
     member = fleet.members[0]
     for number in missing_rounds[:2]:
         code, _ = await fleet.clients.send_request(member, f"rounds/{number}/model")
