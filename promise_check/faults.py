@@ -93,15 +93,22 @@ async def get_status(fleet: Fleet, peer: str) -> dict:
     return status
 
 
-async def find_role(fleet: Fleet, role: str, min_held_update_count: int = 0, min_round: int = 0) -> dict:
-    """Return the status of an intact hub that itself reports `role` and enough unsettled updates."""
+async def find_role(
+    fleet: Fleet,
+    role: str,
+    min_held_update_count: int = 0,
+    min_round: int = 0,
+    excluded_role: str | None = None,
+) -> dict:
+    """Return the status of an intact hub with `role` but not `excluded_role`, and enough unsettled updates."""
     deadline = time.monotonic() + 120
     while time.monotonic() < deadline:
         hubs = (await get_status(fleet, fleet.clients.random.choice(sorted(fleet.intact))))["hubs"]
         for hub in fleet.intact.intersection(hubs):
             status = await get_status(fleet, hub)
-            has_role = role in status["roles"] and (status["round"] or 0) >= min_round
-            if has_role and status["held_update_count"] >= min_held_update_count:
+            has_role = role in status["roles"] and excluded_role not in status["roles"]
+            has_round = (status["round"] or 0) >= min_round
+            if has_role and has_round and status["held_update_count"] >= min_held_update_count:
                 return status
         await asyncio.sleep(0.05)
     raise ScenarioError(f"no {role} held {min_held_update_count} updates in 120 s")

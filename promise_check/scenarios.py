@@ -14,6 +14,7 @@ from promise_check.provisioning import format_addresses
 from promise_check.settings import Settings, compute_quorum_size, create_large_settings
 
 LINK_FAULT_DURATION = 120
+MAX_ATTEMPT_COUNT = 5  # For a fault that a commit can precede. Every check applies to each attempt.
 BOTH_DIRECTIONS = ("inbound", "outbound")
 OUTAGES = (faults.kill_peers, faults.pause_peers, faults.partition_peers)
 
@@ -103,17 +104,25 @@ async def run_slow_reconnect(fleet: Fleet) -> None:
     require_condition(fleet.network.has_delayed_packets(), "no packet was delayed")
 
 
-async def run_slow_hub(fleet: Fleet, role: str = "hub") -> None:
-    """In mid-round, the link of a hub drops to a rate at which one model needs 64 s."""
-    fleet.network.disable_segmentation_offload()
-    for _ in range(2):
+async def limit_hub_rate(fleet: Fleet, role: str) -> str:
+    """Limit the link of a peer with `role` and return that peer. Try again if the role moved first."""
+    for _ in range(MAX_ATTEMPT_COUNT):
         victim = (await faults.find_role(fleet, role, 1))["peer"]
         fleet.impaired.add(victim)
         with fleet.change_conditions("limit to 500 kbit/s", [victim]):
             fleet.network.limit_rate(victim, 500)
-        require_condition(
-            role in (await faults.get_status(fleet, victim))["roles"], f"the fault missed the {role}"
-        )
+        if role in (await faults.get_status(fleet, victim))["roles"]:
+            return victim
+        fleet.network.remove_rate_limit(victim)
+        await hold_and_heal(fleet, 0)
+    raise ScenarioError(f"the fault missed the {role} {MAX_ATTEMPT_COUNT} times")
+
+
+async def run_slow_hub(fleet: Fleet, role: str = "hub") -> None:
+    """In mid-round, the link of a hub drops to a rate at which one model needs 64 s."""
+    fleet.network.disable_segmentation_offload()
+    for _ in range(2):
+        victim = await limit_hub_rate(fleet, role)
         await asyncio.gather(asyncio.sleep(90), fleet.wait_for_progress())
         require_condition(fleet.network.has_delayed_packets(), "no packet was delayed")
         fleet.network.remove_rate_limit(victim)
@@ -130,22 +139,44 @@ async def run_isolation(fleet: Fleet) -> None:
         await hold_and_heal(fleet, 24)
 
 
-async def run_f1(fleet: Fleet) -> None:
-    """A hub dies while it holds the updates of a fifth of the peers, so that its round must replace it."""
-    for _ in range(5):
-        hub = await faults.find_role(
-            fleet, "hub", max(2, len(fleet.members) // 5), fleet.clients.latest_round + 1
-        )
-        await faults.kill_peers(fleet, [hub["peer"]])
-        await hold_and_heal(fleet, 5)
-        if hub["peer"] not in (await fleet.auditor.fetch_round(hub["round"] + 1))["hubs"]:
+async def interrupt_round(fleet: Fleet, apply_outage, duration: float) -> None:
+    """Repeat an outage of hubs until the record of their round shows that it preceded the end of their work.
+
+    `apply_outage(fleet)` returns the status from which it chose the hubs.
+    """
+    for _ in range(MAX_ATTEMPT_COUNT):
+        status = await apply_outage(fleet)
+        lost_hubs = set(status["hubs"]) - fleet.intact
+        require_condition(lost_hubs, f"the outage affects none of the hubs {status['hubs']}")
+        await hold_and_heal(fleet, duration)
+        record = await fleet.auditor.fetch_round(status["round"] + 1)
+        if not record["updates"]:  # An empty round needs no sum, so only its coordinator must be replaced.
+            lost_hubs &= {status["coordinator"]}
+        if lost_hubs.isdisjoint(record["hubs"]):
             return
-    raise ScenarioError("5 hubs were killed only after their work")
+    raise ScenarioError(
+        f"{MAX_ATTEMPT_COUNT} rounds kept their lost hubs. Round {record['round']} lost {sorted(lost_hubs)}, "
+        f"and has the hubs {record['hubs']} and {len(record['updates'])} updates"
+    )
 
 
-async def run_f2(fleet: Fleet) -> None:
-    """A partition cuts off whole sites with up to 45% of the peers, among them some hubs but not all."""
-    hub_sites = [fleet.sites[hub] for hub in (await faults.find_role(fleet, "coordinator", 1))["hubs"]]
+async def kill_hub(fleet: Fleet, role: str, excluded_role: str | None) -> dict:
+    status = await faults.find_role(
+        fleet, role, max(2, len(fleet.members) // 5), fleet.clients.latest_round + 1, excluded_role
+    )
+    await faults.kill_peers(fleet, [status["peer"]])
+    return status
+
+
+async def run_f1(fleet: Fleet) -> None:
+    """The coordinator, and then another hub, dies while it holds the updates of a fifth of the peers."""
+    for role, excluded_role in (("coordinator", None), ("hub", "coordinator")):
+        await interrupt_round(fleet, partial(kill_hub, role=role, excluded_role=excluded_role), 5)
+
+
+async def split_hubs(fleet: Fleet) -> dict:
+    status = await faults.find_role(fleet, "coordinator", 1)
+    hub_sites = [fleet.sites[hub] for hub in status["hubs"]]
     other_sites = sorted(set(fleet.sites.values()) - set(hub_sites))
     side = []
     for site in hub_sites[: len(hub_sites) // 2] + fleet.random.sample(other_sites, len(other_sites)):
@@ -155,7 +186,12 @@ async def run_f2(fleet: Fleet) -> None:
     cut_hub_count = len({fleet.sites[peer] for peer in side}.intersection(hub_sites))
     require_condition(0 < cut_hub_count < len(set(hub_sites)), f"no partition splits the hubs in {hub_sites}")
     await faults.partition_peers(fleet, side)
-    await hold_and_heal(fleet, 30)
+    return status
+
+
+async def run_f2(fleet: Fleet) -> None:
+    """A partition cuts off whole sites with up to 45% of the peers, among them some hubs but not all."""
+    await interrupt_round(fleet, split_hubs, 30)
 
 
 async def run_f3(fleet: Fleet) -> None:
@@ -178,9 +214,13 @@ async def run_defining_failures(fleet: Fleet, repetition_count: int = 1) -> None
 
 
 async def run_all_hubs(fleet: Fleet) -> None:
+    async def fail_all_hubs(apply_outage, fleet: Fleet) -> dict:
+        status = await faults.find_role(fleet, "hub", 2)
+        await apply_outage(fleet, status["hubs"])
+        return status
+
     for apply_outage in OUTAGES * 2:
-        await apply_outage(fleet, (await faults.find_role(fleet, "hub", 2))["hubs"])
-        await hold_and_heal(fleet, 5)
+        await interrupt_round(fleet, partial(fail_all_hubs, apply_outage), 5)
 
 
 async def run_fleet_restart(fleet: Fleet) -> None:
