@@ -15,14 +15,14 @@ MIXED_SITES = (Site(1, 10.0, 30.0),) * 6 + (Site(1, 100.0, 100.0),) * 9
 
 
 @contextlib.contextmanager
-def run_round_with_straggler(sites=MIXED_SITES, settings=None, chunk_count=20, seed=0):
+def run_round_with_straggler(sites=MIXED_SITES, settings=None, chunk_count=20, seed=0, model_bytes=80e6):
     """Yield a fleet just after round 2, and require round 3 in time. One trainer never finishes its update."""
     config = FleetConfig(
         sites,
         settings or Settings(),
         irregular_update_probability=0.0,
         chunk_count=chunk_count,
-        scaled_model_bytes=80e6,
+        scaled_model_bytes=model_bytes,
     )
     with scale_flow_control(config.byte_scale), Simulation(config, seed) as simulation:
         simulation.start_all()
@@ -55,37 +55,34 @@ def test_round_commits_in_time_if_the_disk_of_its_coordinator_hangs_at_the_deadl
     assert len(simulation.history.views[3].updates) > len(simulation.hosts) / 2
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_late_coordinator_loss_defers_only_updates_that_must_cross_a_slow_uplink_again(seed):
-    """That takes 64 s of the 74 s that remain, while all sites send to the same two hubs."""
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(("loss_count", "min_update_count"), [(1, 14), (2, 8), (3, 1)])
+def test_round_commits_in_time_if_coordinators_lose_power_while_they_combine(
+    loss_count, min_update_count, seed
+):
     with run_round_with_straggler(seed=seed) as simulation:
-        coordinator = wait_for_closing_coordinator(simulation)
-        deferrable = {
-            f"p{host.id}"
-            for host in simulation.hosts[:6]
-            if coordinator.id in host.peer.parts.courier.replicas.values()
-        }
-        coordinator.lose_power()
-        views, expected = simulation.history.views, {f"p{host.id}" for host in simulation.hosts[1:]}
-        simulation.run_until(lambda: 4 in views, 2 * MAX_COMMIT_GAP_SECONDS, "the view of round 4")
-        included = [
-            {item.peer for item in views[number].updates if item.base_round == 2} for number in (3, 4)
-        ]
-        assert included[0] >= expected - deferrable
-        assert len(expected - included[0]) <= 1
-        assert included[0] | included[1] == expected
-
-
-@pytest.mark.parametrize("loss_count", [2, 3])
-def test_round_commits_in_time_if_coordinators_lose_power_while_they_combine(loss_count):
-    """The second loss comes at about 540 s and takes the last carrier, so few updates can be included."""
-    with run_round_with_straggler() as simulation:
         for _ in range(loss_count):
             wait_for_closing_coordinator(simulation).lose_power()
         views = simulation.history.views
         simulation.run_until(lambda: 4 in views, 2 * MAX_COMMIT_GAP_SECONDS, "the view of round 4")
         included = {item.peer for number in (3, 4) for item in views[number].updates if item.base_round == 2}
         assert included >= {f"p{host.id}" for host in simulation.hosts[1:] if host.is_running}
+    assert len(views[3].updates) >= min_update_count
+
+
+def test_round_includes_every_survivor_if_all_hubs_lose_power_while_they_combine():
+    with run_round_with_straggler() as simulation:
+        wait_for_closing_coordinator(simulation)
+        for hub in simulation.find_hosts_with_role("hub"):
+            hub.lose_power()
+    assert len(simulation.history.views[3].updates) == 12
+
+
+@pytest.mark.parametrize(("model_bytes", "min_seconds", "max_seconds"), [(4e6, 478, 481), (80e6, 400, 413)])
+def test_only_a_large_model_shortens_the_wait_for_a_straggler(model_bytes, min_seconds, max_seconds):
+    with run_round_with_straggler((Site(2, 500.0, 500.0),) * 3, model_bytes=model_bytes) as simulation:
+        wait_for_closing_coordinator(simulation)
+        assert min_seconds < simulation.now - simulation.history.reports[2].time < max_seconds
 
 
 def test_late_failover_leaves_the_new_hub_time_to_receive_the_slices_of_all_sites():

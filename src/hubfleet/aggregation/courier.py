@@ -70,7 +70,7 @@ class Courier:
             # The copy leaves the site, and a hub can take it without a further hop.
             await self._board.changed.wait_until(lambda: self._board.plan, context.heartbeat_interval)
         while True:
-            holders = self._routes.list_holders(entry.manifest.base_round)
+            holders = self._routes.list_holders(entry.manifest.base_round, entry in self.replicas)
             if not holders or not await self._keep_copy_on(entry, holders[0]):
                 await asyncio.sleep(
                     context.heartbeat_interval / 100 if holders else context.heartbeat_interval / 4

@@ -15,6 +15,7 @@ from typing import Any
 from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
+from hubfleet.ledger.record import UpdateKey
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, PlanBoard
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
@@ -88,6 +89,15 @@ class Inbox:
         """Return the peers whose original for base_round is held here."""
         manifests = (entry.manifest for entry in self.list_complete(Purpose.ORIGINAL))
         return tuple(manifest.updates[0].peer for manifest in manifests if manifest.base_round == base_round)
+
+    def list_keys(self, oldest_time: float) -> set[UpdateKey]:
+        """Return the keys of the vectors that were offered or written after oldest_time."""
+        return {
+            key
+            for item in self.entries.values()
+            if item.used_time > oldest_time
+            for key in item.manifest.keys
+        }
 
     def is_open(self, manifest: Manifest) -> bool:
         """Return whether every update of manifest can still be included."""

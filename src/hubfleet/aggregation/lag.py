@@ -28,8 +28,11 @@ def is_overdue(
     """Return whether a transfer takes so much longer than usual that starting again is cheaper.
 
     is_lagging allows minutes, since it knows only stated rates. usual_seconds includes a measured time.
+    A delay that is short for the round period is accepted, since a restart fails if all links are slow.
     """
-    timeout = max(get_measurement_seconds(settings), MAX_SLOWDOWN_FACTOR * usual_seconds)
+    timeout = max(
+        get_measurement_seconds(settings), MAX_SLOWDOWN_FACTOR * usual_seconds, settings.round_period / 2
+    )
     return timeout <= min(elapsed_seconds, spare_seconds)
 
 

@@ -133,8 +133,9 @@ class Relay:
                 output.task.cancel()
 
     def _admit_inputs(self) -> None:
-        """An own update is relayed by its second holder, unless this peer is the only hub."""
-        is_only_hub = self._board.plan is not None and self._board.plan.hubs == (self._context.peer_id,)
+        """An own update is relayed by its second holder, unless this peer is the last of several hubs."""
+        context, plan = self._context, self._board.plan
+        is_only_hub = plan is not None and plan.hubs == (context.peer_id,) and context.roster.hub_count > 1
         for entry in self._inbox.list_complete(Purpose.ORIGINAL, Purpose.BATCH):
             manifest = entry.manifest
             is_own = entry.purpose == Purpose.ORIGINAL and manifest.updates[0].peer == self._context.peer_id

@@ -3,7 +3,7 @@
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.ledger.ranking import mix_seed
+from hubfleet.ledger.ranking import mix_seed, shuffle_peers
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import PlanBoard
 from hubfleet.runtime.tasks import get_time
@@ -61,13 +61,23 @@ class Routes:
         start = mix_seed(base_round, peer_id) % max(1, len(hubs))
         return list(hubs[start:] + hubs[:start])
 
-    def list_holders(self, base_round: int) -> list[int]:
-        """Return whom to copy this peer's update to: its relays, else a hub, else any neighbour."""
+    def list_holders(self, base_round: int, is_replacement: bool) -> list[int]:
+        """Return whom to copy this peer's update to: its relays, else a hub, else any neighbour.
+
+        For is_replacement of a lost copy, fast neighbours come before the hubs, to which every site is resending.
+        """
         context, skipped = self._context, self.get_skipped()
         carriers = self.list_carriers(base_round, context.peer_id)[:CARRIER_HUB_COUNT]
         neighbours = sorted(
             self._links.get_peer_ids(), key=lambda item: item not in context.roster.well_connected
         )
+        if is_replacement:
+            fast = [
+                item for item in neighbours if item in context.roster.well_connected and item not in carriers
+            ]
+            carriers = (
+                shuffle_peers(fast, mix_seed(base_round, context.peer_id))[:CARRIER_HUB_COUNT] + carriers
+            )
         holders = self.get_tree(base_round).list_holders(skipped) + carriers + neighbours
         # A neighbour is known to be reachable now, so an old failure does not rule it out for long.
         return [peer_id for peer_id in holders if peer_id not in skipped] or neighbours

@@ -76,6 +76,11 @@ class RollCall:
     def get_heard(self, now: float) -> int:
         return self._heard.get_bitmap(now)
 
+    def has_heard(self, peers: int, since_time: float, now: float) -> bool:
+        """Return whether every peer of the bitmap peers has answered after since_time, and within the timeout."""
+        age = self._heard.get_quorum_age(lambda heard: not peers & ~heard, now)
+        return age is not None and now - age >= since_time
+
     def get_healthy(self, now: float) -> int:
         return self.get_heard(now) & self._healthy
 

@@ -9,6 +9,7 @@ from hubfleet.aggregation.collector import Collector, Submit
 from hubfleet.aggregation.manifest import merge_metrics
 from hubfleet.consensus.messages import Report
 from hubfleet.consensus.roll_call import RollCall
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import Batch, ModelManifest, Rejection, UpdateKey
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.ledger.scale import Scale
@@ -16,6 +17,7 @@ from hubfleet.overlay.plan import Plan
 from hubfleet.peer.combination import Combination
 from hubfleet.peer.hub_plan import HubPlan
 from hubfleet.peer.parts import Parts
+from hubfleet.peer.round_budget import TRANSFER_MARGIN, RoundBudget
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
@@ -24,8 +26,6 @@ logger = logging.getLogger(__name__)
 
 EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the deadline, for an update in its last round.
 MAX_EXTENSION_SECONDS = 60.0  # How far the replacement of hubs, or of batches, can move the collect deadline.
-COMMIT_RESERVE_SECONDS = 60.0
-"""What those extensions leave of promise P5 for the sum, the spread and the votes."""
 
 
 @dataclass(frozen=True)
@@ -48,6 +48,7 @@ class Collection:
         """0 until phase 1 has shown that the ballot may choose its value."""
         self.content: RoundContent | None = None
         """The result, once the round is closed and combined."""
+        self.budget = RoundBudget(parts, hub_plan)
         self._parts = parts
         self._context = context = parts.context
         self._ledger = context.ledger
@@ -57,8 +58,7 @@ class Collection:
         self._expiring_base_round = self._ledger.round - context.settings.max_staleness
         self._expiring_owners: set[int] = set()
         self._rebatch_limit = self._plan_time = math.inf
-        self._commit_time = parts.follower.commit_time
-        """When the interval of promise P5 began: at the previous commit, or when the fleet started."""
+        self._resend_deadline = self._resend_limit = self._sum_failure_time = -math.inf
         self._on_time = self._ledger.record.present or context.roster.bitmap
         self._collector = Collector(self._ledger, parts.layout.value_count)
         self._combining: asyncio.Task[None] | None = None
@@ -70,7 +70,7 @@ class Collection:
         for hub in report.lagging_hubs if self._combining is None else ():
             self._hub_plan.exclude_hub(hub, "slices reach it too slowly")
         if report.is_awaited and self.plan_id:
-            self.deadline = min(self.deadline, now + self._context.settings.request_timeout)
+            self.limit_deadline(now + self._context.settings.request_timeout)
         if report.open_milliseconds is not None and not self.plan_id:
             self.open_time = min(self.open_time or math.inf, now - report.open_milliseconds / 1000)
 
@@ -93,7 +93,12 @@ class Collection:
     def open(self) -> None:
         """Count the round as open from now, unless it opened earlier or is due later."""
         if self.open_time is None:
-            self.open_time = self._commit_time = get_time()
+            self.open_time = self.budget.commit_time = get_time()
+
+    def limit_deadline(self, limit: float) -> None:
+        self.deadline = min(self.deadline, limit)
+        self._resend_deadline = min(self._resend_deadline, limit)
+        self._resend_limit = min(self._resend_limit, limit)
 
     def advance(self) -> None:
         """Call after open, and only while the ballot may choose its value."""
@@ -103,11 +108,17 @@ class Collection:
                 return
             self.deadline = self.open_time + self._context.settings.collect_timeout
             self._start_plan(limit=math.inf)
+        budget_deadline = self.budget.get_collect_deadline(self.open_time)
+        self.deadline = min(self.deadline, max(budget_deadline, self._resend_deadline, get_time()))
         if self._combination and get_time() < self._get_extension_limit():
-            hubs = self._combination.list_lagging_hubs(self.get_usual_seconds(), self.get_spare_seconds())
+            hubs = self._combination.list_lagging_hubs(
+                self.budget.get_usual_seconds(), self.get_spare_seconds()
+            )
             self._hub_plan.exclude_lagging_hub(hubs)
         if self._hub_plan.replace_lost_hubs():
             self._start_plan()
+        if self._should_extend():
+            self._extend_deadline(self._context.heartbeat_interval / 4, self._resend_limit)
         if len(self._hub_plan.hubs) > 1 and self._is_out_of_time():
             self._hub_plan.remove_other_hubs()
             self._start_plan()
@@ -124,12 +135,6 @@ class Collection:
         """Return how much longer the round can take without endangering promise P5."""
         return min(self._get_close_limit() - get_time(), COMMIT_INTERVAL_SECONDS)
 
-    def get_usual_seconds(self) -> float:
-        """Return how long one model may need between sites, by the previous round and by the stated rates."""
-        ledger = self._ledger
-        stated_seconds = ledger.record.body.model.size / ledger.roster.slowest_uplink_bytes_per_second
-        return max(stated_seconds, self._parts.follower.spread_seconds)
-
     def cancel(self) -> None:
         if self._combining:
             self._combining.cancel()
@@ -137,37 +142,46 @@ class Collection:
 
     def _start_plan(self, limit: float | None = None) -> None:
         """Forget all submissions, and leave the senders time to repeat them."""
-        settings, roster = self._context.settings, self._ledger.roster
+        settings = self._context.settings
         if limit is None:
             limit = self._get_extension_limit()
-        hubs = self._hub_plan.hubs
-        # Every site sends a slice to a new hub at once.
-        hub_rate = min(roster.by_id[hub].downlink_bytes_per_second for hub in hubs) / len(roster.by_site)
-        rate = min(hub_rate, roster.slowest_uplink_bytes_per_second)
-        slice_seconds = self._ledger.record.body.model.size / len(hubs) / rate
-        repair_seconds = min(settings.collect_timeout, settings.request_timeout + 1.5 * slice_seconds)
-        self.deadline = max(self.deadline, min(get_time() + repair_seconds, limit))
+        self._extend_deadline(self.budget.estimate_resend_seconds(1 / len(self._hub_plan.hubs)), limit)
         self._plan_time = get_time()
+        self._resend_limit = self._plan_time + settings.collect_timeout + 2 * settings.failure_timeout
         self.plan_id = 1 + self._context.rng.getrandbits(31)
         self._collector = Collector(self._ledger, self._parts.layout.value_count, self._collector.rejected)
         self.cancel()
+
+    def _extend_deadline(self, seconds: float, limit: float) -> None:
+        self._resend_deadline = max(self._resend_deadline, min(get_time() + seconds, limit))
+        self.deadline = max(self.deadline, self._resend_deadline)
 
     def _get_extension_limit(self) -> float:
         assert self.open_time is not None
         return self.open_time + self._context.settings.collect_timeout + MAX_EXTENSION_SECONDS
 
     def _get_close_limit(self) -> float:
-        """Return when promise P5 ends the extensions of the deadline. After a longer outage, it does not."""
         assert self.open_time is not None
-        settings = self._context.settings
-        # The previous commit was at most one round period before open_time.
-        commit_time = max(
-            self._commit_time, self.open_time - (settings.round_period if self._ledger.round else 0)
+        return self.budget.get_close_limit(self.open_time)
+
+    def _should_extend(self) -> bool:
+        """Return whether the deadline has passed while over a quarter of the updates may still arrive.
+
+        A new plan gets up to one collect timeout. An empty one also waits for the verdict on a silent hub.
+        """
+        now, settings, collector = get_time(), self._context.settings, self._collector
+        if self._combining or not self.deadline <= now < self._get_close_limit() + settings.request_timeout:
+            return False
+        count = collector.contributors.bit_count()
+        if not count and not self._roll_call.has_heard(
+            make_bitmap(self._hub_plan.hubs), self._sum_failure_time, now
+        ):
+            return True
+        return (
+            now < self._plan_time + settings.collect_timeout
+            and 4 * count < 3 * self._list_awaited().bit_count()
+            and not all(map(collector.has_key, self._parts.inbox.list_keys(now - settings.request_timeout)))
         )
-        commit_limit = commit_time + COMMIT_INTERVAL_SECONDS
-        if get_time() >= commit_limit:
-            return math.inf
-        return max(commit_limit - COMMIT_RESERVE_SECONDS, self.open_time + settings.collect_timeout)
 
     def _is_out_of_time(self) -> bool:
         """Return whether promise P5 closes the round while most sites still resend, and would starve the sums."""
@@ -185,12 +199,10 @@ class Collection:
         if not outliers or now >= self._rebatch_limit:
             return False
         self._rebatch_limit = min(self._rebatch_limit, now + MAX_EXTENSION_SECONDS)  # Promise P5.
-        ledger = self._ledger
-        upload_seconds = 1.5 * ledger.record.body.model.size / ledger.roster.slowest_uplink_bytes_per_second
         keys = (key for manifest in collector.accepted for key in manifest.keys)
         self._expiring_owners.update(owner for owner, base in keys if base == self._expiring_base_round)
         collector.rejected = {**collector.rejected, **outliers}
-        self.deadline = max(self.deadline, min(now + upload_seconds, self._rebatch_limit))
+        self._extend_deadline(TRANSFER_MARGIN * self.budget.get_slowest_upload_seconds(), self._rebatch_limit)
         self._start_plan(self._rebatch_limit)
         return True
 
@@ -231,6 +243,7 @@ class Collection:
                 raise RefusedError("no sum is plausible")
         except OSError as error:
             logger.info("collecting round %d again: %s", self._ledger.round + 1, error)
+            self._sum_failure_time = get_time()
             await asyncio.sleep(self._context.heartbeat_interval / 4)
             self._combining = None
             self._start_plan()

@@ -185,7 +185,7 @@ class Coordinator:
             self._proposal = self._staged = None
             return Outcome.RESIGNED
         is_heard = self._ledger.roster.is_quorum(self._roll_call.get_heard(now))
-        is_restart_cheap = self._collection.get_usual_seconds() < context.heartbeat_interval
+        is_restart_cheap = self._collection.budget.get_usual_seconds() < context.heartbeat_interval
         if self._promises.has_quorum and not is_heard and is_restart_cheap:
             self._hub_plan.exclude_hub(context.peer_id, "a quorum's answers no longer reach it in time")
         # A quorum that answers without promising waits for its disks, and a new ballot would add writes.
@@ -201,9 +201,7 @@ class Coordinator:
         return None
 
     def _get_stall_timeout(self) -> float:
-        link_seconds = (
-            self._ledger.record.body.model.size / self._ledger.roster.slowest_uplink_bytes_per_second
-        )
+        link_seconds = self._collection.budget.get_slowest_upload_seconds()
         return STALL_TIMEOUT_FACTOR * self._parts.follower.timeout + link_seconds
 
     def _is_stalled(self) -> bool:
@@ -221,7 +219,7 @@ class Coordinator:
         if not remote or self._voters & remote:
             return False
         usual_seconds, spare_seconds = (
-            self._collection.get_usual_seconds(),
+            self._collection.budget.get_usual_seconds(),
             self._collection.get_spare_seconds(),
         )
         if not self._is_stalled() and not watch.is_too_slow(remote, usual_seconds, spare_seconds):
@@ -239,7 +237,7 @@ class Coordinator:
         elif collection.content:
             self._propose(collection.content)
         else:
-            collection.deadline = min(collection.deadline, self._change_deadline)
+            collection.limit_deadline(self._change_deadline)
             collection.advance()
 
     def _propose(self, content: RoundContent) -> None:

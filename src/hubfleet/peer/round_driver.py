@@ -95,6 +95,7 @@ class RoundDriver:
     def _get_rank(self, lost: Pulse | None) -> int | None:
         own_id, election = self._context.peer_id, self._parts.elevator.current
         hubs = lost.hubs if lost and len(lost.hubs) > 1 else self._context.ledger.record.body.hubs
+        hubs = tuple(hub for hub in hubs if hub in self._context.roster.by_id)
         successors = [hub for hub in hubs if hub != lost.coordinator][:SUCCESSOR_COUNT] if lost else []
         if own_id in successors and not self._parts.elevator.is_site_slow():
             return successors.index(own_id)
