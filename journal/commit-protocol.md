@@ -31,6 +31,21 @@ Using the coordinator's roll call as the poll was the first idea. A poll needs t
 ask), and back-to-back rounds change coordinator faster than that. So the poll has its own flood, in which the
 highest id displaces the others.
 
+## Final denials use the poll too
+A 404 for an unknown member's update and a 422 for a future base round are final, so they need a ledger that is at least as new as the request.
+Release 0.2.3 gave both wrongly (simulated).
+
+| evidence of a current ledger | result |
+| --- | --- |
+| A quorum was heard recently (0.2.3, for the 422) | Wrong for a round that committed after a cut, until the peer noticed the cut. |
+| A pulse whose promises are younger than the request (0.2.3, for the 404) | The age leaves out the transit time. With 4 s of delay towards the peer, 4 of 4 requests got a wrong 404. |
+| The same with a margin, or several pulses | Not built: no margin bounds a queue. |
+| A poll, then wait for its `committed_round` | Not enough: a coordinator can announce a round and be cut off while all others have only voted. |
+| **Chosen:** a poll, then wait for its `highest_round` | No clock is involved, and no message changes. The answer is 503 if this takes over a failure timeout. |
+
+The poll has a nonce of its own, so the peer stays a voter. It floods the fleet, so a peer requests at most one per heartbeat. A base round that is one
+ahead, the usual race, first waits a heartbeat for the commit.
+
 ## What failed
 | fault | how it was found | fix |
 | --- | --- | --- |

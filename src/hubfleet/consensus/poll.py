@@ -3,8 +3,12 @@
 A waiting peer that hears no poll starts one, and the poll with the highest id displaces the others.
 Answers merge on the way back and carry the nonces of other waiting peers. The origin serves those in
 its next generation, which begins after it has heard them, so one poll serves all who asked before it began.
+
+A running peer polls too, with a second nonce, before it tells a client that something does not exist.
 """
 
+import asyncio
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -100,6 +104,15 @@ class _Generation:
     highest_round: int = 0
 
 
+@dataclass
+class _Read:
+    """The latest request of read_quorum."""
+
+    nonce: int
+    start_time: float
+    result: PollResult | None = None
+
+
 class Poller:
     def __init__(self, context: PeerContext, links: Links, get_answer: Callable[[], Answer | None]) -> None:
         """get_answer returns None while this peer is fenced."""
@@ -110,8 +123,10 @@ class Poller:
         self._links = links
         self._get_answer = get_answer
         self._nonce = context.rng.getrandbits(63)
+        self._read: _Read | None = None
+        self._read_lock = asyncio.Lock()
         self._poll: Poll | None = None
-        self._heard_time = -float("inf")
+        self._heard_time = -math.inf
         self._sequences: dict[int, int] = {}  # The latest message of each poll, so that none floods twice.
         self._own_id: int | None = None
         self._generation = _Generation(0, frozenset())
@@ -132,6 +147,27 @@ class Poller:
         self.result, self._nonce = None, self._context.rng.getrandbits(63)
         self._progress.notify()
 
+    async def read_quorum(self) -> PollResult:
+        """Return the result of a poll that begins after this call. The attribute result does not change.
+
+        A poll floods the fleet, so concurrent calls share one, and at most one is requested per heartbeat.
+        """
+        context, earlier_read = self._context, self._read
+        async with self._read_lock:
+            read = self._read
+            if read is None or read is earlier_read:
+                if read:
+                    await asyncio.sleep(read.start_time + context.heartbeat_interval - get_time())
+                read = self._read = _Read(context.rng.getrandbits(63), get_time())
+                self._progress.notify()
+            while read.result is None:
+                await self._progress.wait()
+            return read.result
+
+    def _list_waiting_nonces(self) -> tuple[int, ...]:
+        nonces = () if self.result else (self._nonce,)
+        return (*nonces, self._read.nonce) if self._read and self._read.result is None else nonces
+
     @property
     def parent(self) -> Channel | None:
         """The link towards the origin of the running poll, or None at the origin."""
@@ -147,15 +183,15 @@ class Poller:
     async def run(self) -> None:
         context = self._context
         while True:
-            await self._progress.wait_until(lambda: self.result is None)
+            await self._progress.wait_until(self._list_waiting_nonces)
             await self.changed.wait(context.heartbeat_interval * context.rng.uniform(0.02, 0.15))
-            if self.result is None and not self._is_poll_running():
+            if self._list_waiting_nonces() and not self._is_poll_running():
                 await self._originate()
 
     async def _originate(self) -> None:
         context = self._context
         poll_id = self._own_id = context.rng.getrandbits(63)
-        self._generation, self._next_nonces = _Generation(1, frozenset({self._nonce})), set()
+        self._generation, self._next_nonces = _Generation(1, frozenset(self._list_waiting_nonces())), set()
         sequence, result = 0, None
         while self._own_id == poll_id:
             sequence += 1
@@ -220,6 +256,10 @@ class Poller:
         if poll.result and self.result is None and _has_nonce(poll.result, self._nonce):
             self.result = poll.result
             self.changed.notify()
+        read = self._read
+        if poll.result and read and read.result is None and _has_nonce(poll.result, read.nonce):
+            read.result = poll.result
+            self._progress.notify()
 
     def _accept(self, parent: Channel | None, poll: Poll) -> None:
         self._poll, self._heard_time, self._echo_path.parent = poll, get_time(), parent
@@ -228,7 +268,7 @@ class Poller:
         self._take_result(poll)
         if poll.generation == 0:
             return
-        nonces = () if self.result else (self._nonce,)
+        nonces = self._list_waiting_nonces()
         echo = PollEcho(poll.id, poll.generation, nonces=nonces, fenced=(self._context.peer_id,))
         if answer := self._get_answer():
             peers = (self._context.peer_id,)

@@ -59,6 +59,17 @@ class Recovery:
     def is_poll_recent(self) -> bool:
         return get_time() - self._polled_time < 2 * self._context.settings.failure_timeout
 
+    async def refresh_ledger(self) -> None:
+        """Return once the ledger has every round that was committed before this call. Needs a quorum."""
+        context = self._context
+        while True:
+            result = await self.poller.read_quorum()
+            # A peer outside the poll's quorum may have announced a round that the quorum has only voted for.
+            while context.ledger.round < result.highest_round:
+                await context.ledger_changed.wait()
+            if not self._is_outdated(result):
+                return
+
     def set_fence(self, reason: str) -> None:
         self.is_polled = False
         self.poller.ask_again()

@@ -1,5 +1,7 @@
 """One peer: runs its parts, and is the interface for the API, the trainer and the simulator."""
 
+import asyncio
+import contextlib
 import random
 from collections.abc import Callable, Iterable, Mapping
 from typing import Literal
@@ -33,7 +35,7 @@ from hubfleet.peer.views import (
     UpdateView,
 )
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.storage.disk import Disk
 from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.network import Network
@@ -116,17 +118,6 @@ class Peer:
             and recovery.is_polled
             and (self.parts.follower.hears_quorum() or recovery.is_poll_recent())
         )
-
-    async def _confirm_quorum(self) -> bool:
-        """Return whether a quorum promises after this call began. A peer notices a partition only after a timeout."""
-        follower, start_time = self.parts.follower, get_time()
-
-        def is_confirmed() -> bool:
-            pulse, elapsed_milliseconds = follower.pulse, 1000 * (follower.heard_time - start_time)
-            return bool(pulse and pulse.has_quorum and pulse.quorum_age_milliseconds < elapsed_milliseconds)
-
-        timeout = self._context.settings.failure_timeout
-        return self._hears_quorum() and await follower.pulsed.wait_until(is_confirmed, timeout)
 
     def _is_contributing(self) -> bool:
         parts, open_time = self.parts, self.parts.follower.open_time
@@ -297,15 +288,45 @@ class Peer:
         self._check_ownership(base_round)
         await self._wait_for_ledger()
         self._check_ownership(base_round)
-        self._check_known_round(base_round)
+        context = self._context
+        if base_round == context.ledger.round + 1:
+            # The client may have learnt of that round from a peer that heard of it first, which needs no poll.
+            await context.ledger_changed.wait(context.heartbeat_interval)
+        await self._check_base_round(base_round, max_lead=0)
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {}, syncs_first)
         self.on_acknowledged(update_id, submit_time)
         return update_id
 
-    def _check_known_round(self, base_round: int) -> None:
-        """Without a quorum, a round that this peer does not know of may still be committed."""
-        if base_round > self._context.ledger.round and not self._hears_quorum():
-            raise UnavailableError(f"the peer hears no quorum, and does not know round {base_round}")
+    async def _check_base_round(self, base_round: int, max_lead: int) -> None:
+        """Raise unless base_round is at most max_lead rounds after the latest committed round."""
+        if not await self._query_ledger(
+            lambda ledger: base_round <= ledger.round + max_lead, f"round {base_round}"
+        ):
+            raise InvalidUpdateError(
+                f"base_round {base_round} is in the future: the latest is {self._context.ledger.round}"
+            )
+
+    async def _query_ledger(self, has_subject: Callable[[Ledger], bool], subject: str) -> bool:
+        """Return False only if no ledger committed before this call has subject. Raises UnavailableError.
+
+        A pulse cannot prove that, since it may have been in transit for any time. Only a poll can.
+        """
+        context = self._context
+
+        def is_known() -> bool:
+            return has_subject(context.ledger)
+
+        if is_known():
+            return True
+        if not self._hears_quorum():
+            raise UnavailableError(f"the peer hears no quorum, and does not know {subject}")
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(context.settings.failure_timeout):
+                await run_until_first(
+                    self.parts.recovery.refresh_ledger(), context.ledger_changed.wait_until(is_known)
+                )
+            return is_known()
+        raise UnavailableError(f"the peer does not know {subject}, and no quorum has confirmed its ledger")
 
     def _check_ownership(self, base_round: int) -> None:
         """A replacement has a new id but the same name, and a name has one update for each base round."""
@@ -334,8 +355,10 @@ class Peer:
         """Raises NotFoundError or UnavailableError."""
         await self._wait_for_ledger()
         key = parse_update_key(update_id)
-        if key and key[0] >= self._context.roster.id_count and not await self._confirm_quorum():
-            raise UnavailableError(f"the peer hears no quorum, and does not know the peer id {key[0]}")
+        if key and not await self._query_ledger(
+            lambda ledger: key[0] < ledger.roster.id_count, f"the peer id {key[0]}"
+        ):
+            raise NotFoundError("no update can have this id")
         return await self._updates.get_state(update_id)
 
     async def list_held_updates(self) -> list[str]:
@@ -361,11 +384,8 @@ class Peer:
 
     async def submit_skip(self, base_round: int) -> None:
         """Check a client's base_round, and skip it. Raises InvalidUpdateError or UnavailableError."""
-        if base_round > (latest_round := (await self.get_ledger()).round) + 1:
-            self._check_known_round(base_round)
-            raise InvalidUpdateError(
-                f"base_round {base_round} is in the future: the latest is {latest_round}"
-            )
+        await self._wait_for_ledger()
+        await self._check_base_round(base_round, max_lead=1)
         self.skip_round(base_round)
 
     def skip_round(self, base_round: int) -> None:

@@ -56,6 +56,7 @@ class Updates:
         metrics: Mapping[str, float],
         syncs_first: bool,
     ) -> str:
+        """base_round must not be above the ledger's round."""
         context, geometry = self._context, self._inbox.geometry
         _check_numbers(base_round, sample_count, metrics)
 
@@ -63,7 +64,6 @@ class Updates:
             return self._layout.measure_norms(vector), compute_block_digests(vector, geometry.block_size)
 
         norms, digests = await context.disk.run(inspect_vector)
-        await self._check_base_round(base_round)
         update = Update(
             context.peer_id, base_round, sample_count, compute_update_digest(digests, sample_count)
         )
@@ -96,15 +96,6 @@ class Updates:
             raise UnavailableError(
                 f"{len(pending)} updates of this peer are still deferred, which is the limit; "
                 "retry when one is committed or rejected"
-            )
-
-    async def _check_base_round(self, base_round: int) -> None:
-        context = self._context
-        # The client may have learnt of the latest round from a peer that heard of it first.
-        timeout = context.heartbeat_interval if base_round == context.ledger.round + 1 else 0.0
-        if not await context.ledger_changed.wait_until(lambda: base_round <= context.ledger.round, timeout):
-            raise InvalidUpdateError(
-                f"base_round {base_round} is in the future: the latest is {context.ledger.round}"
             )
 
     async def _wait_for_replica(self, entry: Entry) -> bool:
