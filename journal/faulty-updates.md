@@ -84,3 +84,18 @@ others wait for 8 to 16 rounds. With warm restarts and 30% of the peers in each 
 and none at the default (in one process).
 
 A second review found that a site with tiny updates lowered the remembered median, which made every other site a jump. A sudden fall now needs the majority too.
+
+## Zeros
+In 0.2.3 a zero removed its peer from the contributors at once. After one round in which 7 of 9 peers sent zeros, the other two had 1e30 included.
+
+| a peer that sends a zero | result |
+| --- | --- |
+| Renews its vote for the old scale | Rejects a real change for ever, as above. |
+| Keeps its vote until that expires, and counts as showing the old scale | Not built: a real change is rejected for up to 16 rounds, whatever `max-staleness` is. |
+| **Chosen:** counts like a peer that sent nothing | The two are deferred, and rejected once the others send ordinary updates. A real change is deferred for up to 16 rounds. |
+
+The settled keys do not show which update was a zero, so a zero also puts its peer into the older bitmap, and no peer of that one refutes a change.
+A third bitmap worked too, but changed the format of every record.
+
+One case remains. After 8 to 16 rounds in which the others sent only zeros, two peers are all of the recent contributors, and their jump is included.
+Its measures are exactly those of a fleet in which two peers train and raise their learning rate, so a rule that refuses it refuses that fleet for ever.

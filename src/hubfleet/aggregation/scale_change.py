@@ -1,6 +1,7 @@
 """Tells a fleet-wide change of scale from faulty peers that are most of one round's updates. No I/O.
 
 The peers with a recently included value vote for the old scale, since a late site can be alone in its base round.
+A zero says nothing about the scale, so its peer counts like one that has sent no update.
 """
 
 import enum
@@ -31,16 +32,18 @@ class ScaleVote:
         generations = [decode_bitmap(data) for data in scale.ordinary_peers]
         if exceeding and not scale.samples:  # These are the first updates, and any member may still send one.
             generations[0] = ledger.roster.bitmap
-        sampled = make_bitmap(sample.peer for sample in samples)
-        self._newer, self._older = (bitmap & ledger.roster.bitmap & ~sampled for bitmap in generations)
         nonzero = make_bitmap(sample.peer for sample in samples if sample.value)
+        self._newer, self._older = (bitmap & ledger.roster.bitmap & ~nonzero for bitmap in generations)
+        self._older |= self._newer & make_bitmap(sample.peer for sample in samples)
         self._electorate = self._newer | self._older | nonzero
 
     def judge_change(self, base_round: int) -> ScaleChange:
         """Return whether most contributors have the new scale from base_round on."""
         if self.is_majority(self._exceeding):
             return ScaleChange.CONFIRMED
-        unchanged = self._electorate & ~self._exceeding & self._find_contributors(base_round)
+        # The latest update of a peer in the older bitmap may have been a zero.
+        contributors = self._find_contributors(base_round) & ~self._older
+        unchanged = self._electorate & ~self._exceeding & contributors
         is_refuted = 2 * unchanged.bit_count() >= self._electorate.bit_count()
         return ScaleChange.REFUTED if is_refuted else ScaleChange.UNDECIDED
 

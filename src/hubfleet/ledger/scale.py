@@ -21,8 +21,8 @@ class Scale(msgspec.Struct, frozen=True, array_like=True):
     spreads: tuple[Sample, ...] = ()
     """The largest recent ratios of an included value to its median, of two peers, in decreasing order."""
     ordinary_peers: tuple[bytes, bytes] = (b"", b"")
-    """Bitmaps of the peers whose latest value was non-zero and accepted, in this generation of rounds and in the
-    one before. Releases up to 0.2.2 omit it."""
+    """Bitmaps of the peers whose latest non-zero value was accepted, in this generation of rounds and in the one
+    before. A peer of the first that has since sent a zero is in both. Releases up to 0.2.2 omit it."""
 
     def get_peak_median(self, base_round: int) -> float:
         """Return the largest median among the updates of base_round and later base rounds, or 0."""

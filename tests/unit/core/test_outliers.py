@@ -177,6 +177,34 @@ def test_earlier_zeros_do_not_outvote_a_change_of_scale():
         assert rounds.commit(*trained) == {}
 
 
+@pytest.mark.parametrize(
+    ("history", "other_norms"),
+    [
+        ([[1] * 9, [1, 1, *[0] * 7]], []),
+        ([[1] * 9, [0] * 9], [1]),
+        ([[1] * 9], [0] * 7),
+        ([], [0] * 7),
+    ],
+    ids=["after zeros", "after a round of only zeros", "among zeros", "first round"],
+)
+def test_recent_zeros_do_not_let_two_faulty_peers_change_the_scale(history, other_norms):
+    rounds = Rounds(9)
+    for norms in history:
+        rounds.commit_norms(*norms)
+    manifests = [rounds.create_manifest(*item) for item in enumerate([1e30, 1e30, *other_norms])]
+    assert rounds.commit(*manifests) == {0: "deferred", 1: "deferred"}
+    reasons = rounds.commit(*manifests[:2], *(rounds.create_manifest(peer, 1) for peer in range(2, 9)))
+    assert {peer: reason.split(":")[0] for peer, reason in reasons.items()} == {0: "outlier", 1: "outlier"}
+
+
+def test_change_of_scale_is_only_deferred_when_most_peers_begin_to_send_zeros():
+    rounds = Rounds()
+    rounds.commit_norms(*[1] * 8)
+    pending = [rounds.create_manifest(peer, 1e6) for peer in range(2)]
+    for expected in [{0: "deferred", 1: "deferred"}] * 2 * GENERATION_ROUND_COUNT + [{}]:
+        assert rounds.commit(*pending, *(rounds.create_manifest(peer, 0) for peer in range(2, 8))) == expected
+
+
 def test_rejected_updates_do_not_outvote_a_change_of_scale():
     rounds = Rounds(max_staleness=0)
     rounds.commit_norms(*[1] * 8)
