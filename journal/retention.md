@@ -45,3 +45,21 @@ If too few nearby peers have space, the low peer is asked again and accepts: 5 c
 disks of 9 never sees fewer than 5 copies.
 
 The reserve is not configurable. It follows the model's size, and a percentage of the disk would be wrong on a disk that other programs share.
+
+## Reading the archive through a slow link
+
+One `slow_link_1mbit` run listed 4 holders for a round. The guess was a copy without a substitute, and 70 s of retries. Neither was seen in 16 traced runs.
+
+The checker's audit includes the slow peer only if that has just caught up, as in 1 of 8 runs. It then asks that peer for about 20 models of 6.4 s each.
+Four concurrent fetches filled the link's queue, and in one run a healthy holder's `VerifyRound` timed out there. A model request could also wait 30 s for a slot
+and then share the link for 30 s. That outlasts the audit's deadline, so a short list of holders is not requested again. The fetches also took the slots of models on the peer's own disk.
+
+Fetches now have 2 slots of their own, and a verification has two request timeouts. The table has 8 runs per row with real processes on an overloaded machine,
+with the audit delayed until it included the slow peer. The two changes were measured only together, and each has a test.
+
+| | slowest model request of a run, s | slowest holders request of a run, s | verifications that timed out |
+| --- | --- | --- | --- |
+| 0.2.3 | 54 to 60 | 3.4 to 7.9 | 1 |
+| Now | 39 to 47 | 2.0 to 2.6, once 6.0 | 0 |
+
+The audit still takes about 60 s, since the link carries models for all of that time.

@@ -32,7 +32,9 @@ from hubfleet.peer.peer import Peer
 
 PUBLIC_PATHS = frozenset({"/v1/status", "/metrics"})
 MAX_CONCURRENT_BODIES = 4
-"""Of updates being received, and separately of models being sent."""
+"""Of updates being received, and separately of this peer's own models being sent."""
+MAX_CONCURRENT_FETCHES = 2
+"""Of models from other peers. More would only queue on a slow link, and with 1 a slow holder would block all."""
 QUEUE_TIMEOUT_SECONDS = 30.0
 _WRITE_CHUNK_BYTES = 2**20
 
@@ -46,6 +48,7 @@ class Routes:
         self._registry = registry
         self._upload_slots = asyncio.Semaphore(MAX_CONCURRENT_BODIES)
         self._download_slots = asyncio.Semaphore(MAX_CONCURRENT_BODIES)
+        self._fetch_slots = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
         # Twice the valid size, so that float64 sent for float32 gets the error that names the tensor.
         self._max_body_bytes = 2 * (peer.layout.vector_size + len(peer.layout.header)) + 2**20
 
@@ -85,7 +88,8 @@ class Routes:
 
     async def get_model(self, request: web.Request) -> web.StreamResponse:
         round_number = _parse_round(request)
-        async with _acquire_slot(self._download_slots):
+        slots = self._download_slots if self._peer.has_model(round_number) else self._fetch_slots
+        async with _acquire_slot(slots):
             model = memoryview(await self._peer.get_model(round_number))
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
             response.content_length = len(model)
@@ -167,7 +171,7 @@ async def _acquire_slot(slots: asyncio.Semaphore) -> AsyncIterator[None]:
         async with asyncio.timeout(QUEUE_TIMEOUT_SECONDS):
             await slots.acquire()
     except TimeoutError:
-        raise UnavailableError(f"{MAX_CONCURRENT_BODIES} other transfers are in progress") from None
+        raise UnavailableError(f"other transfers held every slot for {QUEUE_TIMEOUT_SECONDS:g} s") from None
     try:
         yield
     finally:

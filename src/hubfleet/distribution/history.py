@@ -200,7 +200,10 @@ class History:
         self.check_retained(round_number)
 
         async def ask_to_verify(peer_id: int) -> int | None:
-            return peer_id if (await self.call(peer_id, VerifyRound(round_number), bool))[0] else None
+            # No other peer can answer for a holder whose reply is retransmitted on a congested link.
+            extra_timeout = self._context.settings.request_timeout
+            is_verified, _ = await self.call(peer_id, VerifyRound(round_number), bool, extra_timeout)
+            return peer_id if is_verified else None
 
         return await self._search(round_number, (), ask_to_verify, self._placement.copy_count)
 

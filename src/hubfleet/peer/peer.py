@@ -249,6 +249,10 @@ class Peer:
             is_recovered=is_recovered(commit, self._context.ledger),
         )
 
+    def has_model(self, round_number: int) -> bool:
+        """Return whether a model of round_number is on disk, so that get_model normally needs no other peer."""
+        return bool(self.parts.store.list_models(round_number))
+
     async def get_model(self, round_number: int) -> Buffer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
         return await self.parts.history.fetch_model(await self._fetch_commit(round_number))
