@@ -1,25 +1,28 @@
 """Keeps a second copy of each of this peer's unsettled updates on a live peer, which also relays it."""
 
 import asyncio
-import logging
 
 import msgspec
 
 from hubfleet.aggregation.authorship import sign_update
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
-from hubfleet.aggregation.lag import CarrierWatch
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.upload import Uploader
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import PlanBoard
 from hubfleet.runtime.tasks import Signal, get_time
 
-logger = logging.getLogger(__name__)
-
 
 class Courier:
     def __init__(
-        self, context: PeerContext, board: PlanBoard, routes: Routes, inbox: Inbox, transfers: Transfers
+        self,
+        context: PeerContext,
+        board: PlanBoard,
+        routes: Routes,
+        inbox: Inbox,
+        transfers: Transfers,
+        uploader: Uploader,
     ) -> None:
         self.replicas: dict[Entry, int] = {}
         """For each own update, the peer that last confirmed a durable copy."""
@@ -30,6 +33,7 @@ class Courier:
         self._routes = routes
         self._inbox = inbox
         self._transfers = transfers
+        self._uploader = uploader
 
     def list_own(self) -> list[Entry]:
         """Return this peer's unsettled updates, including those that are still being written."""
@@ -78,22 +82,11 @@ class Courier:
 
     async def _keep_copy_on(self, entry: Entry, holder: int) -> bool:
         """Repeat the offer for as long as holder confirms it. Return whether it ever did."""
-        watch = None
-        while True:
-            start_time = get_time()
-            try:
-                if watch:
-                    watch.check_progress()
-                await self._transfers.push_vector(entry, holder, Purpose.ORIGINAL)
-            except OSError as error:
-                logger.debug(
-                    "peer %d does not hold update %s: %s", holder, entry.manifest.updates[0].id, error
-                )
-                self._confirmed_times.pop(entry, None)
-                self._routes.suspect(holder, error, start_time)
-                return watch is not None
-            if watch is None:
-                watch, self.replicas[entry] = CarrierWatch(self._context, holder, self._board.plan), holder
-                self._confirmed_times[entry] = get_time()
+
+        def on_delivered() -> None:
+            if entry not in self._confirmed_times:
+                self.replicas[entry], self._confirmed_times[entry] = holder, get_time()
                 self.changed.notify()
-            await asyncio.sleep(self._context.heartbeat_interval)
+
+        await self._uploader.send_to_peer(entry, holder, on_delivered, Purpose.ORIGINAL)
+        return self._confirmed_times.pop(entry, None) is not None

@@ -59,19 +59,21 @@ class Uploader:
             self._context.messenger.prepare_calls(plan.hubs)
 
     async def send_to_peer(
-        self, entry: Entry, target: int, on_delivered: Callable[[], None]
+        self, entry: Entry, target: int, on_delivered: Callable[[], None], purpose: Purpose = Purpose.BATCH
     ) -> list[UpdateKey]:
-        """Keep the whole batch on a relay or a carrier. Returns no keys if target fails."""
+        """Keep the whole vector on a relay or a carrier. Returns no keys if target fails."""
         watch = None
         while True:
             start_time = get_time()
             try:
                 if watch:
                     watch.check_progress()
-                if conflicts := await self._transfers.push_vector(entry, target, Purpose.BATCH):
+                if conflicts := await self._transfers.push_vector(entry, target, purpose):
                     return conflicts
             except OSError as error:
-                logger.debug("peer %d does not take a batch: %s", target, error)
+                logger.debug(
+                    "peer %d does not hold update %s: %s", target, entry.manifest.updates[0].id, error
+                )
                 self._routes.suspect(target, error, start_time)
                 return []
             watch = watch or CarrierWatch(self._context, target, self._board.plan)

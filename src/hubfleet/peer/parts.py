@@ -38,7 +38,7 @@ class Parts:
         self.routes = routes = Routes(context, links, board)
         transfers = Transfers(context, inbox, layout, lambda: state.storage_error is None, state.changed)
         uploader = Uploader(context, board, routes, inbox, transfers)
-        self.courier = Courier(context, board, routes, inbox, transfers)
+        self.courier = Courier(context, board, routes, inbox, transfers, uploader)
         self.site_wait = SiteWait(context, board, routes, uploader)
         self.relay = Relay(context, board, routes, inbox, transfers, uploader, self.site_wait)
         self.reduction = Reduction(context, inbox)
