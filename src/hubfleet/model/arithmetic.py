@@ -107,11 +107,12 @@ def subtract_floats(values: Array, base: Array, output: Array) -> None:
 def add_floats(base: Array, delta: Array, output: Array) -> None:
     """Store base + delta in output, saturating. Raises ValueError for a NaN."""
     limit = BFLOAT16_MAX if is_bfloat16(base.dtype) else float(np.finfo(base.dtype).max)
-    scratch = None if base.dtype == delta.dtype else np.empty(min(len(base), BLOCK_LENGTH), delta.dtype)
+    # A float32 sum would round a 16-bit result twice.
+    scratch = None if base.dtype == delta.dtype else np.empty(min(len(base), BLOCK_LENGTH), np.float64)
     with np.errstate(over="ignore", invalid="ignore"):
         for block in iterate_blocks(len(base)):
             total = output[block] if scratch is None else scratch[: block.stop - block.start]
-            np.add(base[block], delta[block], out=total, dtype=delta.dtype)
+            np.add(base[block], delta[block], out=total, dtype=total.dtype)
             if not -limit <= total.min() <= total.max() <= limit:
                 if np.isnan(total).any():
                     raise ValueError("the model or the delta contains a NaN")
