@@ -123,7 +123,7 @@ A review found that this pause renewed itself while the source was slow as well:
 as without it, though the median is 34 s instead of 25 s.
 
 An upload there takes 60 to 85 s instead of 19 s, which fails the checker's limit of 60 s between included updates. Four pieces in flight instead of two did not help,
-and neither did 32 chunks by much (3 runs each). Its replies and TCP's acknowledgements wait in the downlink's queue. A pacer that measures one-way delay is untried.
+and neither did 32 chunks by much (3 runs each). Its replies and TCP's acknowledgements wait in the downlink's queue. [A later trace](#both-directions-of-a-slow-link-at-once) found the causes.
 
 ## A slow coordinator in short rounds
 The next promise check failed twice, both times because the coordinator's link had become slow. Once nothing committed for 368 s. The lag rules know only stated rates, so
@@ -154,6 +154,80 @@ The needless withdrawals had also scattered the second copies of one-peer sites 
 sites resend at once, and 11 of 12 runs with two or three losses missed P5. At 540 s such a round now continues with the coordinator as its only hub: none of 24 runs missed P5
 (0.2.2: 2). **The price is that this round has 1 to 4 updates, where 0.2.2 mostly had 9 to 14**; the rest follow in the next round. The test of two losses therefore no longer asks for 8.
 Resending to peers that are not hubs gave up to 10, but deferred more after a single loss, and was not kept.
+
+## Both directions of a slow link at once
+The case of 1 Mbit/s and 19 s per model, traced with every frame, the queues and `ss -ti` each second. All runs are real processes on an overloaded machine, and in half of them the peer is a hub when the rate drops.
+With headers, the link needs 20.5 s per model, so the time behind cannot be much below 41 s, nor the time between included updates below 21 s.
+
+The downlink carried 106 to 116 KB/s, of which 82 to 95 KB/s were chunks and about 1 KB/s control messages. The uplink was half idle. I had blamed the pacer, which was the least of five causes:
+
+| cause | evidence | change |
+| --- | --- | --- |
+| BBR, this kernel's default, limits its window by the minimum round trip | With acknowledgements queued behind chunks, the window was 10 packets, 100 KB waited in the socket, and the uplink's queue was empty | A connection whose round trip is mostly queueing switches to CUBIC, or to Reno if that is not permitted |
+| Requests of 1 MiB cannot be withdrawn | Up to 1.3 MB of slices arrived for a finished plan. Pieces timed out while they were arriving, and an upload started again at up to 5 further holders | A request between sites has at most a sixteenth of the model, and one delay of 2 s cuts the window to four of them |
+| The rule of the first third cannot tell whose link is slow | It discarded 8 to 21 s of most uploads | A probe to a third site decides. The old rule remains where no probe can: inside a site, with two sites, or above about 300 KB/s |
+| An upload shared its connection with chunks | Its replies took 4 to 8 s | A download avoids the target of an upload |
+| Two pieces in flight used half of the window | 64 KB against the download's 300 KB, over the same round trip | Four pieces between sites |
+
+Duplicates now follow one rule instead of the pause per site: a source gets one only if its latest request took a third of the overdue request's age, or after 20 s.
+
+| version | runs | time behind, s | time between included updates, s |
+| --- | --- | --- | --- |
+| 0.2.3 | 14 | 42 to 51, once 61 | 77 to 120 |
+| **All changes** | 24 | 40 to 52, once 58 | 35 to 52, and 60, 60 and 62 |
+| The same before the last three adjustments: the limit of 20 s, and the steps and the cache of the probe | 14 | 42 to 55 | 35 to 52 |
+| All but the switch from BBR | 4 | 44 to 50 | 66 to 125 |
+| All but the smaller requests | 4 | 46 to 58 | 43 to 76 |
+| All but the probe | 4 | 45 to 59 | 35 to 52 |
+| All but avoiding the target | 4 | 45 to 48 | 57 to 62 |
+| With two pieces in flight | 4 | 45 to 47 | 57 to 71 |
+| Without any limit on duplicates | 4 | 49 to 54 | 38 to 45 |
+
+**The median time behind did not improve.** It was already near the bound, and the two directions compete: a working upload queues the download's requests, which makes a download 1 to 3 s longer.
+In the run of 58 s, one download took 32 s while the downlink was half idle, two minutes after the drop. I did not find out why.
+
+What failed or was not kept, in the order tried:
+
+| option | runs | time behind, s | between updates, s |
+| --- | --- | --- | --- |
+| Partial frames count as progress and are answered with keepalives, a cancelled transfer resets its connection, and the pacer uses one-way delay from timestamps in the replies | 8 | 42 to 68 | 55 to 115 |
+| The same without the timestamps | 8 | 43 to 62 | 41 to 99 |
+| Smaller requests, the probe and the rule for duplicates instead of the reset, on BBR | 8 | 46 to 56 | 56 to 153 |
+| The same with CUBIC on every connection, with and without timestamps | 8 and 6 | 49 to 56 | 35 to 55 |
+| The switch from BBR instead, no timestamps, and the faster cut of the window | 10 | 44 to 50 | 34 to 40 |
+| The same with three pieces in flight | 10 | 45 to 49 | 41 to 55 |
+| The same with four, without preferring the source of the latest chunk | 10 | 46 to 54 | 33 to 40 |
+
+One-way delay gained nothing, since the window stays at its floor on this link. Progress by partial frames did harm: the timeout of a piece is also how a fast sender leaves a slow holder. With it,
+and a probe only at a late first third, 8 of 15 runs of `slow_hub`, `slow_staleness` and `slow_coordinator` failed. I removed it, and a slow push is now examined every 8 s.
+
+Costs, old against new:
+
+- `slow_link`, 19 runs each: 24 to 45 s behind against 26 to 40 s, and 17 to 51 s between updates against 16 to 48 s. `slow_link_1mbit`, 3 runs each: 18 to 21 s behind against 22 to 23 s,
+  and 19 to 26 s between updates against 14 to 18 s. The other `slow_*` scenarios and `lossy_link` differ by less than their runs do. One of 7 runs of `slow_staleness` failed with 62 s
+  (0 of 10 before, up to 57 s): a replaced hub starts the wait for an expiring update again.
+- `benchmarks.rounds --peers 50`, 4 alternating runs: 0.66 to 0.81 s per round against 0.59 to 0.73 s.
+- Smaller requests need more round trips. Simulated back-to-back rounds of 4 MB take 3.5 s instead of 3.0 s on a round trip of 100 ms, and 2.1 s as before on 30 ms. Models from 16 MiB keep their request size.
+- Probes use the slow uplink. Repeated every 40 s they took 3% of 0.4 Mbit/s, so a second result now lasts 10 minutes, or until a fast piece disproves it: 0.7%.
+  The simulated test of a site whose stated rate is too high needs a ninth batch within 450 s, and misses that on 3 of 8 seeds (before: 0).
+
+### The only fast source has withdrawn
+A simulated catch-up test failed after these changes, and on 8 of 16 seeds before them, 6 times by missing P4. The only fast site had withdrawn from the election, so it would serve only
+after a stall, and the slow sources never stalled. Once the search for a fast source fails, a download now uses the avoided neighbours too: 0 of 16.
+
+### A slow first coordinator
+The test that a slow site delays nobody fails on 2 of 16 seeds, and my guess above was wrong. In those, the slow site coordinates the first round, before anything is measured, and has the only copy of
+the model. Six peers ask it for the same chunks, so the 8 chunks cross its uplink about three times. The test allows a gap of 99 s. Simulated, the first two rounds of 64 seeds:
+
+| option | seeds over 99 s | longest gap, s |
+| --- | --- | --- |
+| None | 13 | 177 |
+| A random chunk from a slow or busy source | 13 | 147 |
+| With one request at a time to a busy source | 12 | 157 |
+| A slow source answers "busy" for a chunk that it is sending to another peer | 5 | 126 |
+| All three | 3 | 111 |
+
+None was kept. A source cannot tell its own slow uplink from a slow receiver, which could then withhold a chunk from every other site.
 
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s

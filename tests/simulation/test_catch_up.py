@@ -197,3 +197,11 @@ def test_peer_with_the_only_path_does_not_wait_for_the_importers_ranked_before_i
         simulation.run_until(lambda: bridge.id in host.peer.parts.links.get_peer_ids(), 20, "the link")
 
         assert simulation.wait_for_round(2, absent) < 1.4 * compute_transfer_seconds(30)
+
+
+def test_only_fast_source_is_used_although_it_has_withdrawn_from_the_election():
+    with run_fleet(*[SLOW_SITE] * 5, FAST_SITE) as simulation:
+        host = start_catch_up(simulation, simulation.hosts[1:])
+        host.peer.parts.spread.get_unfit_sources = lambda: {simulation.hosts[-1].id}
+
+        assert simulation.wait_for_round(2, [host]) < 1.5 * compute_transfer_seconds(30)

@@ -12,20 +12,23 @@ from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.site_tree import FAN_IN
+from hubfleet.aggregation.uplink_probe import UplinkProbe
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.model.layout import Layout
 from hubfleet.model.quantization import dequantize, quantize
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import ResultT, Signal, run_concurrently, run_until_first
+from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
 
-WORKER_COUNT = 2
+LAN_WORKER_COUNT = 2
+WAN_WORKER_COUNT = 4  # Fills the pacer's window, also while a download delays the replies.
 LAN_BYTES_PER_SECOND = 125e6
 FIRST_THIRD_SECONDS = 8.0  # Leaves time for another holder before a submission times out.
+MAX_SLOWDOWN_FACTOR = 6  # Against the stated uplink rate.
 DISK_ERROR_REASON = "this peer cannot write to its disk"
 
 
@@ -74,6 +77,7 @@ class Transfers:
         self._signed_targets: WeakKeyDictionary[Entry, int] = WeakKeyDictionary()
         """The peer that last accepted the signatures of each entry."""
         self._redirected_entries: WeakSet[Entry] = WeakSet()
+        self._uplink_probe = UplinkProbe(context)
         self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
         self._wan_pacer = Pacer(model_size=inbox.geometry.vector_size)
         context.messenger.serve(Offer, self._serve_offer)
@@ -93,31 +97,51 @@ class Transfers:
         return self._inbox.geometry.vector_size / rate
 
     async def push_vector(self, entry: Entry, target: int, purpose: Purpose) -> list[UpdateKey]:
-        """Push all of entry. Raises TimeoutError if the first third is far slower than estimated.
+        """Push all of entry. Raises TimeoutError if target is so slow that another should be tried.
 
-        That happens once per entry: if the next target is slow too, the cause is this peer's own link.
+        That happens once per entry, since all targets may be equally busy.
         """
-        seconds = self.estimate_wan_seconds()  # Going around a relay can cost a further upload.
-        if self._context.is_in_site(target):
-            measured_seconds = self._inbox.geometry.vector_size / self._lan_pacer.saturated_bytes_per_second
-            seconds = max(seconds, self.estimate_lan_seconds(), measured_seconds)
-        deadline = asyncio.timeout(
-            None if entry in self._redirected_entries else FIRST_THIRD_SECONDS + 2 * seconds
-        )
         sent_count = 0
 
         def count_piece(block_count: int) -> None:
             nonlocal sent_count
             sent_count += block_count
-            if 3 * sent_count >= len(entry.blocks) and not deadline.expired():
-                deadline.reschedule(None)
 
-        try:
-            async with deadline:
-                return await self.push(entry, target, purpose, entry.blocks, count_piece)
-        finally:
-            if deadline.expired():
+        async def expire_if_slow() -> None:
+            await self._wait_for_slow_target(target, lambda: sent_count / len(entry.blocks))
+            if entry not in self._redirected_entries:
                 self._redirected_entries.add(entry)
+                deadline.reschedule(get_time())
+
+        async with asyncio.timeout(None) as deadline:
+            monitor = self._context.tasks.spawn(expire_if_slow())
+            try:
+                return await self.push(entry, target, purpose, entry.blocks, count_piece)
+            finally:
+                monitor.cancel()
+
+    async def _wait_for_slow_target(self, target: int, get_sent_share: Callable[[], float]) -> None:
+        """Return once a probe shows that target limits a push or, without one, once the first third is late."""
+        size, is_in_site = self._inbox.geometry.vector_size, self._context.is_in_site(target)
+        seconds = self.estimate_wan_seconds()  # Going around a relay can cost a further upload.
+        if is_in_site:
+            seconds = max(
+                seconds, self.estimate_lan_seconds(), size / self._lan_pacer.saturated_bytes_per_second
+            )
+        first_third_deadline = get_time() + FIRST_THIRD_SECONDS + 2 * seconds
+        while True:
+            start_time, start_share = get_time(), get_sent_share()
+            interval = first_third_deadline - start_time
+            is_due = interval < 2 * FIRST_THIRD_SECONDS
+            await asyncio.sleep(max(FIRST_THIRD_SECONDS, interval * is_due))
+            share, is_slow = get_sent_share(), None
+            # A piece may have almost arrived.
+            rate = ((share - start_share) * size + self._wan_pacer.piece_bytes) / (get_time() - start_time)
+            max_rate = self._context.member.uplink_bytes_per_second / MAX_SLOWDOWN_FACTOR
+            if not is_in_site and rate < min(max_rate, (1 - share) * size / FIRST_THIRD_SECONDS):
+                is_slow = await self._uplink_probe.has_spare_bandwidth(target, rate, 1 - share)
+            if is_slow or (is_slow is None and is_due and 3 * get_sent_share() < 1):
+                return
 
     async def push(
         self,
@@ -161,6 +185,7 @@ class Transfers:
                     data = await self._inbox.sum_blocks([(1.0, entry)], piece_blocks)
                     if is_quantized:
                         data = quantize(self._layout, geometry.get_offset(piece_blocks), data)
+                    start_time = get_time()
                     is_last, _ = await messenger.call(
                         target,
                         piece,
@@ -169,13 +194,16 @@ class Transfers:
                         may_detour=may_detour,
                         extra_timeout=pacer.get_extra_timeout(),
                     )
+                if not is_in_site:
+                    self._uplink_probe.note_delivery(len(data), get_time() - start_time)
                 is_complete |= is_last
                 if on_piece:
                     on_piece(len(piece_blocks))
             return is_complete
 
         # The slices of a batch travel side by side. With one piece each, a frozen hub cannot fill the window.
-        worker_count = 1 if purpose == Purpose.SLICE and len(blocks) < len(geometry.blocks) else WORKER_COUNT
+        is_partial = purpose == Purpose.SLICE and len(blocks) < len(geometry.blocks)
+        worker_count = 1 if is_partial else LAN_WORKER_COUNT if is_in_site else WAN_WORKER_COUNT
         if not any(await run_concurrently(send_pieces() for _ in range(worker_count))):
             raise RefusedError(f"peer {target} lost blocks that it had received")
         return []

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Collection
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.duplicates import DuplicateBackoff
+from hubfleet.distribution.duplicates import ChunkRequest, DuplicatePolicy
 from hubfleet.distribution.import_policy import ImportPolicy
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.ledger.record import EncodedRecord, RoundNumber
@@ -51,9 +51,10 @@ class Download:
         self._changed = changed
         self._progress_time = get_time()
         self._requested = 0
-        self._duplicates = DuplicateBackoff(
-            lambda source: context.roster.all_by_id.get(source, context.member).site
-        )
+        self._overdue_count = 0
+        self._last_source: int | None = None
+        """The sender of the latest chunk."""
+        self._duplicates = DuplicatePolicy()
         self._request_counts: Counter[int] = Counter()
         self._slow_sources: set[int] = set()
         self._retry_times: dict[int, float] = {}
@@ -76,9 +77,10 @@ class Download:
             else chunks
             for item, chunks in sources.items()
         }
-        for source in sources:
-            sources[source] &= ~self._duplicates.get_excluded_chunks(source, now)
+        self._avoid_upload_targets(sources)
         while pacer.has_room():
+            for source in sources if self._overdue_count else ():
+                sources[source] &= ~self._duplicates.get_excluded_chunks(source, now)
             needed = self.buffer.all_chunks & ~self.buffer.chunks & ~self._requested
             candidates = [
                 peer_id
@@ -91,7 +93,8 @@ class Download:
             if not candidates:
                 return
             self._context.rng.shuffle(candidates)
-            source = min(candidates, key=self._estimate_delay)
+            # An idle connection starts with a small TCP window, which takes several round trips to grow.
+            source = min(candidates, key=lambda item: (self._estimate_delay(item), item != self._last_source))
             self._start_request(source, sources[source] & needed, pacer)
 
     def _get_plentiful_chunks(self, sources: dict[int, int], slow_source: int) -> int:
@@ -101,6 +104,14 @@ class Download:
             if peer_id not in self._slow_sources and self.policy.get_rate(peer_id) >= min_rate:
                 plentiful |= chunks
         return plentiful
+
+    def _avoid_upload_targets(self, sources: dict[int, int]) -> None:
+        """On the connection of an upload, a request waits behind its pieces, and their replies behind the chunk."""
+        targets = [peer_id for peer_id in sources if self._context.messenger.is_sending_to(peer_id)]
+        for target in targets:
+            for peer_id in sources.keys() - targets - self.failing_sources:
+                if self.policy.get_rate(peer_id) >= self.policy.get_rate(target):
+                    sources[target] &= ~sources[peer_id]
 
     def _estimate_delay(self, source: int) -> float:
         """A slow downlink allows two requests at a time, so a slower source must not take one needlessly."""
@@ -124,6 +135,8 @@ class Download:
         self._request_counts[source] += 1
         start_time = pacer.start(request.size)
         link_failure = self._link_failures.setdefault(source, asyncio.get_running_loop().create_future())
+        tracked = ChunkRequest(source, chunks, start_time, link_failure.done)
+        self._duplicates.add_request(tracked)
 
         async def fetch_chunks() -> None:
             # A source that is alive but slow keeps its request, since a restart would waste what it has
@@ -133,20 +146,21 @@ class Download:
             await asyncio.wait([fetch, link_failure], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
             pacer.finish(request.size, start_time, fetch.result() if fetch.done() else TimeoutError())
             self._requested &= ~chunks
-            self._duplicates.note_delay(source, chunks, get_time() - start_time, get_time())
             if not fetch.done():
                 self._slow_sources.add(source)
                 self.failing_sources.add(source)
                 self._request_counts[source] += MAX_REQUESTS_PER_SOURCE
+                self._overdue_count += 1
                 self._changed.notify()
-                with self._duplicates.track_overdue(chunks, link_failure.done):
-                    if await fetch is None:
-                        pacer.note_late_reply(request.size, start_time)
+                if await fetch is None:
+                    pacer.note_late_reply(request.size, start_time)
+                self._overdue_count -= 1
                 self._request_counts[source] -= MAX_REQUESTS_PER_SOURCE
             elif fetch.result() is None and get_time() - start_time < TARGET_DELAY + (
                 MAX_REQUESTS_PER_SOURCE * request.size / self.policy.get_rate(source)
             ):
                 self._slow_sources.discard(source)
+            self._duplicates.remove_request(tracked, fetch.result() is None, get_time())
             self._request_counts[source] -= 1
             self._changed.notify()
 
@@ -161,6 +175,7 @@ class Download:
                 self.policy.note_progress(source, get_time())
                 self._progress_time, self.was_cut_off = get_time(), False
                 self.failing_sources.discard(source)
+                self._last_source = source
                 self.on_progress()
             else:
                 await context.messenger.call(source, VerifyRound(request.round), bool)

@@ -1,46 +1,48 @@
-"""Limits second requests for the chunks of an overdue request. No I/O: time is an argument.
+"""Decides which sources may be asked again for the chunks of an overdue request. No I/O: time is an argument.
 
-A request spans several chunks only if the downlink was recently fast. If it is overdue and its duplicates are slow
-too, that link has become slow, and further duplicates would only take its bandwidth. See journal/slow-links.md.
+A duplicate helps only if the first source is the bottleneck. If this peer's downlink is, every source is slow, and
+a duplicate takes bandwidth from the first request. So a source must have been much faster than the overdue request
+already is. See journal/slow-links.md.
 """
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
 
-from hubfleet.transport.pacer import CONGESTED_DELAY
+MIN_SPEEDUP_FACTOR = 3
+MAX_EXCLUSION_SECONDS = 20.0  # The first source may hang while the downlink is slow too (promise P4).
 
-BACKOFF_SECONDS = 15.0
+
+@dataclass(eq=False)
+class ChunkRequest:
+    source: int
+    chunks: int
+    """A bitmap."""
+    start_time: float
+    has_link_failed: Callable[[], bool]
 
 
-class DuplicateBackoff:
-    def __init__(self, get_site: Callable[[int], str]) -> None:
-        self._get_site = get_site
-        self._overdue: list[tuple[int, Callable[[], bool]]] = []
-        self._retry_times: dict[str, float] = {}
-        """By the site of a slow duplicate's source, since that site's uplink may be the cause instead."""
+class DuplicatePolicy:
+    def __init__(self) -> None:
+        self._requests: list[ChunkRequest] = []
+        self._delays: dict[int, float] = {}
+        """How long the latest successful request to each source took."""
 
-    @contextmanager
-    def track_overdue(self, chunks: int, has_link_failed: Callable[[], bool]) -> Iterator[None]:
-        """Count the request for the bitmap chunks as overdue during the block."""
-        self._overdue.append(request := (chunks, has_link_failed))
-        try:
-            yield
-        finally:
-            self._overdue.remove(request)
+    def add_request(self, request: ChunkRequest) -> None:
+        self._requests.append(request)
 
-    def note_delay(self, source: int, chunks: int, delay: float, now: float) -> None:
-        """Record that a request for chunks has ended, or has become overdue, after delay seconds."""
-        if delay > CONGESTED_DELAY and chunks & self._get_overdue_chunks():
-            # Only once, since the overdue request's source may be slow as well (promise P4).
-            self._retry_times.setdefault(self._get_site(source), now + BACKOFF_SECONDS)
+    def remove_request(self, request: ChunkRequest, has_succeeded: bool, now: float) -> None:
+        self._requests.remove(request)
+        if has_succeeded:
+            self._delays[request.source] = now - request.start_time
 
     def get_excluded_chunks(self, source: int, now: float) -> int:
-        is_delayed = self._retry_times and now < self._retry_times.get(self._get_site(source), now)
-        return self._get_overdue_chunks() if is_delayed else 0
-
-    def _get_overdue_chunks(self) -> int:
-        overdue = 0
-        for chunks, has_link_failed in self._overdue:
-            if chunks.bit_count() > 1 and not has_link_failed():
-                overdue |= chunks
-        return overdue
+        """Return the bitmap of the requested chunks that source is not expected to deliver much sooner."""
+        ages = [now - request.start_time for request in self._requests if request.source == source]
+        # An unmeasured source gets one duplicate, which measures it.
+        expected_delay = max([self._delays.get(source, math.inf if ages else 0.0), *ages])
+        excluded, min_age = 0, min(MAX_EXCLUSION_SECONDS, MIN_SPEEDUP_FACTOR * expected_delay)
+        for request in self._requests:
+            if now - request.start_time < min_age and not request.has_link_failed():
+                excluded |= request.chunks
+        return excluded

@@ -100,12 +100,15 @@ class ImportPolicy:
         self.is_importer = rank == 0
         self.has_only_path = False
         """Whether the peers ranked before this one may be unable to import for it."""
+        self.lacks_fast_source = False
+        """Whether find_new_source has failed, so that the avoided peers may be the only fast sources (promise P4)."""
         heartbeat_interval = roster.settings.catch_up_heartbeat_interval
         self.step_seconds = (
             heartbeat_interval + 4 * record.body.model.chunk_size / member.downlink_bytes_per_second
         )
         self._rank = rank
-        self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * is_catch_up
+        awaits_site_links = is_catch_up and len(self._site_peers) > 1
+        self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * awaits_site_links
         self._downlink_rate = member.downlink_bytes_per_second
         self._fast_rate = min(self._downlink_rate, record.body.model.size / FAST_SOURCE_SECONDS)
         self._chunk_count = len(record.body.model.chunk_digests)
@@ -169,6 +172,7 @@ class ImportPolicy:
             is_new = member.id not in self._site_peers and member.id not in sources
             if is_new and has_bit(self._present, member.id) and is_fast(member.id):
                 return member.id
+        self.lacks_fast_source = True
         return None
 
     def split_sources(

@@ -129,6 +129,8 @@ class ModelSpread:
     def _request_chunks(self, download: Download) -> None:
         context, plan, buffer, now = self._context, self._board.plan, download.buffer, get_time()
         avoided = self.get_unfit_sources().union(plan.hubs if plan and download.is_catch_up else ())
+        if download.policy.lacks_fast_source:
+            avoided = set()
         sources, missing = self._list_sources(download.record), buffer.all_chunks & ~buffer.chunks
         if download.record.round <= context.ledger.round:
             excluded = avoided | download.failing_sources

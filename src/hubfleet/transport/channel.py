@@ -74,6 +74,8 @@ class Channel:
         self.is_link = False
         """An overlay link carries control traffic only, so that it never queues behind bulk traffic."""
         self.sent_time = self.received_time = get_time()
+        self.pending_payload_bytes = 0
+        """Of this end's unanswered requests."""
         self.unanswered_time = math.inf
         """Since when a request, even a cancelled one, has waited without any reply arriving."""
         self.verified_time = -math.inf
@@ -117,7 +119,7 @@ class Channel:
     async def call(
         self, request: Message, response_type: type[ResponseT], timeout: float, payload: Buffer = b""
     ) -> tuple[ResponseT, Buffer]:
-        """Return the response and its payload. Raises OSError; timeout counts from the last frame received."""
+        """Return the response and its payload. Raises OSError; timeout counts from the last bytes received."""
         if not self.is_open:
             raise ConnectionError(f"the connection to peer {self.peer_id} is closed")
         loop = asyncio.get_running_loop()
@@ -126,6 +128,7 @@ class Channel:
         # cycle, and a model that those frames refer to would stay in memory until a full collection.
         self._pending[request_id] = loop.create_future()
         self.unanswered_time = min(self.unanswered_time, loop.time())
+        self.pending_payload_bytes += len(payload)
         hard_deadline = loop.time() + HARD_TIMEOUT_FACTOR * timeout
 
         timer: asyncio.TimerHandle
@@ -145,6 +148,7 @@ class Channel:
             body, response_payload = await self._pending[request_id]
         finally:
             timer.cancel()
+            self.pending_payload_bytes -= len(payload)
             del self._pending[request_id]
             # Another request may allow more time, for a large reply that this one was queued behind.
             if self.has_timed_out and not self._pending:

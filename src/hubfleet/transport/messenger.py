@@ -248,6 +248,11 @@ class Messenger:
             if peer_id != self._peer_id and not self._find_pooled(peer_id):
                 self._start_dial(peer_id)
 
+    def is_sending_to(self, peer_id: int) -> bool:
+        """Return whether a request to peer_id would share its connection with the payload of another."""
+        channel = self._find_pooled(peer_id)
+        return channel is not None and channel.pending_payload_bytes > 0
+
     async def call(
         self,
         peer_id: int,

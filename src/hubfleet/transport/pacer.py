@@ -17,6 +17,7 @@ MIN_WINDOW_BYTES = 128 * 2**10
 MIN_SMALL_MODEL_WINDOW_BYTES = 16 * 2**10
 MAX_WINDOW_BYTES = 8 * 2**20
 MAX_PIECE_BYTES = 2**20
+MIN_PIECE_COUNT = 16
 MIN_BYTES_PER_SECOND = 16_000
 INITIAL_BYTES_PER_SECOND = 2e6
 PEAK_SHARE = 0.25
@@ -30,6 +31,8 @@ class Pacer:
         self._model_size = model_size
         self._min_window_bytes = min(MIN_WINDOW_BYTES, max(MIN_SMALL_MODEL_WINDOW_BYTES, model_size / 8))
         self._min_bytes_per_second = MIN_BYTES_PER_SECOND * self._min_window_bytes / MIN_WINDOW_BYTES
+        # A request cannot be withdrawn, so it must be short even on the slowest link that can carry the model.
+        self._max_piece_bytes = min(MAX_PIECE_BYTES, max(MIN_WINDOW_BYTES, model_size / MIN_PIECE_COUNT))
         self.window_bytes = float(initial_window_bytes or 2 * MIN_WINDOW_BYTES)
         self._bytes_per_second = INITIAL_BYTES_PER_SECOND
         self.saturated_bytes_per_second = math.inf
@@ -45,7 +48,7 @@ class Pacer:
     @property
     def piece_bytes(self) -> int:
         """The size that the next request should have."""
-        return min(MAX_PIECE_BYTES, int(self.window_bytes / 4))
+        return int(min(self._max_piece_bytes, self.window_bytes / 4))
 
     def has_room(self) -> bool:
         """Two requests are always allowed, so that one slow peer cannot stop the others."""
@@ -88,8 +91,8 @@ class Pacer:
         # A long round trip alone must not shrink the window below MIN_WINDOW_BYTES.
         window_bytes, min_bytes = self.window_bytes, min(self.window_bytes, MIN_WINDOW_BYTES)
         if delay > CONGESTED_DELAY:
-            # A small model never fills a large window, which would take many transfers to shrink.
-            window_bytes, min_bytes = min(window_bytes, self._model_size), self._min_window_bytes
+            # A small model never fills a large window, which would take a whole transfer to shrink.
+            window_bytes, min_bytes = min(window_bytes, self._model_size / 4), self._min_window_bytes
         window_bytes += size * (TARGET_DELAY - delay) / max(TARGET_DELAY, delay)
         self.window_bytes = min(MAX_WINDOW_BYTES, max(min_bytes, window_bytes))
 

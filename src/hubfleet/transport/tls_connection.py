@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable
 
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.transport.congestion import has_long_queue, select_loss_based_algorithm, uses_bbr
 from hubfleet.transport.framing import FrameDecoder, FramingError, encode_preamble, encode_prefix
 from hubfleet.transport.keyring import Identity
 from hubfleet.transport.network import FrameHandler
@@ -38,6 +39,7 @@ class TlsConnection:
         self.peer_id, self.key_generation = identity
         self.answers_probes = tls_socket.selected_alpn_protocol() == PROBE_PROTOCOL
         self._socket = tls_socket
+        self._uses_bbr = uses_bbr(tls_socket)
         self._descriptor = tls_socket.fileno()
         self._handler = handler
         self._receive_buffer = receive_buffer
@@ -69,6 +71,9 @@ class TlsConnection:
         if self._queued_bytes + frame_size > MAX_SEND_QUEUE_BYTES:
             self._fail(logging.WARNING, f"the send queue exceeds {MAX_SEND_QUEUE_BYTES} bytes")
             return
+        if self._uses_bbr and len(payload) and has_long_queue(self._socket):
+            self._uses_bbr = False
+            select_loss_based_algorithm(self._socket)
         if frame_size <= TLS_RECORD_BYTES:
             self._enqueue(start + payload)
         else:

@@ -123,3 +123,11 @@ def test_fast_uplink_is_measured_as_slow_only_after_many_slow_bytes(clock):
     assert pacer.saturated_bytes_per_second > 5e6
     saturate_link(pacer, clock, 5e5, piece_count=4000)
     assert pacer.saturated_bytes_per_second == pytest.approx(5e5, rel=0.2)
+
+
+@pytest.mark.parametrize(
+    ("model_size", "expected_bytes"),
+    [(100_000, MIN_WINDOW_BYTES), (2_400_000, 150_000), (80e6, MAX_PIECE_BYTES)],
+)
+def test_largest_piece_is_a_fixed_share_of_the_model(model_size, expected_bytes):
+    assert Pacer(MAX_WINDOW_BYTES, model_size).piece_bytes == expected_bytes
