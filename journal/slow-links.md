@@ -186,6 +186,10 @@ Duplicates now follow one rule instead of the pause per site: a source gets one 
 **The median time behind did not improve.** It was already near the bound, and the two directions compete: a working upload queues the download's requests, which makes a download 1 to 3 s longer.
 In the run of 58 s, one download took 32 s while the downlink was half idle, two minutes after the drop. I did not find out why.
 
+In three of the four longest times between updates, a piece timed out 22 to 29 s into an upload, which started again on another holder. Such a push now resumes on its holder, at the cost of one more
+timeout if that holder is dead. Only a simulated test shows this gain, since I found no resumed push in the next real runs. Those 24 runs, 20 of them as a hub, were 43 to 56 s behind,
+with 35 to 45 s between updates, and once each 55, 57 and 60 s. In the last, the probe's rule left the holder after 30 s.
+
 What failed or was not kept, in the order tried:
 
 | option | runs | time behind, s | between updates, s |

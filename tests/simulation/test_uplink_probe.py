@@ -44,3 +44,20 @@ def test_sender_leaves_a_slow_holder_despite_an_outdated_low_estimate_of_its_upl
         simulation.network.site_ports[holder].downlink.set_rate(0.7)
 
         assert len(wait_for_second_copy(simulation, sender, timeout=14)) == 2
+
+
+def test_long_push_resumes_on_its_holder_after_a_timeout():
+    with run_fleet() as (simulation, sender):
+        simulation.network.site_ports[sender.id].uplink.set_rate(1.0)
+        courier, frames = sender.peer.parts.courier, record_frames(simulation)
+        simulation.run_until(courier.list_own, 120, "the update")
+        simulation.run_for(18)
+        holder = next(frame.destination for frame in list_pieces(frames) if frame.source is sender)
+        channel = sender.peer.parts.context.messenger._pool[holder.id]
+        cut_id = simulation.partition([sender], [holder])
+        simulation.run_until(lambda: not channel.is_open, 20, "the timeout")
+        simulation.heal_partition(cut_id)
+
+        simulation.run_until(lambda: courier.replicas, 15, "the second copy")
+
+        assert list(courier.replicas.values()) == [holder.id]

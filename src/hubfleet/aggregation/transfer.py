@@ -29,6 +29,8 @@ WAN_WORKER_COUNT = 4  # Fills the pacer's window, also while a download delays t
 LAN_BYTES_PER_SECOND = 125e6
 FIRST_THIRD_SECONDS = 8.0  # Leaves time for another holder before a submission times out.
 MAX_SLOWDOWN_FACTOR = 6  # Against the stated uplink rate.
+RESUME_TIMEOUT_FACTOR = 3
+"""A push that sent half of a vector and times out after this many request timeouts is resumed on the same target."""
 DISK_ERROR_REASON = "this peer cannot write to its disk"
 
 
@@ -101,7 +103,7 @@ class Transfers:
 
         That happens once per entry, since all targets may be equally busy.
         """
-        sent_count = 0
+        sent_count, min_resume_seconds = 0, RESUME_TIMEOUT_FACTOR * self._context.settings.request_timeout
 
         def count_piece(block_count: int) -> None:
             nonlocal sent_count
@@ -116,7 +118,15 @@ class Transfers:
         async with asyncio.timeout(None) as deadline:
             monitor = self._context.tasks.spawn(expire_if_slow())
             try:
-                return await self.push(entry, target, purpose, entry.blocks, count_piece)
+                while True:
+                    start_time, start_count = get_time(), sent_count
+                    try:
+                        return await self.push(entry, target, purpose, entry.blocks, count_piece)
+                    except TimeoutError:
+                        # On a saturated link, TCP's backoff can outlast a request, and target keeps its blocks.
+                        is_long = get_time() - start_time > min_resume_seconds
+                        if not is_long or 2 * (sent_count - start_count) < len(entry.blocks):
+                            raise
             finally:
                 monitor.cancel()
 
