@@ -506,4 +506,52 @@ Every `slow_*` scenario passed, with all acknowledged updates included:
 | --- | --- | --- |
 | 12 | Two peers logged a traceback from aiohttp as they stopped | A request ended in the same loop iteration as the shutdown timeout, after its response was complete. e7b2e0b no longer logs it |
 | 13 | **Open, S9.** At the end of `slow_link_1mbit`, one round had 4 holders instead of 5 | Not traced. The slow peer may have failed to answer, or a copy that it declined or never fetched may have had no substitute |
-| 14 | **Open.** `f1_f2_f3` ended early, since each of 5 hubs was killed only after its work | No promise was violated, but the scenario did not finish |
+| 14 | `f1_f2_f3` ended early, and reported that each of 5 hubs was killed only after its work | That report was wrong. See [below](#repeated-runs-after-release-023) |
+
+## Repeated runs after release 0.2.3
+
+Every complete run had found something new, so the small fleets ran back to back, each time on the latest commit with a fresh seed. All used real processes
+on a 32-core VM that other work shared, so no time is a benchmark. The 16 scenarios are `slow_*`, `recover_*`, `lossy_link` and `roster_changes`.
+
+| scenarios | commit | seed | passed | mean / highest load average |
+| --- | --- | --- | --- | --- |
+| 43 | 3c8c662 | 196075 | 43 | 48 / 146 |
+| 43 | 3c8c662 | 872274 | **42**; finding 15 | 144 / 278 |
+| 43 | 3c8c662 | 408796 | 43 | 244 / 395 |
+| 43 | 2b8e443 | 984206 | **41**; findings 16 and 17 | 174 / 267 |
+| 43 | cb69468 | 783215 | 43 | 256 / 426 |
+| 43 | d2b0dbc | 694174 | **42**; finding 17 | 253 / 421 |
+| 43 | 7a5a479 | 832912 | 43 | 103 / 158 |
+| 43 | dd50574 | 385778 | 43 | 47 / 99 |
+| 16 | 2b8e443 | 142794 | 16 | 223 / 368 |
+| 16 | 2b8e443 | 476858 | 16 | 197 / 267 |
+| 16 | cb69468 | 970439 | **15**; findings 18 and 20 | 146 / 209 |
+| 16 | cb69468 | 641789 | **15**; finding 19 | 316 / 426 |
+| 16 | d2b0dbc | 121627 | 16 | 271 / 416 |
+
+These trials used a changed checker, or a product with further log lines:
+
+| trial | commit | seeds | passed |
+| --- | --- | --- | --- |
+| `f1_f2_f3` and `all_hubs`, with a first draft of `interrupt_round` | 3c8c662 | 322550, 681409, 736275 | 3 of 3 and **0 of 3**; finding 14 |
+| `all_hubs`, `recover_new_peers` and `recover_partition` | 3c8c662 | 30810 | 3 of 3 |
+| `recover_vote` as fixed, and with 20 more rounds before its faults | 3c8c662 | 872274 | 2 of 2. Only the second had a missing round |
+| `large` with 160 peers and 25,000 floats | 3c8c662 | 872274 | yes |
+| `slow_staleness`, logging each chunk request | cb69468 | 105241, 383973, 419022, **190733**, 386773, 600786, 471329, 480611 | **7 of 8**; finding 18 |
+| The same with 4 faults instead of 2 | cb69468 | **783239**, 211813, **726**, 429281, 237829, 329579, 279213, 80902 | **6 of 8**; findings 20 and 18 |
+
+No run forked, or lost data outside the documented limits. The outcomes are as of dd50574.
+
+| | at fault | finding | cause | outcome |
+| --- | --- | --- | --- | --- |
+| 14 | both | Each of the 5 kills had taken effect. The round then committed no update, and still listed the dead hub, which the checker took for a miss | The collect timeout of 2 s ends before the failure timeout, and an empty round needs no hub. F1 passed only once it hit the coordinator, one of 2 hubs | 2b8e443 aims at each role. cb69468 replaces a hub whose sum has failed. **Open:** the round is still empty if no batch was complete |
+| 15 | checker | After `recover_vote`, round 1 was missing | The 5 lost peers were its 5 holders. `recover` listed it, as documented | 454d23c restores such a round, and requires its 5 copies on the lost disks |
+| 16 | overload | In `random_5`, 4 of the first 7 rounds were empty | The peers needed 26 to 34 s to start, and those of another scenario 24 s. Acknowledgements took up to 3.7 s, with a collect timeout of 0.5 s | Nothing was changed |
+| 17 | product | **A wrong last bit.** In `dtypes`, a float16 weight was rounded to the farther value | `add_floats` rounded the sum to float32 first, which made it a tie. That affected 599 of 10M random weights | 7a5a479 |
+| 18 | product | In `slow_staleness`, no round committed for 63 and 70 s | The wait of 32.5 s for an expiring update starts again with each new plan or ballot, which exceeds the documented limit. The update had not even been acknowledged | **Open** |
+| 19 | product | In `slow_link_long_rounds`, the slow peer had no update included for 69 s | It resigned as coordinator in round 5, and coordinated round 7 again, before it held the model of round 6. A resignation counts for one round only | **Open** |
+| 20 | product | In `slow_staleness`, a coordinator with a fast link served its model to nobody for 13 s, and resigned | A peer answers "busy" while 3 replies leave slowly, even if all go to one slow receiver. That receiver's limit of 2 requests is per download | **Open** |
+
+F2 and `all_hubs` did not verify that their fault preceded the end of the round, and `slow_hub` failed at its first miss. Since 2b8e443, all of them try up to 5 times.
+None of the 32 kills of F1 in `f1_f2_f3` has since needed a second attempt. The first draft accepted an empty round only if its coordinator had survived, but a successor also
+closes one before it gives up on a silent hub. Once finding 14 is fixed, `interrupt_round` should accept no record that lists a lost hub.
