@@ -71,8 +71,14 @@ def test_updates_go_around_a_relay_whose_port_has_become_slow():
         hubs = simulation.find_hosts_with_role("hub")
         trees = (list_site_tree(simulation, site, base_round=1) for site in simulation.roster.by_site)
         relay, sender, _ = next(tree for tree in trees if tree[0] not in hubs)
-        simulation.network.peer_ports[relay.id].downlink.set_rate(0.5)
         courier, messenger = sender.peer.parts.courier, relay.peer.parts.context.messenger
+
+        def slow_down_relay():
+            """With an earlier fault, a timeout of the relay's own request can close the connection under test."""
+            if courier.list_own():
+                simulation.network.peer_ports[relay.id].downlink.set_rate(0.5)
+
+        sender.peer.parts.inbox.changed.subscribe(slow_down_relay)
         simulation.run_until(courier.list_own, 120, "the update")
         simulation.run_for(1)
         messenger._pool[sender.id].served_request_count += 1  # Any other request makes relay send keepalives.

@@ -3,6 +3,7 @@
 import contextlib
 
 from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.transfer import Piece
 from simulator import Simulation, Site
 from simulator.traffic import record_frames
 from tests.simulation.test_data_path import create_config, list_pieces, run_to_round
@@ -53,11 +54,17 @@ def test_long_push_resumes_on_its_holder_after_a_timeout():
         simulation.run_until(courier.list_own, 120, "the update")
         simulation.run_for(18)
         holder = next(frame.destination for frame in list_pieces(frames) if frame.source is sender)
-        channel = sender.peer.parts.context.messenger._pool[holder.id]
-        cut_id = simulation.partition([sender], [holder])
-        simulation.run_until(lambda: not channel.is_open, 20, "the timeout")
-        simulation.heal_partition(cut_id)
+        messenger = sender.peer.parts.context.messenger
+        call, errors = messenger.call, [TimeoutError("the piece timed out")]
+
+        async def fail_one_piece(peer_id, request, *arguments, **options):
+            if isinstance(request, Piece) and errors:
+                raise errors.pop()
+            return await call(peer_id, request, *arguments, **options)
+
+        messenger.call = fail_one_piece
 
         simulation.run_until(lambda: courier.replicas, 15, "the second copy")
 
+        assert not errors
         assert list(courier.replicas.values()) == [holder.id]

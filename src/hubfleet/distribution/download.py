@@ -1,6 +1,8 @@
 """Pulls the chunks of one model from the overlay neighbours that advertise them."""
 
 import asyncio
+import functools
+import operator
 from collections import Counter
 from collections.abc import Callable, Collection
 
@@ -8,6 +10,7 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.duplicates import ChunkRequest, DuplicatePolicy
 from hubfleet.distribution.import_policy import ImportPolicy
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
+from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import EncodedRecord, RoundNumber
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import BusyError, Message
@@ -95,7 +98,10 @@ class Download:
             self._context.rng.shuffle(candidates)
             # An idle connection starts with a small TCP window, which takes several round trips to grow.
             source = min(candidates, key=lambda item: (self._estimate_delay(item), item != self._last_source))
-            self._start_request(source, sources[source] & needed, pacer)
+            # Rare chunks go first, so that a new model leaves its first site about once.
+            common = functools.reduce(operator.or_, (sources[item] for item in sources if item != source), 0)
+            available = sources[source] & needed
+            self._start_request(source, available & ~common or available, pacer)
 
     def _get_plentiful_chunks(self, sources: dict[int, int], slow_source: int) -> int:
         """Sources with a lower stated rate do not count, since an outage also makes a request time out."""
@@ -123,9 +129,11 @@ class Download:
             asyncio.get_running_loop().call_later(delay, link_failure.set_result, None)
 
     def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
+        max_count = max(1, pacer.piece_bytes // self.buffer.manifest.chunk_size)
+        if max_count == 1:  # In a fixed order, peers that exchange chunks soon all request the same ones.
+            self._first_chunk = self._context.rng.choice(list_bits(available))
         preferred = available >> self._first_chunk << self._first_chunk or available
         first = (preferred & -preferred).bit_length() - 1
-        max_count = max(1, pacer.piece_bytes // self.buffer.manifest.chunk_size)
         count = 1
         while count < max_count and available >> first + count & 1:
             count += 1
