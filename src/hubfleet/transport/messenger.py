@@ -48,15 +48,19 @@ class _Service:
     handler: Callable[[int, Any, Buffer], Awaitable[Reply]]
     free_slot_count: int
     sheds_load: bool
-    drain_times: list[float] = field(default_factory=list)
-    """When each reply that is still leaving was queued, oldest first."""
+    draining_replies: list[tuple[int, float]] = field(default_factory=list)
+    """The receiver of each reply that is still leaving, and when it was queued."""
 
-    @property
-    def is_busy(self) -> bool:
-        """Further replies would only make those that the uplink is slow with time out."""
-        is_congested = self.sheds_load and len(self.drain_times) >= CONGESTED_REPLY_COUNT
-        return self.free_slot_count == 0 or (
-            is_congested and get_time() - self.drain_times[CONGESTED_REPLY_COUNT - 1] > CONGESTION_SECONDS
+    def is_busy(self, sender: int) -> bool:
+        """Further replies would only make the slow ones time out. Slow replies to few peers blame their downlinks."""
+        oldest_time, replies = (
+            get_time() - CONGESTION_SECONDS,
+            self.draining_replies if self.sheds_load else (),
+        )
+        receivers = [peer_id for peer_id, time in replies if time < oldest_time]
+        return (
+            self.free_slot_count == 0
+            or max(len(set(receivers)), receivers.count(sender)) >= CONGESTED_REPLY_COUNT
         )
 
 
@@ -174,7 +178,7 @@ class Messenger:
             is_usable = not isinstance(message, Probe) and self.black_holes.is_trusted(channel)
             if is_usable and not channel.is_link and not self._find_pooled(channel.peer_id):
                 self._pool[channel.peer_id] = channel
-            if service.is_busy or not self.admission.admit_message(channel):
+            if service.is_busy(channel.peer_id) or not self.admission.admit_message(channel):
                 channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
                 return
             service.free_slot_count -= 1
@@ -204,12 +208,12 @@ class Messenger:
             response, payload = await service.handler(channel.peer_id, request, payload)
             channel.send_frame(encode_header(Kind.RESPONSE, request_id, response), payload)
             if len(payload):
-                service.drain_times.append(start_time := get_time())
+                service.draining_replies.append(reply := (channel.peer_id, get_time()))
                 try:
                     async with asyncio.timeout(HARD_TIMEOUT_FACTOR * self.request_timeout):
                         await channel.connection.drain()
                 finally:
-                    service.drain_times.remove(start_time)
+                    service.draining_replies.remove(reply)
         except OSError as error:
             channel.send_frame(encode_header(Kind.REFUSAL, request_id, str(error)))
         finally:
@@ -353,7 +357,7 @@ class Messenger:
             raise RefusedError(f"malformed forwarded request: {error!r}") from error
         if isinstance(request, Forward):
             raise RefusedError("a forwarded request cannot be nested")
-        if service.is_busy:
+        if service.is_busy(sender):
             raise BusyError(BUSY_REASON)
         response, payload = await service.handler(forward.origin, request, payload)
         self._signer.verify_access(origin)  # The roster may have changed while the handler ran.

@@ -17,10 +17,11 @@ class Read(Message, frozen=True):
 
 
 class BlockedConnection:
-    peer_id, key_generation = 1, 0
+    key_generation = 0
 
-    def __init__(self):
-        self.sent_kinds = []
+    def __init__(self, peer_id, sent_kinds):
+        self.peer_id = peer_id
+        self.sent_kinds = sent_kinds
 
     def send(self, header, payload=b""):
         self.sent_kinds.append(msgspec.msgpack.decode(header, type=Envelope).kind)
@@ -29,8 +30,16 @@ class BlockedConnection:
         await asyncio.Event().wait()
 
 
-@pytest.mark.parametrize(("sheds_load", "expected_kind"), [(True, Kind.REFUSAL), (False, Kind.RESPONSE)])
-def test_slow_replies_make_only_a_load_shedding_service_busy(monkeypatch, sheds_load, expected_kind):
+@pytest.mark.parametrize(
+    ("sheds_load", "senders", "expected_kind"),
+    [
+        (True, (1, 1, 1, 1), Kind.REFUSAL),
+        (True, (1, 2, 3, 4), Kind.REFUSAL),
+        (True, (1, 1, 1, 2), Kind.RESPONSE),
+        (False, (1, 1, 1, 1), Kind.RESPONSE),
+    ],
+)
+def test_slow_replies_make_only_a_load_shedding_service_busy(monkeypatch, sheds_load, senders, expected_kind):
     """A hub that declined the coordinator's request for its sum made the round start again without end."""
     monkeypatch.setattr(messenger_module, "CONGESTION_SECONDS", -1.0)
 
@@ -39,11 +48,12 @@ def test_slow_replies_make_only_a_load_shedding_service_busy(monkeypatch, sheds_
 
     async def send_requests():
         messenger = Messenger(0, None, TaskOwner(), lambda _: "peer:1", 5.0, SimulatedKeyring(0))
-        connection = BlockedConnection()
+        sent_kinds = []
+        connections = {sender: BlockedConnection(sender, sent_kinds) for sender in senders}
         messenger.serve(Read, serve_read, sheds_load=sheds_load)
-        for request_id in range(CONGESTED_REPLY_COUNT + 1):
-            messenger.on_frame(connection, encode_header(Kind.REQUEST, request_id, Read()), b"")
+        for request_id, sender in enumerate(senders):
+            messenger.on_frame(connections[sender], encode_header(Kind.REQUEST, request_id, Read()), b"")
             await asyncio.sleep(0)
-        return connection.sent_kinds
+        return sent_kinds
 
     assert asyncio.run(send_requests()) == [Kind.RESPONSE] * CONGESTED_REPLY_COUNT + [expected_kind]
