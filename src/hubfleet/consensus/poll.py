@@ -150,14 +150,14 @@ class Poller:
     async def read_quorum(self) -> PollResult:
         """Return the result of a poll that begins after this call. The attribute result does not change.
 
-        A poll floods the fleet, so concurrent calls share one, and at most one is requested per heartbeat.
+        A poll floods the fleet, so concurrent calls share one, which is requested a heartbeat after the last.
         """
         context, earlier_read = self._context, self._read
         async with self._read_lock:
             read = self._read
             if read is None or read is earlier_read:
-                if read:
-                    await asyncio.sleep(read.start_time + context.heartbeat_interval - get_time())
+                latest_time = max(self._heard_time, read.start_time if read else -math.inf)
+                await asyncio.sleep(max(0.0, latest_time + context.heartbeat_interval - get_time()))
                 read = self._read = _Read(context.rng.getrandbits(63), get_time())
                 self._progress.notify()
             while read.result is None:
