@@ -85,6 +85,50 @@ def test_only_a_large_model_shortens_the_wait_for_a_straggler(model_bytes, min_s
         assert min_seconds < simulation.now - simulation.history.reports[2].time < max_seconds
 
 
+@pytest.mark.parametrize("is_closing", [False, True])
+def test_round_commits_in_time_if_every_uplink_falls_to_10_mbit(is_closing):
+    with run_round_with_straggler((Site(1, 200.0, 200.0),) * 8, chunk_count=80, seed=1) as simulation:
+        if is_closing:
+            wait_for_closing_coordinator(simulation)
+        for port in simulation.network.site_ports:
+            port.uplink.set_rate(10.0)
+    assert len(simulation.history.views[3].updates) == 7
+
+
+def test_round_commits_in_time_if_the_coordinator_of_a_small_model_becomes_slow():
+    with run_round_with_straggler((Site(1, 200.0, 200.0),) * 8, model_bytes=4e6) as simulation:
+        simulation.network.site_ports[wait_for_closing_coordinator(simulation).id].uplink.set_rate(0.3)
+
+
+def test_round_commits_in_time_if_slow_sites_are_most_of_a_bare_quorum():
+    with run_round_with_straggler(
+        (Site(1, 10.0, 50.0),) * 3 + (Site(1, 100.0, 100.0),) * 4, seed=8
+    ) as simulation:
+        for host in simulation.hosts[4:]:
+            host.kill()
+    assert {"p1", "p2", "p3"} <= {item.peer for item in simulation.history.views[3].updates}
+
+
+def test_shortened_wait_does_not_expire_an_acknowledged_update():
+    sites = (Site(2, 10.0, 50.0),) + (Site(2, 100.0, 100.0),) * 3
+    config = FleetConfig(
+        sites,
+        Settings(max_staleness=0),
+        irregular_update_probability=0.0,
+        chunk_count=20,
+        scaled_model_bytes=80e6,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        simulation.run_for(30.0)
+        simulation.workload._draw_training_time = lambda host: 3.0 if host.id else 330.0
+
+        simulation.run_until(lambda: 3 in simulation.history.views, 2 * MAX_COMMIT_GAP_SECONDS, "round 3")
+
+        assert len(simulation.history.views[3].updates) == 8
+
+
 def test_late_failover_leaves_the_new_hub_time_to_receive_the_slices_of_all_sites():
     with run_round_with_straggler((Site(1, 100.0, 100.0),) * 12) as simulation:
         wait_for_closing_coordinator(simulation).lose_power()

@@ -49,6 +49,8 @@ class Entry:
     is_complete: bool = False
     """All blocks can be read. An original may still be being synced."""
     is_durable: bool = False
+    is_unacknowledged: bool = False
+    """The request that created this own update has timed out, and it has never had a second copy."""
     is_created: bool = False
     used_time: float = field(default_factory=get_time)
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -86,8 +88,10 @@ class Inbox:
         return [entry for entry in self.entries.values() if entry.is_complete and entry.purpose in purposes]
 
     def list_owners(self, base_round: int) -> tuple[int, ...]:
-        """Return the peers whose original for base_round is held here."""
-        manifests = (entry.manifest for entry in self.list_complete(Purpose.ORIGINAL))
+        """Return the peers whose original for base_round is held here, and may be acknowledged."""
+        manifests = (
+            entry.manifest for entry in self.list_complete(Purpose.ORIGINAL) if not entry.is_unacknowledged
+        )
         return tuple(manifest.updates[0].peer for manifest in manifests if manifest.base_round == base_round)
 
     def list_keys(self, oldest_time: float) -> set[UpdateKey]:

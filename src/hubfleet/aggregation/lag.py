@@ -15,6 +15,8 @@ MIN_MEASUREMENT_SECONDS = 10.0
 MAX_REMAINING_SECONDS = 60.0
 MAX_SLOWDOWN_FACTOR = 4
 MAX_CARRIED_ROUND_COUNT = 2
+DEGRADED_BYTES_PER_SECOND = 1.25e6
+"""Every uplink may fall to this rate during a round, which no stated or earlier rate predicts."""
 
 
 def get_measurement_seconds(settings: Settings) -> float:
@@ -23,16 +25,20 @@ def get_measurement_seconds(settings: Settings) -> float:
 
 
 def is_overdue(
-    settings: Settings, elapsed_seconds: float, usual_seconds: float, spare_seconds: float
+    settings: Settings,
+    finished_bytes: float,
+    elapsed_seconds: float,
+    usual_seconds: float,
+    spare_seconds: float,
 ) -> bool:
     """Return whether a transfer takes so much longer than usual that starting again is cheaper.
 
     is_lagging allows minutes, since it knows only stated rates. usual_seconds includes a measured time.
-    A delay that is short for the round period is accepted, since a restart fails if all links are slow.
     """
-    timeout = max(
-        get_measurement_seconds(settings), MAX_SLOWDOWN_FACTOR * usual_seconds, settings.round_period / 2
-    )
+    timeout = max(get_measurement_seconds(settings), MAX_SLOWDOWN_FACTOR * usual_seconds)
+    if 2 * finished_bytes >= DEGRADED_BYTES_PER_SECOND * elapsed_seconds:
+        # The round has time for this rate, and none for a restart if all links have fallen to it.
+        timeout = max(timeout, settings.round_period / 2)
     return timeout <= min(elapsed_seconds, spare_seconds)
 
 

@@ -1,5 +1,6 @@
 """Chooses the peers that a vector goes to next, and avoids those that have just failed."""
 
+from hubfleet.aggregation.lag import MAX_CARRIED_ROUND_COUNT
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
@@ -71,7 +72,9 @@ class Routes:
         neighbours = sorted(
             self._links.get_peer_ids(), key=lambda item: item not in context.roster.well_connected
         )
-        if is_replacement:
+        # Nobody measures a neighbour's uplink, so the update needs the rounds in which to leave a slow one.
+        spare_round_count = context.roster.get_last_round(base_round) - context.ledger.round
+        if is_replacement and spare_round_count > MAX_CARRIED_ROUND_COUNT:
             fast = [
                 item for item in neighbours if item in context.roster.well_connected and item not in carriers
             ]

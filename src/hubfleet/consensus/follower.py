@@ -33,7 +33,7 @@ class Follower:
         self.open_time: float | None = None
         """When the open round first opened, or will open."""
         self.commit_time = -math.inf
-        """When a round that this peer followed last committed."""
+        """When the previous round committed, if this peer followed it."""
         self.spread_seconds = math.inf
         """The time from the proposal to the commit of the latest followed round that changed the model."""
         self.highest_ballot_number = 0
@@ -240,7 +240,7 @@ class Follower:
             self.heard_peer_count = context.ledger.record.present.bit_count()
             self._roll_call_end_time = now + context.settings.request_timeout
         else:
-            self.open_time = None
+            self.open_time, self.commit_time = None, -math.inf
         self._round = context.ledger.round + 1
         self.pulse, self.highest_ballot_number, self._failure_count = None, 0, 0
         self._candidate_time = math.inf

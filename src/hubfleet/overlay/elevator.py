@@ -13,6 +13,7 @@ from hubfleet.transport.channel import Channel
 FIRST_CYCLE_DELAY = 0.004
 CYCLE_DELAY_GROWTH = 1.5  # Bounds the messages of an election that does not converge.
 REFRESH_HEARTBEATS = 10
+SLOW_ROUND_COUNT = 10
 EVIDENCE_REFRESH_COUNT = 6  # A beat travels one hop per refresh.
 
 
@@ -27,7 +28,8 @@ class Elevator:
     ) -> None:
         self.changed = Signal()
         self._can_lead = can_lead
-        self._has_slow_link = has_slow_link
+        self._has_slow_uploads = has_slow_link
+        self._slow_until_round = 0
         self._context = context
         self._links = links
         self._elections: dict[int, Election] = {}
@@ -46,6 +48,13 @@ class Elevator:
         return self._elections.get(round_number) or self._start(
             round_number, 0, self._context.ledger.record.body.hubs
         )
+
+    def note_slow_link(self) -> None:
+        """Withdraw from the next elections, since this peer's link has just cost a round its model."""
+        self._slow_until_round = self._context.ledger.round + SLOW_ROUND_COUNT
+
+    def _has_slow_link(self) -> bool:
+        return self._context.ledger.round < self._slow_until_round or self._has_slow_uploads()
 
     def is_site_slow(self) -> bool:
         """Return whether this peer, or a neighbour in its site, has measured a link too slow for a hub."""

@@ -56,8 +56,9 @@ class Collection:
         self._hub_plan = hub_plan
         self._changed = changed
         self._expiring_base_round = self._ledger.round - context.settings.max_staleness
-        self._expiring_owners: set[int] = set()
-        self._rebatch_limit = self._plan_time = math.inf
+        self._expiring_owners: dict[int, float] = {}
+        """When each owner of an update in its last round was last reported."""
+        self._rebatch_limit = self._plan_time = self._deadline_limit = math.inf
         self._resend_deadline = self._resend_limit = self._sum_failure_time = -math.inf
         self._on_time = self._ledger.record.present or context.roster.bitmap
         self._collector = Collector(self._ledger, parts.layout.value_count)
@@ -66,7 +67,7 @@ class Collection:
 
     def on_report(self, report: Report) -> None:
         now = get_time()
-        self._expiring_owners.update(report.expiring_owners)
+        self._expiring_owners.update(dict.fromkeys(report.expiring_owners, now))
         for hub in report.lagging_hubs if self._combining is None else ():
             self._hub_plan.exclude_hub(hub, "slices reach it too slowly")
         if report.is_awaited and self.plan_id:
@@ -97,6 +98,7 @@ class Collection:
 
     def limit_deadline(self, limit: float) -> None:
         self.deadline = min(self.deadline, limit)
+        self._deadline_limit = min(self._deadline_limit, limit)
         self._resend_deadline = min(self._resend_deadline, limit)
         self._resend_limit = min(self._resend_limit, limit)
 
@@ -200,7 +202,9 @@ class Collection:
             return False
         self._rebatch_limit = min(self._rebatch_limit, now + MAX_EXTENSION_SECONDS)  # Promise P5.
         keys = (key for manifest in collector.accepted for key in manifest.keys)
-        self._expiring_owners.update(owner for owner, base in keys if base == self._expiring_base_round)
+        self._expiring_owners.update(
+            (owner, now) for owner, base in keys if base == self._expiring_base_round
+        )
         collector.rejected = {**collector.rejected, **outliers}
         self._extend_deadline(TRANSFER_MARGIN * self.budget.get_slowest_upload_seconds(), self._rebatch_limit)
         self._start_plan(self._rebatch_limit)
@@ -215,13 +219,26 @@ class Collection:
             self._on_time |= contributing
         return contributing & self._on_time
 
+    def _is_held_open(self) -> bool:
+        """Return whether closing now would reject an update that can still arrive (promise P3).
+
+        A new plan renews the wait only for the updates that are still being reported.
+        """
+        assert self.open_time is not None
+        now, settings = get_time(), self._context.settings
+        start_time = now - EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
+        is_first_wait = start_time < min(self.open_time + settings.collect_timeout, self._deadline_limit)
+        return any(
+            is_first_wait or (start_time < self.deadline and now - report_time < 2 * settings.failure_timeout)
+            for owner, report_time in self._expiring_owners.items()
+            if not self._collector.has_key((owner, self._expiring_base_round))
+        )
+
     def _should_close(self) -> bool:
         assert self.open_time is not None
         now, contributors = get_time(), self._collector.contributors
-        expiring_keys = ((owner, self._expiring_base_round) for owner in self._expiring_owners)
-        if not all(map(self._collector.has_key, expiring_keys)):
-            # Closing now would reject an update of which a copy is alive (promise P3).
-            return now >= self.deadline + EXPIRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
+        if self._is_held_open():
+            return False
         is_late = now >= max(self._get_close_limit(), self._plan_time + self._context.heartbeat_interval)
         is_complete = (not self._list_awaited() & ~contributors or is_late) and contributors
         return now >= self.deadline or bool(
@@ -247,6 +264,7 @@ class Collection:
             await asyncio.sleep(self._context.heartbeat_interval / 4)
             self._combining = None
             self._start_plan()
+            self._resend_limit = min(self._resend_limit, self._get_extension_limit())
         else:
             for rejection in verdict.rejections:
                 logger.warning("rejecting update %s as an %s", rejection.update.id, rejection.reason)

@@ -35,7 +35,8 @@ class Combination:
         uplink_rates = (context.roster.by_id[hub].uplink_bytes_per_second for hub in self._plan.hubs)
         stated_seconds = self._parent.size / min(context.member.downlink_bytes_per_second, *uplink_rates)
         seconds = get_time() - self._gather_time
-        is_late = is_overdue(context.settings, seconds, usual_seconds, spare_seconds)
+        received_bytes = min(self._progress.values(), default=0.0) * self._parent.size / len(self._plan.hubs)
+        is_late = is_overdue(context.settings, received_bytes, seconds, usual_seconds, spare_seconds)
         return [
             hub
             for hub, share in self._progress.items()

@@ -183,6 +183,7 @@ class Coordinator:
             self._progress_time = max(self._progress_time, self._spread_watch.poll_progress_time())
         if self._should_abandon_model():
             self._proposal = self._staged = None
+            self._parts.elevator.note_slow_link()
             return Outcome.RESIGNED
         is_heard = self._ledger.roster.is_quorum(self._roll_call.get_heard(now))
         is_restart_cheap = self._collection.budget.get_usual_seconds() < context.heartbeat_interval

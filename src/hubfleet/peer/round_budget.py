@@ -2,18 +2,16 @@
 
 import math
 
+from hubfleet.aggregation.lag import DEGRADED_BYTES_PER_SECOND
 from hubfleet.distribution.import_policy import IMPORT_FAN_OUT
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.peer.hub_plan import HubPlan
 from hubfleet.peer.parts import Parts
-from hubfleet.runtime.tasks import get_time
 
 COMMIT_RESERVE_SECONDS = 60.0
 """The least time that a round leaves for the sum, the spread and the votes."""
 TRANSFER_MARGIN = 1.5
-DEGRADED_BYTES_PER_SECOND = 1.25e6
-"""Every uplink may fall to this rate during a round, which no stated or earlier rate predicts."""
-DEGRADED_TRANSFER_COUNT = 2  # The sum and the spread then take as long as this many models.
+DEGRADED_TRANSFER_COUNT = 2  # Models that the sum and the spread cost at DEGRADED_BYTES_PER_SECOND.
 
 
 class RoundBudget:
@@ -71,8 +69,8 @@ class RoundBudget:
         timeout_time = open_time + settings.collect_timeout
         min_seconds = max(settings.round_period, settings.collect_timeout)
         max_seconds = COMMIT_INTERVAL_SECONDS - COMMIT_RESERVE_SECONDS
-        if min_seconds >= max_seconds:
-            return timeout_time  # These settings rule out promise P5.
+        if min_seconds >= max_seconds or self.commit_time == -math.inf:
+            return timeout_time  # The settings rule out promise P5, or the start of its interval is unknown.
         reserve_seconds = max(
             self.estimate_resend_seconds(1.0) + 2 * self._estimate_commit_seconds(),
             DEGRADED_TRANSFER_COUNT * self._model_size / DEGRADED_BYTES_PER_SECOND,
@@ -80,9 +78,10 @@ class RoundBudget:
         return min(timeout_time, start_time + max(min_seconds, max_seconds - reserve_seconds))
 
     def get_close_limit(self, open_time: float) -> float:
-        """Return when the extensions of the collect deadline end. After a longer outage, they do not."""
+        """Return when the extensions of the collect deadline end, unless P5 was out of reach from the start."""
         commit_limit = self._get_start_time(open_time) + COMMIT_INTERVAL_SECONDS
-        if get_time() >= commit_limit:
+        collect_deadline = self.get_collect_deadline(open_time)
+        if max(self._hub_plan.start_time, collect_deadline) >= commit_limit:
             return math.inf
         reserve_seconds = max(COMMIT_RESERVE_SECONDS, self._estimate_commit_seconds())
-        return max(commit_limit - reserve_seconds, self.get_collect_deadline(open_time))
+        return max(commit_limit - reserve_seconds, collect_deadline)

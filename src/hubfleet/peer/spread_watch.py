@@ -35,7 +35,8 @@ class SpreadWatch:
         See is_lagging for spare_seconds.
         """
         context, elapsed_seconds = self._parts.context, get_time() - self._window_time
-        is_late = is_overdue(context.settings, get_time() - self._start_time, usual_seconds, spare_seconds)
+        sent_bytes, total_seconds = self._get_sent_share() * self._model_size, get_time() - self._start_time
+        is_late = is_overdue(context.settings, sent_bytes, total_seconds, usual_seconds, spare_seconds)
         if is_late and not self._parts.spread.has_remote_source(self._record):
             return True  # Bytes count as sent once they are queued, so the rate below can be far too high.
         if elapsed_seconds < 2 * get_measurement_seconds(context.settings):

@@ -72,13 +72,14 @@ class Updates:
             entry = self._inbox.open_entry(
                 Manifest.from_update(update, metrics, norms), Purpose.ORIGINAL, geometry.blocks
             )
+            is_new = not entry.is_complete
             try:
                 await self._inbox.write(entry, entry.blocks, vector, digests, syncs_first=syncs_first)
             except OSError as error:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
             del vector
-            if await self._wait_for_replica(entry):
+            if await self._wait_for_replica(entry, is_new):
                 return update.id
         outcome = await self._find_outcome(update.id, update.key)
         if outcome.reason == "superseded":
@@ -98,7 +99,7 @@ class Updates:
                 "retry when one is committed or rejected"
             )
 
-    async def _wait_for_replica(self, entry: Entry) -> bool:
+    async def _wait_for_replica(self, entry: Entry, is_new: bool) -> bool:
         """Return True once a second peer has entry on disk, or False once its key is settled."""
         context, courier = self._context, self._courier
         copy_seconds = self._inbox.geometry.vector_size / context.member.uplink_bytes_per_second
@@ -111,6 +112,7 @@ class Updates:
         if not self._inbox.is_open(entry.manifest):
             return False
         if entry not in courier.replicas:
+            entry.is_unacknowledged |= is_new
             raise UnavailableError("no second peer has stored the update yet; a retry is safe")
         return True
 
