@@ -96,8 +96,9 @@ class Auditor:
             await asyncio.sleep(1)
 
     async def _audit_round(self, peers: list[str], number: int, deadline: float) -> None:
+        candidates = peers
         while True:
-            peer = self.random.choice(peers)
+            peer = self.random.choice(candidates)
             # The holders come first, because fetching the model could add a copy.
             holders = (await self.clients.send_request(peer, f"rounds/{number}/holders"))[1].get(
                 "holders", []
@@ -109,6 +110,8 @@ class Auditor:
                 or time.monotonic() > deadline
             ):
                 break
+            # A slow link cannot carry all the models that a random choice asks of it before the deadline.
+            candidates = [other for other in peers if other != peer] or peers
             await asyncio.sleep(2)
         model_hash = hashlib.sha256(content).hexdigest() if code == 200 else None
         self.recorder.append("archive", round=number, code=code, model_hash=model_hash, holders=holders)

@@ -406,6 +406,10 @@ SCENARIOS = {
         Settings((2, 2, 1), 500, round_period=5, collect_timeout=4, heartbeat_interval=0.25),
     ),
     "slow_link_1mbit": (partial(run_slow_link, rate_kbit=1000), Settings((3, 3, 1), 200_000)),
+    "slow_link_large_model": (
+        partial(run_slow_link, rate_kbit=1000),
+        Settings((3, 3, 1), 600_000, round_period=5, collect_timeout=4),
+    ),
     "slow_link_1mbit_long_rounds": (
         partial(run_slow_link, rate_kbit=1000),
         Settings((3, 3, 1), 200_000, round_period=20, collect_timeout=15),
