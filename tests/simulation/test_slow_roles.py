@@ -1,11 +1,13 @@
 """In a fleet with short rounds, the uplink of a peer that others depend on drops to 0.1 Mbit/s."""
 
+import asyncio
 from dataclasses import replace
 
 import pytest
 
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site
+from tests.simulation.test_data_path import list_site_tree
 
 CONFIG = FleetConfig(
     (Site(1, 100.0, 100.0),) * 7,
@@ -77,3 +79,25 @@ def test_failover_does_not_renew_the_wait_for_an_unacknowledged_update():
         hubs[0].kill()
 
         simulation.run_until(lambda: simulation.history.latest_round > 3, 20, "round 4")
+
+
+def test_acknowledged_updates_leave_a_relay_whose_own_port_is_congested():
+    with Simulation(replace(CONFIG, sites=(Site(3, 100.0, 100.0),) * 4, lan_mbit=1000.0)) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(3, simulation.hosts)
+        hubs = simulation.find_hosts_with_role("hub")
+        trees = (list_site_tree(simulation, site, base_round=3) for site in simulation.roster.by_site)
+        relay, *senders = next(tree for tree in trees if tree[0] not in hubs)
+        service = relay.peer.parts.context.messenger._services["Offer"]
+        serve_offer = service.handler
+
+        async def serve_after_queue(*arguments):
+            await asyncio.sleep(1)  # The simulated links do not queue small frames.
+            return await serve_offer(*arguments)
+
+        service.handler = serve_after_queue
+        simulation.network.peer_ports[relay.id].uplink.set_rate(0.2)
+
+        simulation.run_until(
+            lambda: not any(host.ledger.settled.is_open((host.id, 3)) for host in senders), 40, "the updates"
+        )

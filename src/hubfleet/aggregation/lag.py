@@ -15,6 +15,7 @@ MIN_MEASUREMENT_SECONDS = 10.0
 MAX_REMAINING_SECONDS = 60.0
 MAX_SLOWDOWN_FACTOR = 4
 MAX_CARRIED_ROUND_COUNT = 2
+CONGESTED_LAN_SECONDS = 0.5
 DEGRADED_BYTES_PER_SECOND = 1.25e6
 """Every uplink may fall to this rate during a round, which no stated or earlier rate predicts."""
 
@@ -61,7 +62,7 @@ def is_lagging(
 
 
 class CarrierWatch:
-    """A peer of another site may confirm a vector every heartbeat, and yet be too slow to send its slices."""
+    """A holder may confirm a vector every heartbeat, and yet be too slow to send its slices."""
 
     def __init__(self, context: PeerContext, holder: int, plan: Plan | None) -> None:
         """holder has just received the whole vector, under plan."""
@@ -71,16 +72,21 @@ class CarrierWatch:
         self._start_round = context.ledger.round
         self._deadline = get_time() + get_measurement_seconds(context.settings)
 
-    def check_progress(self) -> None:
-        """Raise TimeoutError if the vector should have been settled by now. A replaced hub gets only one round."""
+    def check_progress(self, offer_seconds: float) -> None:
+        """Raise TimeoutError if the vector should have been settled by now. A replaced hub gets only one round.
+
+        offer_seconds is how long the latest confirmation took.
+        """
         ledger = self._context.ledger
         round_count = ledger.round - self._start_round
         was_replaced = self._was_hub and self._holder not in ledger.record.body.hubs
         is_late = (
             round_count >= (1 if was_replaced else MAX_CARRIED_ROUND_COUNT) and get_time() > self._deadline
         )
+        # Another relay shares the site's uplink, so it helps only if this one's own port is congested.
+        can_bypass = not self._context.is_in_site(self._holder) or offer_seconds > CONGESTED_LAN_SECONDS
         # A round without any update says nothing about this carrier.
-        if is_late and ledger.record.body.batches and not self._context.is_in_site(self._holder):
+        if is_late and ledger.record.body.batches and can_bypass:
             raise TimeoutError(f"the vector is still unsettled in round {ledger.round}")
 
 

@@ -66,10 +66,10 @@ class Uploader:
         while True:
             start_time = get_time()
             try:
-                if watch:
-                    watch.check_progress()
                 if conflicts := await self._transfers.push_vector(entry, target, purpose):
                     return conflicts
+                if watch:
+                    watch.check_progress(get_time() - start_time)
             except OSError as error:
                 logger.debug(
                     "peer %d does not hold update %s: %s", target, entry.manifest.updates[0].id, error

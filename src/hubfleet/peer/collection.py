@@ -9,7 +9,7 @@ from hubfleet.aggregation.collector import Collector, Submit
 from hubfleet.aggregation.manifest import merge_metrics
 from hubfleet.consensus.messages import Report
 from hubfleet.consensus.roll_call import RollCall
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.bitmap import has_bit, make_bitmap
 from hubfleet.ledger.record import Batch, ModelManifest, Rejection, UpdateKey
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.ledger.scale import Scale
@@ -222,14 +222,15 @@ class Collection:
     def _is_held_open(self) -> bool:
         """Return whether closing now would reject an update that can still arrive (promise P3).
 
-        A new plan renews the wait only for the updates that are still being reported.
+        A new plan renews the wait, unless the owner still answers but no longer reports its update.
         """
         assert self.open_time is not None
         now, settings = get_time(), self._context.settings
         start_time = now - EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
         is_first_wait = start_time < min(self.open_time + settings.collect_timeout, self._deadline_limit)
-        return any(
-            is_first_wait or (start_time < self.deadline and now - report_time < 2 * settings.failure_timeout)
+        heard, oldest_time = self._roll_call.get_heard(now), now - 2 * settings.failure_timeout
+        return (is_first_wait or start_time < self.deadline) and any(
+            is_first_wait or report_time > oldest_time or not has_bit(heard, owner)
             for owner, report_time in self._expiring_owners.items()
             if not self._collector.has_key((owner, self._expiring_base_round))
         )
