@@ -96,8 +96,19 @@ def test_round_commits_in_time_if_every_uplink_falls_to_10_mbit(is_closing):
 
 
 def test_round_commits_in_time_if_the_coordinator_of_a_small_model_becomes_slow():
-    with run_round_with_straggler((Site(1, 200.0, 200.0),) * 8, model_bytes=4e6) as simulation:
-        simulation.network.site_ports[wait_for_closing_coordinator(simulation).id].uplink.set_rate(0.3)
+    with run_round_with_straggler((Site(1, 200.0, 200.0),) * 8, model_bytes=20e6) as simulation:
+        simulation.network.site_ports[wait_for_closing_coordinator(simulation).id].uplink.set_rate(1.0)
+
+
+def test_round_commits_in_time_if_the_coordinator_becomes_slow_after_a_fast_start():
+    with run_round_with_straggler(
+        (Site(1, 200.0, 200.0),) * 8, chunk_count=64, model_bytes=40e6
+    ) as simulation:
+        coordinator = wait_for_closing_coordinator(simulation)
+        simulation.run_until(lambda: coordinator.peer.parts.follower.pulse.proposal, 60, "the proposal")
+        simulation.run_for(1.4)
+        simulation.network.site_ports[coordinator.id].uplink.set_rate(0.3)
+    assert simulation.history.reports[3].time - simulation.history.reports[2].time < 530
 
 
 def test_round_commits_in_time_if_slow_sites_are_most_of_a_bare_quorum():
@@ -106,6 +117,8 @@ def test_round_commits_in_time_if_slow_sites_are_most_of_a_bare_quorum():
     ) as simulation:
         for host in simulation.hosts[4:]:
             host.kill()
+        wait_for_closing_coordinator(simulation)
+        assert simulation.now - simulation.history.reports[2].time < 400
     assert {"p1", "p2", "p3"} <= {item.peer for item in simulation.history.views[3].updates}
 
 

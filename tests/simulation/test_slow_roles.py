@@ -96,7 +96,7 @@ def test_acknowledged_updates_leave_a_relay_whose_own_port_is_congested():
             return await serve_offer(*arguments)
 
         service.handler = serve_after_queue
-        simulation.network.peer_ports[relay.id].uplink.set_rate(0.2)
+        relay.peer.parts.relay._uploader.send_to_hubs = lambda *arguments: asyncio.sleep(120)
 
         simulation.run_until(
             lambda: not any(host.ledger.settled.is_open((host.id, 3)) for host in senders), 40, "the updates"

@@ -61,7 +61,7 @@ class UplinkProbe:
 
     def _choose_peer(self, target: int) -> int | None:
         context, roster = self._context, self._context.roster
-        excluded_sites = context.member.site, roster.all_by_id[target].site
+        excluded_sites = context.member.site, roster.all_by_id.get(target, context.member).site
         peer_ids = [
             peer_id
             for peer_id in sorted(roster.well_connected)

@@ -7,6 +7,7 @@ from hubfleet.distribution.import_policy import IMPORT_FAN_OUT
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.peer.hub_plan import HubPlan
 from hubfleet.peer.parts import Parts
+from hubfleet.runtime.tasks import get_time
 
 COMMIT_RESERVE_SECONDS = 60.0
 """The least time that a round leaves for the sum, the spread and the votes."""
@@ -78,10 +79,13 @@ class RoundBudget:
         return min(timeout_time, start_time + max(min_seconds, max_seconds - reserve_seconds))
 
     def get_close_limit(self, open_time: float) -> float:
-        """Return when the extensions of the collect deadline end, unless P5 was out of reach from the start."""
+        """Return when the extensions of the collect deadline end, unless P5 is out of reach or long missed."""
         commit_limit = self._get_start_time(open_time) + COMMIT_INTERVAL_SECONDS
         collect_deadline = self.get_collect_deadline(open_time)
-        if max(self._hub_plan.start_time, collect_deadline) >= commit_limit:
+        if (
+            max(self._hub_plan.start_time, collect_deadline, get_time() - COMMIT_RESERVE_SECONDS)
+            >= commit_limit
+        ):
             return math.inf
         reserve_seconds = max(COMMIT_RESERVE_SECONDS, self._estimate_commit_seconds())
         return max(commit_limit - reserve_seconds, collect_deadline)

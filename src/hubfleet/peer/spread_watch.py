@@ -1,6 +1,11 @@
 """The coordinator's view of how fast a new model leaves its site, before any vote can show it."""
 
-from hubfleet.aggregation.lag import get_measurement_seconds, is_lagging, is_overdue
+from hubfleet.aggregation.lag import (
+    DEGRADED_BYTES_PER_SECOND,
+    get_measurement_seconds,
+    is_lagging,
+    is_overdue,
+)
 from hubfleet.distribution.import_policy import MAX_IMPORT_FAN_OUT
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import EncodedRecord
@@ -36,6 +41,9 @@ class SpreadWatch:
         """
         context, elapsed_seconds = self._parts.context, get_time() - self._window_time
         sent_bytes, total_seconds = self._get_sent_share() * self._model_size, get_time() - self._start_time
+        idle_seconds = get_time() - self._progress_time
+        if 2 * PROGRESS_SHARE * self._model_size < DEGRADED_BYTES_PER_SECOND * idle_seconds:
+            sent_bytes = 0.0  # A fast start must not hide the current rate.
         is_late = is_overdue(context.settings, sent_bytes, total_seconds, usual_seconds, spare_seconds)
         if is_late and not self._parts.spread.has_remote_source(self._record):
             return True  # Bytes count as sent once they are queued, so the rate below can be far too high.
