@@ -88,3 +88,42 @@ does not wait for peers that are still training, and closes 540 s after the prev
 | Apply that limit to the wait for a batch without an outlier | Expired two valid updates, where P5 was not at risk |
 
 Each failover costs one slice from every site, so no deadline covers an arbitrary number of them.
+
+## Dividing P5's ten minutes
+Release 0.2.3 missed P5 if a slow site coordinated a round with a straggler, or if all uplinks became slow. I had also weakened the tests of lost coordinators,
+which was wrong; they again require 14 and 8 updates. The common cause was that up to 180 s passed idle, and left 140 s for everything else.
+
+Simulated at the defaults with 80 MB and one straggler. Each cell has the commit gap in seconds and the round's updates, over 3 to 16 seeds. Each row adds to the one above.
+
+| change | two lost coordinators | all hubs lost | all uplinks fall to 10 Mbit/s, before / at the close | slow sites in a bare quorum |
+| --- | --- | --- | --- | --- |
+| 0.2.3 | in time; 1 to 6 | in time; 3 to 12 | 614 to 658 / empty | up to 606 |
+| Close early, by the coordinator's measured uplink | 500; 11 to 13 | 415; 2 to 9 | 464 to 658 / up to 763 | up to 507 |
+| Instead, by the stated rates and a fixed 10 Mbit/s | 569; 8 to 13 | 498; 2 to 12 | 524 to 581 / up to 921 | up to 507 |
+| A new plan stays open while updates arrive | 568; 4 to 13 | 503; 12 | 531 to 611 / up to 879 | |
+| A lost second copy goes to a fast neighbour | 570; 10 to 13 | 499; 12 | | |
+| Rare chunks first, from a random offset | | | 504 / 505, all updates | up to 432 |
+| Release 0.2.4, which closes up to 33 s later than those | 570; 9 to 10 | 509; 12 | 535 / 534, all updates | up to 454 |
+
+- The measured uplink was useless. Shared hubs made it too low in healthy fleets, which then closed at 300 s, and the pacer's peak hid a real fall.
+- **The spread was the larger cause.** Each importer read upwards from a random chunk and skipped what it had from a neighbour, so all soon
+  asked the coordinator for the same chunks. The sum and spread took 135 to 240 s, and now take 120 s.
+- Closing early departs from "a round closes after the collect timeout", which I had rejected above. The promise ranks higher. Combining and staging the model
+  during the idle time would keep both, but a straggler's arrival would then cost every site a second download. It was not built.
+- With sites of three peers, the fall to 10 Mbit/s still costs one needless resignation: 570 to 583 s, with 3 of 11 updates.
+
+Two reviews found that my first versions were worse than 0.2.3 in six cases:
+
+| mistake | effect | fix |
+| --- | --- | --- |
+| Any slow transfer got half a round period | A coordinator at 1 Mbit/s stayed: up to 685 s, against 508 | Only at 5 Mbit/s or more |
+| That rate was an average | A fast start hid a fall: up to 616 s | The latest third of the model must be in time |
+| The wait for an expiring update counted from the shortened deadline | An acknowledged update expired without a fault | It counts from the collect timeout |
+| That wait was not renewed for an update that nobody reported | A site that paused for 16 s lost two updates | Only if its owner still answers |
+| A successor guessed the time of the previous commit | An empty round after a fleet-wide restart | No shortening without that time |
+| Each failed sum renewed the extension | 541 s, against 75 | The 60 s limit applies |
+
+### Short collect timeouts
+With a timeout below the failure timeout, a hub that died during the sum left the round empty. An empty plan now waits until each hub has answered since the failure.
+Doing so for every empty plan kept a slow coordinator longer, and 5 or 6 of 16 simulated runs then missed P4. So a hub that dies before any batch is complete still
+costs one empty round. The next round includes the updates.
