@@ -505,7 +505,7 @@ Every `slow_*` scenario passed, with all acknowledged updates included:
 | | finding | outcome |
 | --- | --- | --- |
 | 12 | Two peers logged a traceback from aiohttp as they stopped | A request ended in the same loop iteration as the shutdown timeout, after its response was complete. e7b2e0b no longer logs it |
-| 13 | **Open, S9.** At the end of `slow_link_1mbit`, one round had 4 holders instead of 5 | Not traced. The slow peer may have failed to answer, or a copy that it declined or never fetched may have had no substitute |
+| 13 | At the end of `slow_link_1mbit`, one round had 4 holders instead of 5 | The audit's fetches filled the slow link, and in a traced run a holder's reply timed out. The list of 4 itself was not reproduced. d2b0dbc limits such fetches, and waits longer |
 | 14 | `f1_f2_f3` ended early, and reported that each of 5 hubs was killed only after its work | That report was wrong. See [below](#repeated-runs-after-release-023) |
 
 ## Repeated runs after release 0.2.3
@@ -540,18 +540,35 @@ These trials used a changed checker, or a product with further log lines:
 | `slow_staleness`, logging each chunk request | cb69468 | 105241, 383973, 419022, **190733**, 386773, 600786, 471329, 480611 | **7 of 8**; finding 18 |
 | The same with 4 faults instead of 2 | cb69468 | **783239**, 211813, **726**, 429281, 237829, 329579, 279213, 80902 | **6 of 8**; findings 20 and 18 |
 
-No run forked, or lost data outside the documented limits. The outcomes are as of dd50574.
+No run forked, or lost data outside the documented limits.
 
 | | at fault | finding | cause | outcome |
 | --- | --- | --- | --- | --- |
-| 14 | both | Each of the 5 kills had taken effect. The round then committed no update, and still listed the dead hub, which the checker took for a miss | The collect timeout of 2 s ends before the failure timeout, and an empty round needs no hub. F1 passed only once it hit the coordinator, one of 2 hubs | 2b8e443 aims at each role. cb69468 replaces a hub whose sum has failed. **Open:** the round is still empty if no batch was complete |
+| 14 | both | Each of the 5 kills had taken effect. The round then committed no update, and still listed the dead hub, which the checker took for a miss | The collect timeout of 2 s ends before the failure timeout, and an empty round needs no hub. F1 passed only once it hit the coordinator, one of 2 hubs | 2b8e443 aims at each role. cb69468 replaces a hub whose sum has failed. The round is [still empty](failover.md#short-collect-timeouts) if no batch was complete |
 | 15 | checker | After `recover_vote`, round 1 was missing | The 5 lost peers were its 5 holders. `recover` listed it, as documented | 454d23c restores such a round, and requires its 5 copies on the lost disks |
 | 16 | overload | In `random_5`, 4 of the first 7 rounds were empty | The peers needed 26 to 34 s to start, and those of another scenario 24 s. Acknowledgements took up to 3.7 s, with a collect timeout of 0.5 s | Nothing was changed |
 | 17 | product | **A wrong last bit.** In `dtypes`, a float16 weight was rounded to the farther value | `add_floats` rounded the sum to float32 first, which made it a tie. That affected 599 of 10M random weights | 7a5a479 |
-| 18 | product | In `slow_staleness`, no round committed for 63 and 70 s | The wait of 32.5 s for an expiring update starts again with each new plan or ballot, which exceeds the documented limit. The update had not even been acknowledged | **Open** |
-| 19 | product | In `slow_link_long_rounds`, the slow peer had no update included for 69 s | It resigned as coordinator in round 5, and coordinated round 7 again, before it held the model of round 6. A resignation counts for one round only | **Open** |
-| 20 | product | In `slow_staleness`, a coordinator with a fast link served its model to nobody for 13 s, and resigned | A peer answers "busy" while 3 replies leave slowly, even if all go to one slow receiver. That receiver's limit of 2 requests is per download | **Open** |
+| 18 | product | In `slow_staleness`, no round committed for 63 and 70 s | The wait of 32.5 s for an expiring update starts again with each new plan or ballot, which exceeds the documented limit. The update had not even been acknowledged | The wait is renewed only for an update that may be acknowledged |
+| 19 | product | In `slow_link_long_rounds`, the slow peer had no update included for 69 s | It resigned as coordinator in round 5, and coordinated round 7 again, before it held the model of round 6. A resignation counts for one round only | It stays out of 10 elections |
+| 20 | product | In `slow_staleness`, a coordinator with a fast link served its model to nobody for 13 s, and resigned | A peer answers "busy" while 3 replies leave slowly, even if all go to one slow receiver. That receiver's limit of 2 requests is per download | Slow replies count per receiver |
 
 F2 and `all_hubs` did not verify that their fault preceded the end of the round, and `slow_hub` failed at its first miss. Since 2b8e443, all of them try up to 5 times.
 None of the 32 kills of F1 in `f1_f2_f3` has since needed a second attempt. The first draft accepted an empty round only if its coordinator had survived, but a successor also
-closes one before it gives up on a silent hub. Once finding 14 is fixed, `interrupt_round` should accept no record that lists a lost hub.
+closes one before it gives up on a silent hub.
+
+## Release 0.2.4
+
+The new scenario `slow_link_large_model` needs 19 s per model. The final audit now retries on another peer, since a link of 128 kbit/s cannot carry its random share of the archive in 60 s.
+Each part ran once. bfda761 has the last change to the source.
+
+| part | commit | seed | passed | rounds | acknowledged updates | longest gap / catch-up, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 44 fleets of 3 to 16 real processes | e0ddb66 | 681236 | 44 | | | 43 / 48 |
+| Simulated | e0ddb66 | 10000000:10000600 | 600 of 600 | 7,670 | 87,938 | 436 / not reported |
+| 44 fleets of 3 to 16 real processes | bfda761 | 435751996 | 44 | 2,977 | 20,034 | 35 / 48 |
+| 1,000 real processes with 1M floats: F1 to F3 | bfda761 | 591140306 | yes | 32 | 28,461 | 20 / 10 |
+| 1,000 peers with 25,000 floats on 9 separate machines | bfda761 | 260926 | yes | 65 | 54,308 | 18 / 7 |
+| Simulated | bfda761 | 28155941:28156341 | 400 of 400 | 4,969 | 60,316 | 355 / not reported |
+| Simulated, with black holes | bfda761 | 83069422:83069572 | 150 of 150 | 1,352 | 15,175 | 300 / not reported |
+
+The machines were as above. They had 3 partitions and 6 power losses: of 1 machine (twice, once inside a partition), of 3 (three times, two of them overlapping) and of all 9.

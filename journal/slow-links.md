@@ -232,6 +232,11 @@ the model. Six peers ask it for the same chunks, so the 8 chunks cross its uplin
 | All three | 3 | 111 |
 
 None was kept. A source cannot tell its own slow uplink from a slow receiver, which could then withhold a chunk from every other site.
+Release 0.2.4 requests [rare chunks first](failover.md#dividing-p5s-ten-minutes), from a random offset.
+
+### A relay whose own port is slow
+In one run of `slow_hub`, an acknowledged update stayed 58 s with a relay whose port fell to 500 kbit/s just after the acknowledgement. Senders never left a relay of their own site, since
+another shares the same uplink. A slow site uplink does not delay the LAN, so they now leave one that takes over 0.5 s to confirm an offer. Only a simulated test shows the gain.
 
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s

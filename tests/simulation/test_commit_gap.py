@@ -56,7 +56,7 @@ def test_round_commits_in_time_if_the_disk_of_its_coordinator_hangs_at_the_deadl
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize(("loss_count", "min_update_count"), [(1, 14), (2, 8), (3, 1)])
+@pytest.mark.parametrize(("loss_count", "min_update_count"), [(1, 14), (2, 8), (3, 1), (4, 1)])
 def test_round_commits_in_time_if_coordinators_lose_power_while_they_combine(
     loss_count, min_update_count, seed
 ):
@@ -95,9 +95,12 @@ def test_round_commits_in_time_if_every_uplink_falls_to_10_mbit(is_closing):
     assert len(simulation.history.views[3].updates) == 7
 
 
-def test_round_commits_in_time_if_the_coordinator_of_a_small_model_becomes_slow():
-    with run_round_with_straggler((Site(1, 200.0, 200.0),) * 8, model_bytes=20e6) as simulation:
-        simulation.network.site_ports[wait_for_closing_coordinator(simulation).id].uplink.set_rate(1.0)
+@pytest.mark.parametrize(("model_bytes", "uplink_mbit"), [(4e6, 0.3), (20e6, 1.0)])
+def test_round_commits_in_time_if_the_coordinator_of_a_small_model_becomes_slow(model_bytes, uplink_mbit):
+    with run_round_with_straggler((Site(1, 200.0, 200.0),) * 8, model_bytes=model_bytes) as simulation:
+        simulation.network.site_ports[wait_for_closing_coordinator(simulation).id].uplink.set_rate(
+            uplink_mbit
+        )
 
 
 def test_round_commits_in_time_if_the_coordinator_becomes_slow_after_a_fast_start():

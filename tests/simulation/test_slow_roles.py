@@ -101,3 +101,33 @@ def test_acknowledged_updates_leave_a_relay_whose_own_port_is_congested():
         simulation.run_until(
             lambda: not any(host.ledger.settled.is_open((host.id, 3)) for host in senders), 40, "the updates"
         )
+
+
+def test_failover_renews_the_wait_for_acknowledged_updates_of_a_silent_site():
+    settings = Settings(round_period=5.0, collect_timeout=4.0, max_staleness=0)
+    config = replace(
+        CONFIG, sites=(Site(2, 100.0, 100.0),) * 5, settings=settings, coordinates_per_peer=50_000
+    )
+    with Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(3, simulation.hosts)
+        simulation.run_until(lambda: len(simulation.find_hosts_with_role("hub")) == 2, 1, "the hubs")
+        hub_sites = {host.site for host in simulation.find_hosts_with_role("hub")}
+        owners = [host for host in simulation.hosts if host.site not in hub_sites][:2]
+        uplink = simulation.network.site_ports[config.site_indexes[owners[0].id]].uplink
+        uplink.set_rate(0.15)
+        simulation.run_for(30)
+        assert all(host.peer.parts.courier.replicas for host in owners)
+        simulation.find_hosts_with_role("coordinator")[0].kill()
+        simulation.run_for(6)
+        assert simulation.history.latest_round == 3
+
+        for host in owners:
+            host.pause()
+        simulation.run_for(16)
+        uplink.set_rate(100.0)
+        for host in owners:
+            host.resume()
+
+        simulation.run_until(lambda: 4 in simulation.history.views, 30, "round 4")
+        assert len(simulation.history.views[4].updates) == 10
