@@ -93,6 +93,11 @@ They had been measured on different VMs, at 5.44 s against 3.8 and 6.2 s. Altern
 The median is higher in all four pairs, by 11% overall, and the mean by 3%. Every run has a streak of 3 or 4 rounds of 5 to 9 s, and otherwise rounds of 2 to 4.7 s,
 so the median of six depends on where the streak falls. That fits the disk's throttle, but was not traced. A loss of a few percent is not excluded.
 
+## Release 0.2.4 against 0.2.3
+Its smaller requests add about 7 messages per peer and round. Alternated at 500 peers, it took 3.94, 3.19 and 3.25 s against 3.70, 3.15 and 3.33 s, with 4% to 11% more CPU time.
+In `sites-1000`, p50 is unchanged, but p99 was 25.4, 26.0 and 29.5 s against 23.9 and 25.2 s. Those runs were not alternated, so a longer tail is neither shown nor excluded.
+With 200 peers at the same link bound, one run each, p99 was 18.9 s against 19.4 s.
+
 ## Not built
 - **No fsync for an update that commits within a heartbeat.** The acknowledgement rule allows it, and it would remove two thirds of the
   bytes from these benchmarks. It gains nothing with 5-minute rounds, and the figures would no longer include the durability that a
