@@ -82,9 +82,8 @@ def test_updates_go_around_a_relay_whose_port_has_become_slow():
         simulation.run_until(courier.list_own, 120, "the update")
         simulation.run_for(1)
         messenger._pool[sender.id].served_request_count += 1  # Any other request makes relay send keepalives.
-        messenger._pool[sender.id].close = lambda: (
-            None
-        )  # A timeout of its own offer would end the keepalives.
+        # A timeout of its own offer would end the keepalives.
+        messenger._pool[sender.id].close = lambda: None
 
         simulation.run_until(lambda: courier.replicas, 14, "the second copy")
 

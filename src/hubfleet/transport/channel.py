@@ -119,7 +119,7 @@ class Channel:
     async def call(
         self, request: Message, response_type: type[ResponseT], timeout: float, payload: Buffer = b""
     ) -> tuple[ResponseT, Buffer]:
-        """Return the response and its payload. Raises OSError; timeout counts from the last bytes received."""
+        """Return the response and its payload. Raises OSError; timeout counts from the last frame received."""
         if not self.is_open:
             raise ConnectionError(f"the connection to peer {self.peer_id} is closed")
         loop = asyncio.get_running_loop()
