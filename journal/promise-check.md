@@ -572,3 +572,8 @@ Each part ran once. bfda761 has the last change to the source.
 | Simulated, with black holes | bfda761 | 83069422:83069572 | 150 of 150 | 1,352 | 15,175 | 300 / not reported |
 
 The machines were as above. They had 3 partitions and 6 power losses: of 1 machine (twice, once inside a partition), of 3 (three times, two of them overlapping) and of all 9.
+
+### Denials need a poll
+The fix for finding 11 trusted a pulse, which may have been in transit for any time. A 404 or 422 for something unknown now needs a poll that began after the request.
+With a rate limit per peer, 1 and 24 looping clients caused 3,303 and 33,051 poll frames in 20 s among 24 simulated peers, beside about 2,400 others.
+A peer now also waits a heartbeat after any poll that it has heard. The gain of that was not measured.

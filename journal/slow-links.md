@@ -238,6 +238,14 @@ Release 0.2.4 requests [rare chunks first](failover.md#dividing-p5s-ten-minutes)
 In one run of `slow_hub`, an acknowledged update stayed 58 s with a relay whose port fell to 500 kbit/s just after the acknowledgement. Senders never left a relay of their own site, since
 another shares the same uplink. A slow site uplink does not delay the LAN, so they now leave one that takes over 0.5 s to confirm an offer. Only a simulated test shows the gain.
 
+### Two tests with a faulty setup
+Both failed once the chunk order changed. Their seeds, limits and assertions were kept. A review approved each replacement, and showed that it fails without the behaviour under test.
+
+| test | defect | replacement |
+| --- | --- | --- |
+| Updates go around a slow relay | The connection was already closed on 5 of 24 seeds of 0.2.3. Without the redirect, the test failed on only 3 of 8 seeds | **The fault starts later**, with the sender's update, and the connection stays open. Without the redirect it fails on 12 of 12; with the later fault alone, on 1 |
+| A long push resumes | Its partition also failed the new connection, on 13 of 16 seeds | One piece times out instead, so no connection is closed |
+
 ## Left as it is
 Once the peers of a slow site are on different base rounds, each upload carries fewer updates: 14 instead of 28 in 600 s
 in one simulated run. The link is fully used, but a batch cannot mix base rounds, whose weights differ.
