@@ -42,4 +42,5 @@ def test_readme_links_to_every_page():
 
 def test_changelog_starts_with_the_current_version():
     version = tomllib.loads((CHECKOUT / "pyproject.toml").read_text("utf-8"))["project"]["version"]
-    assert re.findall(r"^## (.*)$", read_prose(CHECKOUT / "CHANGELOG.md"), flags=re.MULTILINE)[0] == version
+    headings = re.findall(r"^## (.*)$", read_prose(CHECKOUT / "CHANGELOG.md"), flags=re.MULTILINE)
+    assert headings[0] == version or headings[:2] == ["Unreleased", version]

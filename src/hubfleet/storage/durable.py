@@ -14,8 +14,8 @@ from hubfleet.storage.disk import Disk
 
 ValueT = TypeVar("ValueT")
 
-STORE_VERSION = 2
-"""Version 2 adds roster changes and the freeze of a recovery, which a reader of version 1 would misread."""
+STORE_VERSION = 3
+"""Version 3 adds the limits of updates and the ancestry of records, which a reader of version 2 would misread."""
 MIN_STORE_VERSION = 1
 TEMPORARY_SUFFIX = ".tmp"
 _DAMAGE_ERRORS = (errno.ENOENT, errno.EISDIR, errno.ENOTDIR, errno.EIO, errno.EBADMSG)
