@@ -117,12 +117,8 @@ class VirtualDisk:
         self._begin_change()
         self.files.rename(source, target)
 
-    def export_file(self, source: str, target: str) -> None:
-        """The file system has no hard links, so this makes a durable copy that costs no write."""
-        data = self.files.get_file(source).data
-        self.create(target)
-        self.files.write(target, 0, data)
-        self.files.sync_file(target)
+    def make_public(self, path: str) -> None:
+        self.get_identity(path)
 
     def remove(self, path: str) -> None:
         self._begin_change()

@@ -147,5 +147,8 @@ def test_file_is_shared_while_it_is_open_or_linked(disk, tmp_path):
     with (tmp_path / "data" / "a").open("rb"):
         assert disk.is_shared("a")
     assert not disk.is_shared("a")
-    disk.export_file("a", "b")
+    (tmp_path / "backup").hardlink_to(tmp_path / "data" / "a")
+    assert disk.is_shared("a")
+    disk.create("a")
+    disk.make_public("a")
     assert disk.is_shared("a")

@@ -1,13 +1,21 @@
-"""Keeps the latest committed model at one path, for the inference program to read."""
+"""Keeps the latest committed model at one path, for the inference program to read.
+
+The path belongs to the user, who may map it or write to it. So each model gets a new file there, which shares
+nothing with the store. See journal/stable-path.md.
+"""
 
 import asyncio
 import logging
 from collections.abc import Callable
+from functools import partial
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.round_store import RoundStore
-from hubfleet.ledger.record import Commit
+from hubfleet.distribution.spread import ModelSpread
+from hubfleet.ledger.record import Commit, ModelManifest
+from hubfleet.runtime.buffers import Buffer, compute_digest
 from hubfleet.runtime.tasks import Signal
+from hubfleet.storage.disk import Disk
+from hubfleet.storage.durable import stage_replacement
 
 logger = logging.getLogger(__name__)
 
@@ -15,19 +23,49 @@ LATEST_MODEL_PATH = "model.safetensors"
 
 
 async def publish_latest_model(
-    context: PeerContext, store: RoundStore, get_commit: Callable[[], Commit | None], changed: Signal
+    context: PeerContext, spread: ModelSpread, get_commit: Callable[[], Commit | None], changed: Signal
 ) -> None:
     """Run until cancelled. get_commit returns the round to publish, and changed fires when that may differ."""
-    published_round, has_failed = -1, False
+    published: Commit | None = None
+    has_failed = False
     while True:
-        if (commit := get_commit()) is None or commit.round == published_round:
+        if (commit := get_commit()) is None or commit == published:
             await changed.wait()
             continue
         try:
-            await store.export_model(commit, LATEST_MODEL_PATH)
-            published_round, has_failed = commit.round, False
+            manifest = commit.record.body.model
+            is_unchanged = published is not None and published.record.body.model == manifest
+            if not (is_unchanged and await context.disk.run(partial(_is_published, context.disk, manifest))):
+                await _publish_commit(context.disk, spread, commit)
+            published, has_failed = commit, False
         except OSError as error:
             if not has_failed:
                 logger.warning("cannot publish round %d as %s: %s", commit.round, LATEST_MODEL_PATH, error)
             has_failed = True
             await asyncio.sleep(context.heartbeat_interval)
+
+
+async def _publish_commit(disk: Disk, spread: ModelSpread, commit: Commit) -> None:
+    model = await spread.read_model(commit.round, commit.record.body.model)
+    if model is None:
+        raise FileNotFoundError(f"the model of round {commit.round} is missing or damaged")
+    await disk.run(partial(_write_model, disk, model))
+
+
+def _write_model(disk: Disk, model: Buffer) -> None:
+    with stage_replacement(disk, LATEST_MODEL_PATH) as temporary_path:
+        disk.create(temporary_path)
+        disk.write(temporary_path, 0, [model])
+        disk.make_public(temporary_path)
+
+
+def _is_published(disk: Disk, manifest: ModelManifest) -> bool:
+    """Return whether the file still has the content of manifest."""
+    size = manifest.chunk_size
+    try:
+        return all(
+            compute_digest(disk.read(LATEST_MODEL_PATH, index * size, size)) == digest
+            for index, digest in enumerate(manifest.chunk_digests)
+        )
+    except OSError:
+        return False

@@ -249,25 +249,6 @@ class RoundStore:
 
         await self._write(self._model_lock, write_file, add_to_index)
 
-    async def export_model(self, commit: Commit, path: str) -> None:
-        """Replace path, in the root directory, atomically by a hard link to a stored model. Raises OSError."""
-        sha256, temporary_path = commit.record.body.model.sha256, path + TEMPORARY_SUFFIX
-        if not self.has_model(commit.round, sha256):
-            raise FileNotFoundError(f"the model of round {commit.round} is not here")
-        name = _name_model(commit.round, sha256)
-
-        def link_file() -> None:
-            self._disk.remove(temporary_path)
-            try:
-                self._disk.export_file(f"{RECENT_DIRECTORY}/{name}", temporary_path)
-            except FileNotFoundError:
-                self._disk.export_file(f"{ARCHIVE_DIRECTORY}/{name}", temporary_path)
-            self._disk.rename(temporary_path, path)
-            self._disk.remove(temporary_path)  # Renaming onto a link to the same file leaves both names.
-            self._disk.sync_directory(".")
-
-        await self._disk.run(link_file)
-
     async def move_to_archive(self, commit: Commit) -> None:
         """Make the stored round an archive copy, and remove the candidates that lost."""
         sha256 = commit.record.body.model.sha256

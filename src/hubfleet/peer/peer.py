@@ -89,7 +89,7 @@ class Peer:
             parts.follower, parts.recovery.poller, parts.voter, parts.courier, parts.relay, self.driver,
         ):  # fmt: skip
             context.tasks.spawn(part.run())
-        context.tasks.spawn(publish_latest_model(context, parts.store, self._get_published, self._changed))
+        context.tasks.spawn(publish_latest_model(context, parts.spread, self._get_published, self._changed))
         self._is_started = True
         self._changed.notify()
         recovery = parts.recovery

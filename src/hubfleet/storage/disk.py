@@ -54,8 +54,8 @@ class Disk(Protocol):
     def rename(self, source: str, target: str) -> None:
         """Move a file atomically, replacing target."""
 
-    def export_file(self, source: str, target: str) -> None:
-        """Give a file the second name target, which must not exist, and let other users read it there."""
+    def make_public(self, path: str) -> None:
+        """Let other users read a file."""
 
     def remove(self, path: str) -> None:
         """Remove a file if it exists."""

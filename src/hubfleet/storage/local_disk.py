@@ -6,6 +6,7 @@ import fcntl
 import os
 import shutil
 import signal
+import stat
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -57,7 +58,10 @@ class LocalDisk:
             return _read_identity(descriptor)
 
     def is_shared(self, path: str) -> bool:
-        """The kernel grants a write lease only on a file that nobody else has open (fcntl(2))."""
+        """The kernel grants a write lease only on a file that nobody else has open (fcntl(2)).
+
+        On overlayfs a lease misses mappings, so a file that other users may read counts as shared too.
+        """
         with self._open_file(path, os.O_RDONLY) as descriptor:
             try:
                 # Whoever opens the file meanwhile signals this process, and the default SIGIO would end it.
@@ -65,7 +69,8 @@ class LocalDisk:
                 fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
             except OSError:
                 return True
-            return os.fstat(descriptor).st_nlink > 1
+            status = os.fstat(descriptor)
+            return status.st_nlink > 1 or bool(status.st_mode & stat.S_IROTH)
 
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         views = [memoryview(buffer) for buffer in buffers if len(buffer)]
@@ -105,9 +110,8 @@ class LocalDisk:
     def rename(self, source: str, target: str) -> None:
         os.replace(self._resolve_path(source), self._resolve_path(target))
 
-    def export_file(self, source: str, target: str) -> None:
-        os.link(self._resolve_path(source), self._resolve_path(target))
-        os.chmod(self._resolve_path(target), 0o644)
+    def make_public(self, path: str) -> None:
+        os.chmod(self._resolve_path(path), 0o644)
 
     def remove(self, path: str) -> None:
         with contextlib.suppress(FileNotFoundError):
