@@ -1,9 +1,10 @@
-"""The Disk interface on a FileSystem, with latency, a full disk, read errors, and crashes inside a run function."""
+"""The Disk interface on a FileSystem, with latency, a capacity, failing reads and fsyncs, and crashes."""
 
 import asyncio
 import errno
 import random
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from hubfleet.runtime.buffers import Buffer
@@ -15,8 +16,27 @@ SLOW_DISK_POLL_SECONDS = 1.0
 DEFAULT_FREE_BYTES = 2**40
 
 
+def flip_random_bit(data: bytes, rng: random.Random) -> bytes:
+    flipped = bytearray(data)
+    flipped[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
+    return bytes(flipped)
+
+
 class _ProcessCrash(BaseException):
     """Unwinds a run function. Every further file operation raises it too, so no cleanup takes effect."""
+
+
+@dataclass
+class DiskFault:
+    """Affects each read, or each fsync, of a path that starts with one of prefixes."""
+
+    code: int | None
+    """The errno of the failure. With None, a read succeeds and returns a flipped bit."""
+    prefixes: tuple[str, ...] = ("",)
+    probability: float = 1.0
+    on_error: Callable[[str], None] = lambda path: None
+    """Called with the path, inside the operation."""
+    error_count: int = 0
 
 
 class VirtualDisk:
@@ -31,6 +51,10 @@ class VirtualDisk:
         self.is_full = False
         self.free_bytes = DEFAULT_FREE_BYTES
         """The result of get_free_bytes unless is_full. Writes neither reduce it nor fail because of it."""
+        self.capacity_bytes: int | None = None
+        """If set, it replaces free_bytes, and a write fails when the files would exceed it."""
+        self.read_fault: DiskFault | None = None
+        self.sync_fault: DiskFault | None = None
         self.on_write: Callable[[str, int], None] = lambda path, size: None
         self.read_errno: int | None = None
         """While set, read raises an OSError with this errno. No content changes."""
@@ -73,22 +97,25 @@ class VirtualDisk:
         return self.files.list_directory(path)
 
     def create(self, path: str) -> None:
-        self._begin_change()
-        if self.is_full and self._rng.random() < 0.5:
-            raise make_os_error(errno.ENOSPC, path)
+        self._begin_new_name(path)
         self.files.create(path)
 
     def get_identity(self, path: str) -> str:
         self._begin_read()
-        return self.files.get_file(path).identity
+        return self.files.get_inode(path).identity
 
     def is_shared(self, path: str) -> bool:
-        self.get_identity(path)
-        return False
+        self._begin_read()
+        inode = self.files.get_file(path)
+        return inode.link_count + inode.backup_link_count > 1
 
     def get_free_bytes(self) -> int:
         self._begin_read()
-        return 0 if self.is_full else self.free_bytes
+        if self.is_full:
+            return 0
+        if self.capacity_bytes is None:
+            return self.free_bytes
+        return max(0, self.capacity_bytes - self.files.count_used_bytes())
 
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         self._begin_change()
@@ -96,6 +123,12 @@ class VirtualDisk:
         if self.is_full and data:
             self.files.write(path, offset, data[: self._rng.randrange(len(data))])
             raise make_os_error(errno.ENOSPC, path)
+        if self.capacity_bytes is not None:
+            max_size = max(0, len(self.files.get_file(path).data) + self.get_free_bytes() - offset)
+            if len(data) > max_size:
+                if max_size:
+                    self.files.write(path, offset, data[:max_size])
+                raise make_os_error(errno.ENOSPC, path)
         self.files.write(path, offset, data)
         self.on_write(path, len(data))
 
@@ -103,14 +136,25 @@ class VirtualDisk:
         self._begin_read()
         if self.read_errno is not None:
             raise make_os_error(self.read_errno, path)
-        return self.files.get_file(path).data[offset : None if size is None else offset + size]
+        data = self.files.get_file(path).data[offset : None if size is None else offset + size]
+        if data and (fault := self._draw_fault(self.read_fault, path)):
+            if fault.code is not None:
+                raise make_os_error(fault.code, path)
+            return flip_random_bit(data, self._rng)
+        return data
 
     def sync_file(self, path: str) -> None:
         self._begin_change()
+        inode = self.files.get_file(path)
+        if fault := self._draw_fault(self.sync_fault, path):
+            inode.fail_sync()
+            raise make_os_error(fault.code or errno.EIO, path)
         self.files.sync_file(path)
 
     def sync_directory(self, path: str) -> None:
         self._begin_change()
+        if fault := self._draw_fault(self.sync_fault, f"{path}/"):
+            raise make_os_error(fault.code or errno.EIO, path)
         self.files.sync_directory(path)
 
     def rename(self, source: str, target: str) -> None:
@@ -123,6 +167,19 @@ class VirtualDisk:
     def remove(self, path: str) -> None:
         self._begin_change()
         self.files.remove(path)
+
+    def _draw_fault(self, fault: DiskFault | None, path: str) -> DiskFault | None:
+        """Return fault if it affects this operation on path."""
+        if fault is None or not path.startswith(fault.prefixes) or self._rng.random() >= fault.probability:
+            return None
+        fault.error_count += 1
+        fault.on_error(path)
+        return fault
+
+    def _begin_new_name(self, path: str) -> None:
+        self._begin_change()
+        if self.is_full and self._rng.random() < 0.5:
+            raise make_os_error(errno.ENOSPC, path)
 
     def _begin_read(self) -> None:
         if not self._is_inside_run:

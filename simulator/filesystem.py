@@ -10,21 +10,9 @@ import os
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import lru_cache
 
 from hubfleet.storage.spare_files import SPARE_PREFIX
-
-TORN_BLOCK_BYTES = 64
-"""Far below a real sector, so that the small files of a simulation tear too."""
-
-
-@dataclass(slots=True, eq=False)
-class Inode:
-    identity: str
-    is_directory: bool = False
-    data: bytes = b""
-    durable_data: bytes = b""
-    is_corrupt: bool = False
+from simulator.inode import Inode
 
 
 @dataclass(slots=True)
@@ -51,6 +39,8 @@ class FileSystem:
         """Called when a sync leaves both the name and the content of a file durable."""
         self.on_remove: Callable[[str], None] = lambda path: None
         self._sequence = itertools.count()
+        self._change_times = itertools.count(1)
+        self._root = self.create_inode(is_directory=True)
         self._directories: dict[str, dict[str, Inode]] = {".": {}}
         self._durable_inodes: dict[str, Inode] = {}
         self._changes: dict[str, list[_NameChange]] = {}
@@ -59,6 +49,13 @@ class FileSystem:
 
     def find_inode(self, path: str) -> Inode | None:
         return self._directories.get(get_parent(path), {}).get(path)
+
+    def get_inode(self, path: str) -> Inode:
+        """Return a file or a directory."""
+        inode = self._root if path == "." else self.find_inode(path)
+        if inode is None:
+            raise make_os_error(errno.ENOENT, path)
+        return inode
 
     def get_file(self, path: str) -> Inode:
         inode = self.find_inode(path)
@@ -70,10 +67,21 @@ class FileSystem:
         entries = itertools.chain.from_iterable(entries.items() for entries in self._directories.values())
         return {path: inode for path, inode in entries if not inode.is_directory}
 
+    def count_used_bytes(self) -> int:
+        inodes = {inode for entries in self._directories.values() for inode in entries.values()}
+        return sum(len(inode.data) for inode in inodes)
+
+    def create_inode(self, data: bytes = b"", is_directory: bool = False) -> Inode:
+        """Return an inode with a new identity, durable content and no name."""
+        return Inode(f"inode-{next(self._sequence)}", is_directory, data, data)
+
+    def update_change_time(self, inode: Inode) -> None:
+        inode.change_time = next(self._change_times)
+
     def read_durable(self, path: str) -> bytes | None:
         """Return the content of path if it survives any power loss now, under this name or its last one."""
         inode = self.find_inode(path)
-        if inode is None or inode.data is not inode.durable_data:
+        if inode is None or not inode.is_durable:
             return None
         changes = self._changes.get(get_parent(path), ())
         sources = [change.source for change in changes if change.path == path and change.source]
@@ -87,24 +95,29 @@ class FileSystem:
 
     def make_directory(self, path: str) -> None:
         if path not in self._directories:
-            self._link(path, Inode("", is_directory=True))
+            self._link(path, self.create_inode(is_directory=True))
             self._directories[path] = {}
 
     def list_directory(self, path: str) -> list[str]:
         return sorted(name.rpartition("/")[2] for name in self._get_entries(path))
 
     def create(self, path: str) -> None:
-        self._link(path, Inode(f"inode-{next(self._sequence)}"))
+        self._link(path, self.create_inode())
+
+    def link(self, source: str, target: str) -> None:
+        if self.find_inode(target) is not None:
+            raise make_os_error(errno.EEXIST, target)
+        self._link(target, self.get_file(source))
 
     def write(self, path: str, offset: int, data: bytes) -> None:
         inode = self.get_file(path)
-        inode.data = inode.data[:offset].ljust(offset, b"\0") + data + inode.data[offset + len(data) :]
+        inode.write(offset, data)
+        self.update_change_time(inode)
 
     def sync_file(self, path: str) -> None:
         inode = self.get_file(path)
-        if inode.durable_data is not inode.data:
-            inode.data = inode.durable_data = _intern_content(inode.data)
-        if self._durable_inodes.get(path) is inode:
+        inode.sync()
+        if inode.is_durable and self._durable_inodes.get(path) is inode:
             self.on_durable(path)
 
     def sync_directory(self, path: str) -> None:
@@ -119,18 +132,18 @@ class FileSystem:
 
     def rename(self, source: str, target: str) -> None:
         inode = self.get_file(source)
-        if source != target:
+        if self.find_inode(target) is not inode:  # rename(2) leaves two links to one file as they are.
             if f"/{SPARE_PREFIX}" in target:
                 inode.is_corrupt = False  # Its content no longer matters, so it excuses no later fence.
             self._link(target, inode, source)
-            del self._directories[get_parent(source)][source]
+            self._unlink(source)
             if f"/{SPARE_PREFIX}" in target:  # The file is retired, to be overwritten.
                 self.on_remove(source)
 
     def remove(self, path: str) -> None:
         if self.find_inode(path) is not None:
             self.get_file(path)
-            del self._directories[get_parent(path)][path]
+            self._unlink(path)
             self._changes.setdefault(get_parent(path), []).append(
                 _NameChange(next(self._sequence), path, None)
             )
@@ -144,28 +157,49 @@ class FileSystem:
         for change in changes:
             if rng.random() < keep_probability:
                 self._commit_change(change)
-                if change.inode and change.inode.data is change.inode.durable_data:
+                if change.inode and change.inode.is_durable:
                     self._surviving_changes.setdefault(get_parent(change.path), []).append(change)
         for inode in self._durable_inodes.values():
-            if inode.data is not inode.durable_data:
-                inode.data = inode.durable_data = _select_surviving_content(inode, rng)
+            inode.lose_power(rng)
         self._mount(self._durable_inodes)
+
+    def evict_clean_pages(self) -> None:
+        for inode in self.get_files().values():
+            inode.evict_clean_pages()
 
     def copy_files(self) -> dict[str, bytes]:
         return {path: inode.data for path, inode in self.get_files().items()}
 
     def replace_files(self, files: dict[str, bytes]) -> None:
         """Replace everything with durable copies of files, which get new identities."""
-        inodes = {get_parent(path): Inode("", is_directory=True) for path in files if "/" in path}
+        self._root, self._changes = self.create_inode(is_directory=True), {}
+        self._mount({})
         for path, data in files.items():
-            inodes[path] = Inode(f"inode-{next(self._sequence)}", data=data, durable_data=data)
-        self._changes = {}
-        self._mount(inodes)
+            self.insert_file(path, self.create_inode(data))
+
+    def insert_file(self, path: str, inode: Inode) -> None:
+        """Move inode to path from outside the file system, and sync both."""
+        if (parent := get_parent(path)) not in self._directories:
+            self.insert_file(parent, self.create_inode(is_directory=True))
+        if inode.is_directory:
+            self._directories[path] = {}
+        inode.sync()
+        self._link(path, inode)
+        for change in self._changes.pop(parent):
+            self._commit_change(change)
+
+    def overwrite_file(self, path: str, data: bytes) -> None:
+        """Like cp and sync: an existing file keeps its identity, and all its hard links show data."""
+        if (inode := self.find_inode(path)) is None:
+            self.insert_file(path, self.create_inode(data))
+        else:
+            inode.replace_content(data)
+            self.update_change_time(inode)
 
     def corrupt_file(self, path: str, data: bytes) -> None:
         """Change the content of a file in place, keeping its identity."""
         inode = self.get_file(path)
-        is_synced = inode.data is inode.durable_data
+        is_synced = inode.is_durable
         inode.data = data
         inode.is_corrupt = True
         if is_synced:
@@ -178,8 +212,18 @@ class FileSystem:
 
     def _link(self, path: str, inode: Inode, source: str | None = None) -> None:
         parent = get_parent(path)
-        self._get_entries(parent)[path] = inode
+        entries = self._get_entries(parent)
+        if path in entries:
+            self._unlink(path)
+        entries[path] = inode
+        inode.link_count += 1
+        self.update_change_time(inode)
         self._changes.setdefault(parent, []).append(_NameChange(next(self._sequence), path, inode, source))
+
+    def _unlink(self, path: str) -> None:
+        inode = self._directories[get_parent(path)].pop(path)
+        inode.link_count -= 1
+        self.update_change_time(inode)
 
     def _commit_change(self, change: _NameChange) -> None:
         if change.source is not None:
@@ -197,26 +241,13 @@ class FileSystem:
             self._durable_inodes[change.path] = change.inode
 
     def _mount(self, inodes: dict[str, Inode]) -> None:
+        for inode in (*self.get_files().values(), *inodes.values()):
+            inode.link_count = 0
         self._directories = {".": {}}
         self._durable_inodes = {}
         for path, inode in sorted(inodes.items()):
             if get_parent(path) in self._directories:
                 self._directories[get_parent(path)][path] = self._durable_inodes[path] = inode
+                inode.link_count += 1
                 if inode.is_directory:
                     self._directories[path] = {}
-
-
-@lru_cache(maxsize=256)
-def _intern_content(data: bytes) -> bytes:
-    """Return one object for equal contents, since every peer stores the same models and records."""
-    return data
-
-
-def _select_surviving_content(inode: Inode, rng: random.Random) -> bytes:
-    outcome = rng.choice(("dropped", "kept", "torn"))
-    if outcome != "torn":
-        return inode.data if outcome == "kept" else inode.durable_data
-    versions = (inode.data, inode.durable_data.ljust(len(inode.data), b"\0"))
-    offsets = range(0, len(inode.data), TORN_BLOCK_BYTES)
-    data = b"".join(rng.choice(versions)[offset : offset + TORN_BLOCK_BYTES] for offset in offsets)
-    return data[: rng.choice((len(data), rng.randint(len(inode.durable_data), len(data))))]

@@ -12,6 +12,7 @@ import safetensors.numpy
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import Settings
 from simulator import store
+from simulator.arithmetic import ArithmeticFault, FaultyKernels
 from simulator.config import FleetConfig
 from simulator.connectivity import Connectivity
 from simulator.history import History
@@ -38,6 +39,7 @@ class Fleet:
         self._timeline = timeline
         self._timeline_hash = hashlib.sha256()
         self._loops: list[VirtualLoop] = []
+        self.kernels = FaultyKernels(self._find_arithmetic_fault)
 
         self.initial_model = safetensors.numpy.save(
             {TENSOR_NAME: np.zeros(config.coordinate_count, np.float32)}
@@ -115,6 +117,10 @@ class Fleet:
             host.cancel_pending_faults()
             host.set_disk_full(False)
             host.set_read_errno(None)
+            host.repair_reads()
+            host.repair_syncs()
+            host.repair_arithmetic()
+            host.set_disk_capacity(None)
             host.set_extra_disk_latency(0.0)
             host.resume()
             host.start()
@@ -168,6 +174,11 @@ class Fleet:
         self._timeline = None
         for loop in self._loops:
             loop.close()
+        self.kernels.close()
+
+    def _find_arithmetic_fault(self, name: str) -> ArithmeticFault | None:
+        host = self.hosts_by_name.get(name)
+        return host.arithmetic_fault if host else None
 
     def _update_conditions(self) -> None:
         self.last_fault_time = self.now

@@ -2,7 +2,7 @@
 
 import errno
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
 from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
@@ -10,7 +10,11 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import StatusView
-from simulator.disk import VirtualDisk
+from hubfleet.storage.durable import is_damage
+from simulator import store
+from simulator.arithmetic import ArithmeticFault, ErrorKind
+from simulator.backup import Backup, RestoreMethod
+from simulator.disk import DiskFault, VirtualDisk, flip_random_bit
 from simulator.keyring import SimulatedKeyring
 from simulator.loop import VirtualLoop
 from simulator.network import NetworkInterface
@@ -41,6 +45,9 @@ class Host:
         self.disk.files.replace_files({UNUSED_MARKER: b""})
         self.keyring = SimulatedKeyring(member.id)
         """Like the credentials, it is outside the store and survives every disk fault."""
+        self.arithmetic_fault: ArithmeticFault | None = None
+        self._misreads_files = False
+        """Whether a read fault can make an intact file look damaged."""
         self.is_running = False
         """True also while the process is paused."""
         self.reported_round = -1
@@ -81,7 +88,10 @@ class Host:
     @property
     def is_healthy(self) -> bool:
         disk = self.disk
-        return self.is_responsive and not disk.is_full and not disk.extra_latency and disk.read_errno is None
+        has_disk_fault = (
+            disk.is_full or disk.extra_latency or disk.read_errno or disk.read_fault or disk.sync_fault
+        )
+        return self.is_responsive and not has_disk_fault and self.arithmetic_fault is None
 
     def get_status(self) -> StatusView:
         return self.loop.call_now(self.peer.get_status)
@@ -195,6 +205,69 @@ class Host:
             text = "can read again" if code is None else f"fails reads with {errno.errorcode[code]}"
             self._fleet.record_fault(self.name, text)
 
+    def corrupt_reads(
+        self, code: int | None = None, prefixes: tuple[str, ...] = ("",), probability: float = 1.0
+    ) -> DiskFault:
+        """Until repair_reads, a read under prefixes fails with the errno code, or returns a flipped bit.
+
+        No content changes. The peer cannot tell a flipped bit or EIO from damage, so it may then be fenced.
+        """
+        fault = self.disk.read_fault = DiskFault(code, prefixes, probability)
+        self._misreads_files = code is None or is_damage(OSError(code, ""))
+        if self._misreads_files:
+            self._excuse_fence()
+            fault.on_error = self._mark_misread
+        result = "a flipped bit" if code is None else errno.errorcode[code]
+        self._fleet.record_fault(self.name, f"gets {result} from {probability:.0%} of reads under {prefixes}")
+        return fault
+
+    def repair_reads(self) -> None:
+        if self.disk.read_fault is not None:
+            self.disk.read_fault, self._misreads_files = None, False
+            self._fleet.record_fault(self.name, "reads correctly again")
+
+    def fail_syncs(
+        self, code: int = errno.ENOSPC, prefixes: tuple[str, ...] = ("",), probability: float = 1.0
+    ) -> DiskFault:
+        """Until repair_syncs, an fsync under prefixes fails with the errno code and leaves the pages clean.
+
+        Reads still return the data, and a later fsync succeeds without writing it.
+        """
+        fault = self.disk.sync_fault = DiskFault(code, prefixes, probability)
+        text = f"gets {errno.errorcode[code]} from {probability:.0%} of fsyncs under {prefixes}"
+        self._fleet.record_fault(self.name, text)
+        return fault
+
+    def repair_syncs(self) -> None:
+        if self.disk.sync_fault is not None:
+            self.disk.sync_fault = None
+            self._fleet.record_fault(self.name, "can fsync again")
+
+    def evict_page_cache(self) -> None:
+        """Drop what failed fsyncs left in memory only."""
+        self.disk.files.evict_clean_pages()
+        self._fleet.record_event(self.name, "evicts its clean pages")
+
+    def corrupt_arithmetic(self, kind: ErrorKind, probability: float = 1.0) -> ArithmeticFault:
+        """Until repair_arithmetic, this host's kernel for kind returns wrong results, also after a restart."""
+        self._fleet.kernels.install()
+        fault = self.arithmetic_fault = ArithmeticFault(kind, probability, self._rng)
+        if kind == "sha256":  # Its models then look damaged to it.
+            self._excuse_fence()
+        self._fleet.record_fault(self.name, f"computes wrongly ({kind}) in {probability:.0%} of calls")
+        return fault
+
+    def repair_arithmetic(self) -> None:
+        if self.arithmetic_fault is not None:
+            self.arithmetic_fault = None
+            self._fleet.record_fault(self.name, "computes correctly again")
+
+    def set_disk_capacity(self, byte_count: int | None) -> None:
+        """Limit the total size of the files. None is unlimited."""
+        if byte_count != self.disk.capacity_bytes:
+            self.disk.capacity_bytes = byte_count
+            self._fleet.record_fault(self.name, f"has a disk of {byte_count or 'unlimited'} bytes")
+
     def set_extra_disk_latency(self, seconds: float) -> None:
         if seconds != self.disk.extra_latency:
             self.disk.extra_latency = seconds
@@ -212,10 +285,30 @@ class Host:
         # Until a quorum answers, the peer cannot tell this from its first start, and may report round 0.
         self.reported_round = -1
 
+    def create_backup(self, uses_hard_links: bool = False) -> Backup:
+        self._fleet.record_event(self.name, f"is backed up with cp {'-al' if uses_hard_links else '-r'}")
+        return Backup(self.disk.files, uses_hard_links)
+
+    def restore_backup(
+        self, backup: Backup, method: RestoreMethod, paths: Iterable[str] | None = None
+    ) -> None:
+        """Kill the peer, and put back paths of backup, by default all."""
+        self.kill()
+        self._mark_damaged()
+        files, paths = self.disk.files, None if paths is None else list(paths)
+        state = files.copy_files().get(store.STATE_PATH)
+        backup.restore(method, paths)
+        if method == "copy" or files.copy_files().get(store.STATE_PATH) != state:
+            self.erased_round = self._fleet.history.latest_round
+        self._fleet.record_fault(self.name, f"has {paths or 'its store'} restored from a backup ({method})")
+
+    def overwrite_stable_path(self, data: bytes) -> None:
+        """Write data in place to the published model, as cp does. The store still counts as intact."""
+        self.disk.files.overwrite_file(store.STABLE_PATH, data)
+        self._fleet.record_event(self.name, f"has {store.STABLE_PATH} overwritten")
+
     def flip_bit(self, path: str) -> None:
-        data = bytearray(self.disk.files.get_file(path).data)
-        data[self._rng.randrange(len(data))] ^= 1 << self._rng.randrange(8)
-        self.corrupt_file(path, bytes(data))
+        self.corrupt_file(path, flip_random_bit(self.disk.files.get_file(path).data, self._rng))
 
     def corrupt_file(self, path: str, data: bytes) -> None:
         self._mark_damaged()
@@ -227,7 +320,9 @@ class Host:
         if self.is_intact or status.round is None:
             return
         has_corrupt_file = any(inode.is_corrupt for inode in self.disk.files.get_files().values())
-        if has_corrupt_file or status.fence_reason or not status.is_voter or status.state != "active":
+        has_wrong_hash = self.arithmetic_fault is not None and self.arithmetic_fault.kind == "sha256"
+        may_find_damage = has_corrupt_file or has_wrong_hash or self._misreads_files
+        if may_find_damage or status.fence_reason or not status.is_voter or status.state != "active":
             self._repaired_round = None
         elif self._repaired_round is None:
             self._repaired_round = status.round
@@ -245,10 +340,18 @@ class Host:
         self.loop.stop()
 
     def _mark_damaged(self) -> None:
-        self.is_intact = False
+        self._excuse_fence()
         self.damage_count += 1
         self.destroyed_paths.update(self.disk.files.get_files())
-        self._repaired_round = None
+
+    def _mark_misread(self, path: str) -> None:
+        """The peer may discard a file that it has read wrongly."""
+        self.destroyed_paths.add(path)
+        if path.startswith(store.get_update_path("")):
+            self.damage_count += 1
+
+    def _excuse_fence(self) -> None:
+        self.is_intact, self._repaired_round = False, None
 
     def _replace_store(self, files: dict[str, bytes], description: str) -> None:
         self.kill()

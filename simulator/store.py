@@ -9,6 +9,7 @@ from hubfleet.storage.durable import unseal_value
 from simulator.filesystem import FileSystem
 
 STATE_PATH = "state"
+STABLE_PATH = "model.safetensors"
 
 _ROUND_DIRECTORIES = ("rounds", "archive")
 _MODEL_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})-([0-9a-f]{64})\.safetensors")
