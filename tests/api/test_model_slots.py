@@ -1,4 +1,4 @@
-"""Requests for models that the peer must fetch from the archive holders."""
+"""The bounds on model-sized transfers, with a mock peer."""
 
 import asyncio
 from unittest import mock
@@ -8,6 +8,7 @@ from aiohttp.test_utils import TestClient, TestServer
 from prometheus_client import CollectorRegistry
 
 from hubfleet.api.routes import Routes
+from hubfleet.api.slots import PREEMPTION_SECONDS
 
 HELD_ROUND = 100
 
@@ -35,5 +36,32 @@ def test_stalled_fetches_are_limited_to_two_and_do_not_delay_a_held_model():
 
             is_link_free.set()
             assert [response.status for response in await fetches] == [200] * 8
+
+    asyncio.run(run_script())
+
+
+def test_fifth_upload_waits_until_one_of_four_is_acknowledged():
+    async def run_script():
+        base_rounds, is_acknowledged = [], asyncio.Event()
+
+        async def submit_update(base_round, *arguments):
+            base_rounds.append(base_round)
+            await is_acknowledged.wait()
+            return "id"
+
+        peer = mock.MagicMock(submit_update=submit_update)
+        peer.layout.vector_size = 100
+        application = web.Application()
+        application.add_routes(Routes(peer, lambda: None, CollectorRegistry()).list_definitions())
+        async with TestClient(TestServer(application)) as client, asyncio.timeout(20):
+            targets = [f"/v1/updates?base_round={number}&sample_count=1" for number in range(5)]
+            uploads = asyncio.gather(*(client.post(target, data=b"delta") for target in targets))
+            while len(base_rounds) < 4:
+                await asyncio.sleep(0.05)
+            await asyncio.sleep(PREEMPTION_SECONDS + 0.5)  # Only a wait for the client is preempted.
+            assert len(base_rounds) == 4
+
+            is_acknowledged.set()
+            assert [response.status for response in await uploads] == [202] * 5
 
     asyncio.run(run_script())

@@ -3,19 +3,14 @@
 import hashlib
 import json
 import time
-from contextlib import ExitStack
 
 import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from hubfleet.api.routes import MAX_CONCURRENT_BODIES
 from hubfleet.model.files import encode_weights
 from tests.api.support import (
-    connect_api,
     create_delta,
-    encode_request,
-    read_response,
     send_request,
     wait_for_unused_round,
 )
@@ -121,23 +116,6 @@ def test_large_body_is_refused_from_its_header_or_while_it_streams(fleet):
         Transfer_Encoding="chunked",
     )
     assert response.status == 413
-
-
-def test_body_waits_for_a_free_upload_slot(fleet):
-    path = fleet.paths[0]
-    with ExitStack() as stalled_connections:
-        for _ in range(MAX_CONCURRENT_BODIES):
-            connection = stalled_connections.enter_context(connect_api(path))
-            connection.sendall(encode_request(path, "POST", SUBMIT_TARGET, Content_Length=100))
-        wait_for_unused_round(fleet.clients[0])
-        with connect_api(path) as queued_connection:
-            queued_connection.sendall(encode_request(path, "POST", SUBMIT_TARGET, b"invalid"))
-            queued_connection.settimeout(0.5)
-            with pytest.raises(TimeoutError):
-                queued_connection.recv(1)
-            stalled_connections.close()
-            queued_connection.settimeout(60)
-            assert read_response(queued_connection).status == 422
 
 
 def test_metrics_count_traffic_and_each_update_once(fleet):

@@ -79,7 +79,14 @@ def test_connection_limit_closes_clients_without_the_token_first(monkeypatch):
         for _ in range(2):
             trusted.append(await connect())
             await trusted[-1].get_status_code(TOKEN)
-        for connection in [*silent, await connect()]:
+        for connection in silent:
+            assert await connection.reader.read() == b""
+        assert [await connection.get_status_code(TOKEN) for connection in trusted] == [200] * 3
+
+        # Idle connections with the token keep no new client out, and a flood displaces only one of them.
+        silent = [await connect() for _ in range(5)]
+        trusted.append(await connect())
+        for connection in [trusted.pop(0), *silent]:
             assert await connection.reader.read() == b""
         assert [await connection.get_status_code(TOKEN) for connection in trusted] == [200] * 3
 

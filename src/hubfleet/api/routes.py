@@ -1,14 +1,14 @@
 """The handlers of the HTTP API. docs/http-api.md describes each route."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Callable
+from contextlib import suppress
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
-from hubfleet.api.bodies import STALL_TIMEOUT_SECONDS, create_json_response
+from hubfleet.api.bodies import create_json_response
 from hubfleet.api.parameters import (
     MAX_ROUND_NUMBER,
     parse_integer,
@@ -25,30 +25,45 @@ from hubfleet.api.schema import (
     RequestTimeoutError,
     Status,
 )
+from hubfleet.api.slots import RequestSlots, Slot
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
 from hubfleet.model.recycling import allocate_small_pages
 from hubfleet.peer.peer import Peer
 
+LONG_POLL_PATH = "/v1/status"
 PUBLIC_PATHS = frozenset({"/v1/status", "/metrics"})
 MAX_CONCURRENT_BODIES = 4
 """Of updates being received, and separately of this peer's own models being sent."""
 MAX_CONCURRENT_FETCHES = 2
 """Of models from other peers. More would only queue on a slow link, and with 1 a slow holder would block all."""
-QUEUE_TIMEOUT_SECONDS = 30.0
+MAX_CONCURRENT_VERIFICATIONS = 2
+"""Of searches for holders, each of which has five peers hash a model."""
+MAX_CONCURRENT_QUERIES = 16
+"""Of requests for a record, and separately for the state of an update. Both may ask other peers."""
+_PREFIX_BYTES = 64 * 2**10
+"""An upload takes a slot only once this much of its body has arrived."""
 _WRITE_CHUNK_BYTES = 2**20
 
 
 class Routes:
     def __init__(
-        self, peer: Peer, get_trainer_error: Callable[[], str | None], registry: CollectorRegistry
+        self,
+        peer: Peer,
+        get_trainer_error: Callable[[], str | None],
+        registry: CollectorRegistry,
+        max_transfer_count: int = MAX_CONCURRENT_BODIES,
     ) -> None:
+        """max_transfer_count is the number of model-sized transfers of each kind that fit in memory."""
         self._peer = peer
         self._get_trainer_error = get_trainer_error
         self._registry = registry
-        self._upload_slots = asyncio.Semaphore(MAX_CONCURRENT_BODIES)
-        self._download_slots = asyncio.Semaphore(MAX_CONCURRENT_BODIES)
-        self._fetch_slots = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
+        self._upload_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
+        self._download_slots = RequestSlots(min(MAX_CONCURRENT_BODIES, max_transfer_count))
+        self._fetch_slots = RequestSlots(min(MAX_CONCURRENT_FETCHES, max_transfer_count))
+        self._verification_slots = RequestSlots(MAX_CONCURRENT_VERIFICATIONS)
+        self._record_slots = RequestSlots(MAX_CONCURRENT_QUERIES)
+        self._state_slots = RequestSlots(MAX_CONCURRENT_QUERIES)
         # Twice the valid size, so that float64 sent for float32 gets the error that names the tensor.
         self._max_body_bytes = 2 * (peer.layout.vector_size + len(peer.layout.header)) + 2**20
 
@@ -81,24 +96,25 @@ class Routes:
         return create_json_response(self._peer.get_overlay())
 
     async def get_round(self, request: web.Request) -> web.Response:
-        return create_json_response(await self._peer.get_round(_parse_round(request)))
+        async with self._record_slots.acquire(request):
+            return create_json_response(await self._peer.get_round(_parse_round(request)))
 
     async def get_holders(self, request: web.Request) -> web.Response:
-        return create_json_response(HolderList(await self._peer.get_holders(_parse_round(request))))
+        async with self._verification_slots.acquire(request):
+            return create_json_response(HolderList(await self._peer.get_holders(_parse_round(request))))
 
     async def get_model(self, request: web.Request) -> web.StreamResponse:
         round_number = _parse_round(request)
         slots = self._download_slots if self._peer.has_model(round_number) else self._fetch_slots
-        async with _acquire_slot(slots):
+        async with slots.acquire(request) as slot:
             model = memoryview(await self._peer.get_model(round_number))
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
             response.content_length = len(model)
             try:
                 await response.prepare(request)
                 for start in range(0, len(model), _WRITE_CHUNK_BYTES):
-                    async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
-                        await response.write(model[start : start + _WRITE_CHUNK_BYTES])
-            except (TimeoutError, ConnectionError):
+                    await slot.wait_for_client(response.write(model[start : start + _WRITE_CHUNK_BYTES]))
+            except (RequestTimeoutError, UnavailableError, ConnectionError):
                 if request.transport is not None:
                     request.transport.abort()
             return response
@@ -111,9 +127,14 @@ class Routes:
         )
         metrics = parse_metrics(query["metrics"]) if "metrics" in query else None
         self._check_body_size(request.content_length or 0)
-        async with _acquire_slot(self._upload_slots):
+        prefix = bytearray()
+        while len(prefix) < _PREFIX_BYTES and (chunk := await _read_chunk(request, Slot())):
+            prefix += chunk
+        async with self._upload_slots.acquire(request) as slot:
             vector = await asyncio.to_thread(
-                self._peer.layout.decode_delta_file, await self._read_body(request), may_overwrite=True
+                self._peer.layout.decode_delta_file,
+                await self._read_body(request, slot, bytes(prefix)),
+                may_overwrite=True,
             )
             update_id = await self._peer.submit_update(base_round, sample_count, vector, metrics)
         return create_json_response(Acknowledgement(update_id), status=202)
@@ -126,7 +147,8 @@ class Routes:
         return create_json_response(HeldUpdateList(await self._peer.list_held_updates()))
 
     async def get_update(self, request: web.Request) -> web.Response:
-        return create_json_response(await self._peer.get_update(request.match_info["update_id"]))
+        async with self._state_slots.acquire(request):
+            return create_json_response(await self._peer.get_update(request.match_info["update_id"]))
 
     async def get_metrics(self, request: web.Request) -> web.Response:
         return web.Response(
@@ -139,22 +161,24 @@ class Routes:
                 f"the body exceeds {self._max_body_bytes} bytes, the limit for this model"
             )
 
-    async def _read_body(self, request: web.Request) -> memoryview:
-        """Read a body with or without Content-Length, up to the size limit."""
-        body, size = memoryview(allocate_small_pages(request.content_length or self._max_body_bytes)), 0
-        try:
-            while True:
-                async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
-                    chunk = await request.content.readany()
-                if not chunk:
-                    return body[:size]
-                self._check_body_size(size + len(chunk))
-                body[size : size + len(chunk)] = chunk
-                size += len(chunk)
-        except TimeoutError:
-            raise RequestTimeoutError(f"no body bytes arrived for {STALL_TIMEOUT_SECONDS:g} s") from None
-        except (ConnectionError, web.RequestPayloadError, HttpProcessingError):
-            raise BadRequestError(f"the body is truncated or malformed after {size} bytes") from None
+    async def _read_body(self, request: web.Request, slot: Slot, prefix: bytes) -> memoryview:
+        """Read the rest of a body with or without Content-Length, up to the size limit."""
+        body = memoryview(allocate_small_pages(request.content_length or self._max_body_bytes))
+        chunk, size = prefix, 0
+        while chunk:
+            self._check_body_size(size + len(chunk))
+            body[size : size + len(chunk)] = chunk
+            size += len(chunk)
+            chunk = await _read_chunk(request, slot)
+        return body[:size]
+
+
+async def _read_chunk(request: web.Request, slot: Slot) -> bytes:
+    try:
+        return await slot.wait_for_client(request.content.readany())
+    except (ConnectionError, web.RequestPayloadError, HttpProcessingError):
+        size = request.content.total_bytes
+        raise BadRequestError(f"the body is truncated or malformed after {size} bytes") from None
 
 
 def _parse_base_round(query: dict[str, str]) -> int:
@@ -163,16 +187,3 @@ def _parse_base_round(query: dict[str, str]) -> int:
 
 def _parse_round(request: web.Request) -> int:
     return parse_integer("round", request.match_info["round"], 0, MAX_ROUND_NUMBER, NotFoundError)
-
-
-@asynccontextmanager
-async def _acquire_slot(slots: asyncio.Semaphore) -> AsyncIterator[None]:
-    try:
-        async with asyncio.timeout(QUEUE_TIMEOUT_SECONDS):
-            await slots.acquire()
-    except TimeoutError:
-        raise UnavailableError(f"other transfers held every slot for {QUEUE_TIMEOUT_SECONDS:g} s") from None
-    try:
-        yield
-    finally:
-        slots.release()

@@ -7,13 +7,14 @@ import math
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from http import HTTPStatus
+from typing import Any
 
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from hubfleet.api.bodies import create_json_response
 from hubfleet.api.monitoring.access import OVERVIEW_PATH, STATIC_PATHS, derive_dashboard_token
-from hubfleet.api.routes import PUBLIC_PATHS
+from hubfleet.api.routes import LONG_POLL_PATH, PUBLIC_PATHS
 from hubfleet.api.schema import ErrorBody, UnauthorizedError
 from hubfleet.errors import HubfleetError
 from hubfleet.runtime.rate_limit import RateLimiter
@@ -63,6 +64,9 @@ class _Connection(web.RequestHandler):
             auto_decompress=False,
         )
         self.is_authenticated = False
+        self.request_time = get_time()
+        self.long_poll: asyncio.Task[Any] | None = None
+        """Cancelled with the connection. Any other handler finishes, since its slot bounds work in threads."""
         self._server = manager
         self._first_request_timer: asyncio.TimerHandle | None = None
 
@@ -70,16 +74,18 @@ class _Connection(web.RequestHandler):
         super().connection_made(transport)
         loop = asyncio.get_running_loop()
         self._first_request_timer = loop.call_later(FIRST_REQUEST_TIMEOUT_SECONDS, self.force_close)
-        connections = [item for item in self._server.connections if item.transport]
-        if len(connections) > MAX_CONNECTIONS:
-            # The oldest connection without the token makes room, and that may be this one.
-            anonymous = (
-                item for item in connections if isinstance(item, _Connection) and not item.is_authenticated
-            )
-            next(anonymous).force_close()
+        others = [
+            item
+            for item in self._server.connections
+            if isinstance(item, _Connection) and item.transport and item is not self
+        ]
+        if len(others) >= MAX_CONNECTIONS:
+            min(others, key=lambda item: (item.is_authenticated, item.request_time)).force_close()
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self.cancel_first_request_timer()
+        if self.long_poll:
+            self.long_poll.cancel()
         super().connection_lost(exc)
 
     def cancel_first_request_timer(self) -> None:
@@ -148,6 +154,7 @@ def _create_access_check(token: str) -> Middleware:
         True: RateLimiter(REQUESTS_PER_SECOND, REQUESTS_PER_SECOND),
         False: RateLimiter(ANONYMOUS_REQUESTS_PER_SECOND, ANONYMOUS_REQUESTS_PER_SECOND),
     }
+    start_lock = asyncio.Lock()
 
     @web.middleware
     async def check_access(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -160,6 +167,8 @@ def _create_access_check(token: str) -> Middleware:
         assert isinstance(connection, _Connection)
         connection.cancel_first_request_timer()
         connection.is_authenticated |= has_token
+        connection.request_time = get_time()
+        connection.long_poll = asyncio.current_task() if path == LONG_POLL_PATH else None
 
         limiter, now = limiters[has_token], get_time()
         if (delay := limiter.get_delay(None, now)) > MAX_DELAY_SECONDS:
@@ -176,6 +185,9 @@ def _create_access_check(token: str) -> Middleware:
         is_viewer = path == OVERVIEW_PATH and hmac.compare_digest(given_bytes, dashboard_token)
         if not (has_token or is_viewer or path is None or path in PUBLIC_PATHS or path in STATIC_PATHS):
             raise UnauthorizedError("send the peer's api.token as 'Authorization: Bearer TOKEN'")
+        # One handler starts per iteration of the event loop, so that many cannot delay a heartbeat together.
+        async with start_lock:
+            await asyncio.sleep(0)
         return await handler(request)
 
     return check_access

@@ -24,6 +24,7 @@ from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.certificates import CertificateService
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit, tune_allocator
 from hubfleet.service.logs import configure_logging
+from hubfleet.service.memory import count_transfer_slots, list_memory_limits
 from hubfleet.service.monitoring import PeerMonitoring
 from hubfleet.service.signals import run_until_signal
 from hubfleet.storage.local_disk import LocalDisk
@@ -93,6 +94,8 @@ async def _serve_peer(
             random.Random(),
             keyring,
         )
+        buffer_bytes = max(peer.layout.model_size, peer.layout.vector_size)
+        transfer_count = count_transfer_slots(list_memory_limits(), buffer_bytes)
         context = peer.parts.context
         network.on_accept = context.messenger.get_channel
         certificates = CertificateService(context, directory, keyring, network)
@@ -107,7 +110,7 @@ async def _serve_peer(
             return runner.error if runner else None
 
         monitoring = PeerMonitoring(peer, get_trainer_error)
-        routes = Routes(peer, get_trainer_error, monitoring.registry).list_definitions()
+        routes = Routes(peer, get_trainer_error, monitoring.registry, transfer_count).list_definitions()
         routes += monitoring.routes
         routes += CertificateRoutes(context).list_definitions()
         routes += MemberRoutes(peer).list_definitions()

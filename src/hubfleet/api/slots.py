@@ -1,0 +1,83 @@
+"""Bounds the concurrent requests of one kind, so that they can starve neither the peer nor each other."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable
+from contextlib import asynccontextmanager
+from typing import TypeVar
+
+from aiohttp import web
+
+from hubfleet.api.bodies import STALL_TIMEOUT_SECONDS
+from hubfleet.api.schema import RequestTimeoutError
+from hubfleet.errors import UnavailableError
+from hubfleet.runtime.tasks import Signal, get_time
+
+ResultT = TypeVar("ResultT")
+
+QUEUE_TIMEOUT_SECONDS = 30.0
+"""A queued request is refused once no request has received a slot for this long."""
+PREEMPTION_SECONDS = 2.0
+"""How long, in total, the newest slot may wait for its client while other requests are queued."""
+
+
+class Slot:
+    def __init__(self) -> None:
+        self._client_seconds = 0.0
+        self._wait_start_time = 0.0
+        self._timeout: asyncio.Timeout | None = None
+        self._is_preempted = False
+
+    async def wait_for_client(self, operation: Awaitable[ResultT]) -> ResultT:
+        """Await a read from or a write to the client. Raises RequestTimeoutError or UnavailableError."""
+        self._wait_start_time = get_time()
+        try:
+            async with asyncio.timeout(STALL_TIMEOUT_SECONDS) as self._timeout:
+                return await operation
+        except TimeoutError:
+            if self._is_preempted:
+                raise UnavailableError("the body arrives slowly while other requests are queued") from None
+            raise RequestTimeoutError(f"no body bytes arrived for {STALL_TIMEOUT_SECONDS:g} s") from None
+        finally:
+            self._timeout = None
+            self._client_seconds += get_time() - self._wait_start_time
+
+    def preempt_if_slow(self) -> None:
+        now = get_time()
+        is_slow = self._client_seconds + now - self._wait_start_time > PREEMPTION_SECONDS
+        if is_slow and self._timeout and not self._timeout.expired():
+            self._is_preempted = True
+            self._timeout.reschedule(now)
+
+
+class RequestSlots:
+    """Slots are granted in order of arrival.
+
+    Only the newest slot can be preempted. So the queue always advances, and the older slow transfers finish.
+    """
+
+    def __init__(self, slot_count: int) -> None:
+        self._slot_count = slot_count
+        self._slots: list[Slot] = []
+        self._queue = asyncio.Lock()
+        self._released = Signal()
+        self._grant_time = 0.0
+
+    @asynccontextmanager
+    async def acquire(self, request: web.Request) -> AsyncIterator[Slot]:
+        """Raises UnavailableError."""
+        arrival_time, slot = get_time(), Slot()
+        async with self._queue:
+            while request.transport and len(self._slots) >= self._slot_count:
+                if get_time() > max(arrival_time, self._grant_time) + QUEUE_TIMEOUT_SECONDS:
+                    raise UnavailableError(f"other requests held every slot for {QUEUE_TIMEOUT_SECONDS:g} s")
+                self._slots[-1].preempt_if_slow()
+                await self._released.wait(PREEMPTION_SECONDS / 20)
+            if request.transport is None:
+                raise UnavailableError("the client has closed the connection")
+            self._slots.append(slot)
+            self._grant_time = get_time()
+        try:
+            yield slot
+        finally:
+            self._slots.remove(slot)
+            self._released.notify()
