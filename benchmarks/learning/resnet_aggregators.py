@@ -1,0 +1,109 @@
+"""Two ways to commit the rounds of the ResNet benchmark: real peers, and plain averaging in this process."""
+
+import math
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from benchmarks.learning.resnet_task import STEP_COUNTS_BY_SITE, Tensors
+from hubfleet.ledger.roster import Settings
+from hubfleet.model.files import decode_file, encode_weights
+from testbed.fleet import Fleet
+from testbed.network.loopback import LoopbackNetwork
+from testbed.network.provider import Site
+
+TIMEOUT_SECONDS = 600.0
+
+
+@dataclass(frozen=True)
+class Submission:
+    peer: str
+    base_round: int
+    sample_count: int
+    delta: Tensors
+
+
+@dataclass(frozen=True)
+class CommittedRound:
+    weights: Tensors
+    updates: list[dict[str, Any]]
+    """As in GET /v1/rounds/{round}."""
+    rejected_count: int = 0
+
+
+class PlainAverage:
+    """The weighted mean for every tensor, without limits and without a rule for statistics."""
+
+    def __init__(self, initial_weights: Tensors) -> None:
+        self._weights = initial_weights
+
+    def commit_round(self, round_number: int, submissions: Sequence[Submission]) -> CommittedRound:
+        total_count = sum(item.sample_count for item in submissions)
+        coefficients = [
+            item.sample_count / math.sqrt(round_number - item.base_round) / total_count
+            for item in submissions
+        ]
+        weights = {}
+        for name, base in self._weights.items():
+            mean = sum(c * item.delta[name] for c, item in zip(coefficients, submissions, strict=True))
+            weights[name] = np.asarray(base + (mean if base.dtype.kind == "f" else np.rint(mean)), base.dtype)
+        self._weights = weights
+        updates = [
+            {"peer": item.peer, "base_round": item.base_round, "sample_count": item.sample_count}
+            for item in submissions
+        ]
+        return CommittedRound(weights, updates)
+
+
+class PeerFleet:
+    """One peer process for each box, on loopback. The updates arrive through the HTTP API."""
+
+    def __init__(
+        self,
+        initial_weights: Tensors,
+        stack: ExitStack,
+        directory: Path,
+        settings_fields: Mapping[str, Any],
+        source_directory: Path | None,
+    ) -> None:
+        """stack stops the peers. source_directory is the src directory of the checkout that they run."""
+        sites = [Site(name, len(step_counts)) for name, step_counts in STEP_COUNTS_BY_SITE.items()]
+        network = stack.enter_context(closing(LoopbackNetwork(sites)))
+        settings = Settings(**{"round_period": 0.0, "collect_timeout": 300.0, **settings_fields})
+        fleet = Fleet(
+            directory, sites, network, encode_weights(initial_weights), settings, None, source_directory
+        )
+        self._clients = stack.enter_context(closing(fleet)).clients
+        self._pool = stack.enter_context(ThreadPoolExecutor(len(fleet.names)))
+        fleet.start(*fleet.names)
+
+    def _submit_update(self, item: Submission) -> None:
+        self._clients[item.peer].submit_update(
+            item.delta, base_round=item.base_round, sample_count=item.sample_count, timeout=TIMEOUT_SECONDS
+        )
+
+    def commit_round(self, round_number: int, submissions: Sequence[Submission]) -> CommittedRound:
+        """The stale updates go first, since the round closes once every peer has contributed or skipped."""
+        base_round = round_number - 1
+        for client in self._clients.values():
+            client.wait_for_round(base_round, TIMEOUT_SECONDS)
+        fresh = [item for item in submissions if item.base_round == base_round]
+        list(
+            self._pool.map(
+                self._submit_update, (item for item in submissions if item.base_round < base_round)
+            )
+        )
+        list(self._pool.map(self._submit_update, fresh))
+        for name in self._clients.keys() - {item.peer for item in fresh}:
+            self._clients[name].skip_round(base_round)
+        client = next(iter(self._clients.values()))
+        client.wait_for_round(round_number, TIMEOUT_SECONDS)
+        view = client.get_round(round_number)
+        weights = decode_file(client.get_model_file(round_number))
+        return CommittedRound(weights, msgspec.to_builtins(view.updates), len(view.rejected))
