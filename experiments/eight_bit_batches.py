@@ -92,13 +92,13 @@ def train_model(batch_bits: int, seed: int) -> None:
             )
             if batch_bits == 8:
                 exact = np.frombuffer(batch, np.float32)
-                batch = dequantize(layout, 0, len(batch), quantize(layout, 0, batch))
+                batch = dequantize(layout, 0, len(batch), quantize(layout, 0, len(batch), 0, batch))
                 error = np.frombuffer(batch, np.float32) - exact
                 errors.append((error.std(), abs(error).max(), np.linalg.norm(error) / np.linalg.norm(exact)))
             batches.append((sample_count, batch))
         total_count = sum(count for count, _ in batches)
         delta = layout.sum_weighted(0, [(count / total_count, batch) for count, batch in batches])
-        model = layout.apply_delta(model, delta)
+        model = layout.apply_delta(model, delta, base_round + 1)
         if base_round + 1 in (10, TRAINING_ROUND_COUNT):
             scores = evaluate_weights(layout.decode_weights(model))
             cells = [f"{name} {value:.4f}" for name, value in scores.items()]

@@ -236,7 +236,7 @@ def test_one_batch_leaves_and_one_model_enters_each_site_per_round(seed):
         simulation.finish()
 
 
-def test_only_the_site_with_batch_bits_8_sends_quantized_pieces_and_only_over_its_uplink():
+def test_only_the_site_with_batch_bits_8_sends_quantized_pieces_and_only_over_its_uplink_or_to_a_hub():
     """finish() is omitted, because its audit requires exact weights."""
     config = create_config((Site(3, batch_bits=8), *create_sites(3, 3)), coordinates_per_peer=1024)
     with Simulation(config) as simulation:
@@ -246,7 +246,11 @@ def test_only_the_site_with_batch_bits_8_sends_quantized_pieces_and_only_over_it
 
         pieces = list_pieces(frames)
         quantized = [frame for frame in pieces if frame.request.is_quantized]
-        assert quantized == [frame for frame in pieces if frame.is_wan and frame.source.site == "s0"]
+        assert quantized == [
+            frame
+            for frame in pieces
+            if frame.source.site == "s0" and (frame.is_wan or frame.request.purpose == Purpose.SLICE)
+        ]
         assert 0 < sum(frame.payload_size for frame in quantized) <= 0.26 * 4 * config.coordinate_count
 
 

@@ -70,7 +70,7 @@ def plant_delta_applied_twice(monkeypatch):
     monkeypatch.setattr(
         Layout,
         "apply_delta",
-        lambda self, model, delta: apply_delta(self, apply_delta(self, model, delta), delta),
+        lambda self, model, *args: apply_delta(self, apply_delta(self, model, *args), *args),
     )
 
 

@@ -90,7 +90,7 @@ def test_bug_in_another_checkout_is_caught(tmp_path: Path) -> None:
     with (package / "model" / "layout.py").open("a") as file:
         file.write(
             "\n_apply_once = Layout.apply_delta\n"
-            "Layout.apply_delta = lambda self, model, v: _apply_once(self, _apply_once(self, model, v), v)\n"
+            "Layout.apply_delta = lambda self, m, v, r: _apply_once(self, _apply_once(self, m, v, r), v, r)\n"
         )
     command = build_command("small", "network.provider=loopback", "load.round_count=1")
 

@@ -16,7 +16,7 @@ from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_dig
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.model.layout import Layout
+from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, PlanBoard
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
@@ -269,11 +269,11 @@ class Inbox:
             raise CorruptionError(f"{entry.path} is damaged")
         return data
 
-    async def sum_blocks(self, terms: Sequence[tuple[float, Entry]], blocks: range) -> Buffer:
+    async def sum_blocks(self, terms: Sequence[tuple[Coefficient, Entry]], blocks: range) -> Buffer:
         """Return the weighted sum of blocks of complete entries. Raises OSError, and drops a damaged entry."""
         current: list[Entry] = []
 
-        def read_terms() -> Iterable[tuple[float, Buffer]]:
+        def read_terms() -> Iterable[tuple[Coefficient, Buffer]]:
             for coefficient, entry in terms:
                 current[:] = [entry]
                 yield coefficient, self._read_blocks(entry, blocks)

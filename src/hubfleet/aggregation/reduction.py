@@ -8,7 +8,8 @@ from hubfleet.aggregation.inbox import Inbox, Purpose
 from hubfleet.aggregation.lag import get_measurement_seconds
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.context import PeerContext
-from hubfleet.ledger.record import compute_weight
+from hubfleet.ledger.record import Record, compute_weight
+from hubfleet.ledger.staleness import compute_coefficients
 from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
@@ -23,7 +24,8 @@ INITIAL_WINDOW_BYTES = 2**20  # For each piece, however small, a hub opens the f
 class Reduce(Message, frozen=True):
     """Answered with the weighted sum of these blocks of the named slices, as the payload."""
 
-    terms: tuple[tuple[float, bytes], ...]
+    terms: tuple[tuple[tuple[float, float], bytes], ...]
+    """For each slice, its coefficients for the parameters and for the statistics, and its id."""
     start: int
     stop: int
     first_block: int
@@ -37,20 +39,23 @@ class Reduction:
         context.messenger.serve(Reduce, self._serve_reduce)
 
     async def gather_delta(
-        self, plan: Plan, manifests: Sequence[Manifest], progress: dict[int, float]
+        self, plan: Plan, parent: Record, manifests: Sequence[Manifest], progress: dict[int, float]
     ) -> Buffer:
         """Return model[plan.round] - model[plan.round - 1] as a vector. Raises OSError.
 
         progress receives the share of each hub's slice that has arrived.
         """
         geometry = self._inbox.geometry
-        total_count = sum(manifest.sample_count for manifest in manifests)
-        terms = tuple(
+        weights = [
             (
-                compute_weight(manifest.sample_count, manifest.base_round, plan.round) / total_count,
-                manifest.id,
+                compute_weight(item.sample_count, item.base_round, plan.round),
+                item.sample_count,
+                item.base_round,
             )
-            for manifest in manifests
+            for item in manifests
+        ]
+        terms = tuple(
+            zip(compute_coefficients(weights, parent), (item.id for item in manifests), strict=True)
         )
         delta = np.empty(geometry.vector_size, np.uint8).data
         # A timeout would start the collection again with the same hubs, before a lagging one is identified.

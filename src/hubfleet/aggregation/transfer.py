@@ -17,7 +17,7 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.model.layout import Layout
-from hubfleet.model.quantization import dequantize, quantize
+from hubfleet.model.quantization import MARGIN_BYTES, dequantize, quantize
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message, RefusedError
@@ -170,8 +170,9 @@ class Transfers:
         messenger, is_in_site = context.messenger, context.is_in_site(target)
         pacer = self._lan_pacer if is_in_site else self._wan_pacer
         may_detour = purpose == Purpose.SLICE  # Any other vector can go to another peer instead.
-        is_own_batch = purpose != Purpose.ORIGINAL and context.is_in_site(entry.manifest.updates[0].peer)
-        is_quantized = context.member.batch_bits == 8 and is_own_batch and not is_in_site
+        # Tied tensors would differ unless all slices of a batch are rounded, also those that stay in the site.
+        may_quantize = purpose == Purpose.SLICE or (purpose == Purpose.BATCH and not is_in_site)
+        is_quantized = may_quantize and self.is_eight_bit_batch(entry.manifest)
         reply = await self._send_offer(entry, target, purpose, blocks)
         if reply.is_complete or reply.conflicts:
             return list(reply.conflicts)
@@ -192,9 +193,10 @@ class Transfers:
                     is_quantized,
                 )
                 async with pacer.reserve(geometry.get_size(piece_blocks) // (4 if is_quantized else 1)):
-                    data = await self._inbox.sum_blocks([(1.0, entry)], piece_blocks)
                     if is_quantized:
-                        data = quantize(self._layout, geometry.get_offset(piece_blocks), data)
+                        data = await self.read_quantized(entry, piece_blocks)
+                    else:
+                        data = await self._inbox.sum_blocks([(1.0, entry)], piece_blocks)
                     start_time = get_time()
                     is_last, _ = await messenger.call(
                         target,
@@ -217,6 +219,21 @@ class Transfers:
         if not any(await run_concurrently(send_pieces() for _ in range(worker_count))):
             raise RefusedError(f"peer {target} lost blocks that it had received")
         return []
+
+    def is_eight_bit_batch(self, manifest: Manifest) -> bool:
+        """Return whether all updates come from one site with batch_bits 8. Every holder gets the same result."""
+        owners = [self._context.roster.all_by_id.get(update.peer) for update in manifest.updates]
+        sites = {owner.site if owner and owner.batch_bits == 8 else None for owner in owners}
+        return len(sites) == 1 and None not in sites
+
+    async def read_quantized(self, entry: Entry, blocks: range) -> Buffer:
+        """Return the 8-bit encoding of blocks of entry, which is a whole vector. Raises OSError."""
+        geometry = self._inbox.geometry
+        margin = -(-MARGIN_BYTES // geometry.block_size)
+        padded = geometry.blocks[max(0, blocks.start - margin) : blocks.stop + margin]
+        data = await self._inbox.sum_blocks([(1.0, entry)], padded)
+        offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
+        return quantize(self._layout, offset, size, geometry.get_offset(padded), data)
 
     async def _send_offer(self, entry: Entry, target: int, purpose: Purpose, blocks: range) -> OfferReply:
         """The signatures are most of an offer, which is repeated every heartbeat, so they travel only once."""

@@ -29,6 +29,7 @@ COMMANDS = {
     "rounds": Command("history", "list_rounds", "List committed rounds."),
     "updates": Command("history", "list_updates", "List updates and their states."),
     "export": Command("history", "export_model", "Write a round's model as a safetensors file."),
+    "tensors": Command("tensors", "list_tensors", "List the model's tensors, and which are statistics."),
     "audit": Command("audit", "audit_fleet", "Check a live fleet against its promises."),
     "members": Command("members", "group", "Show or change the roster and the round settings."),
     "certificates": Command("certificates", "group", "Renew the members' keys."),

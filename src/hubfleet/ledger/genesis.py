@@ -32,6 +32,8 @@ class Genesis(msgspec.Struct, frozen=True, omit_defaults=True):
     model_header: bytes
     """The safetensors length prefix and JSON header, which every round's model file starts with."""
     checkpoint: Checkpoint | None = None
+    statistics: tuple[str, ...] | None = None
+    """The tensors that are statistics. None in a fleet from release 0.2.4 or earlier: model_header decides."""
 
     @classmethod
     def create(cls, fleet_id: bytes, roster: Roster, model: Buffer, chunk_size: int | None = None) -> Self:

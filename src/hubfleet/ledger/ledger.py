@@ -15,6 +15,7 @@ from hubfleet.ledger.roster import Roster
 from hubfleet.ledger.scale import Scale
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.snapshot import Snapshot, StoredCommit
+from hubfleet.ledger.staleness import compute_statistics_age
 
 __all__ = ["Ledger", "Snapshot", "StoredCommit"]
 
@@ -123,6 +124,7 @@ class Ledger:
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
             unarchived_rounds=tuple(unarchived_rounds),
             change=change,
+            statistics_age=compute_statistics_age(self.record.body, model, batches),
         )
         return EncodedRecord.encode(body)
 

@@ -119,6 +119,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     unarchived_rounds: tuple[RoundNumber, ...] = ()
     """The exceptions to archived_round_count: rounds below it that are not confirmed yet."""
     change: SignedChange | None = None
+    statistics_age: int = 0
+    """The model's statistics are those of this many rounds earlier. See ledger/staleness.py."""
     scales: tuple[Scale, ...] = ()
     """The size of recent updates, by which the next coordinator recognizes outliers."""
 

@@ -17,6 +17,10 @@ FLOAT32_MAX = float(np.finfo(np.float32).max)
 BFLOAT16_MAX = (2 - 2.0**-7) * 2.0**127
 TIE_TOLERANCE = 1e-10
 _MIN_FLOAT32_SQUARES = 1e-30  # A smaller sum of squares may have lost terms to underflow.
+_FLOAT64_MEAN_TOLERANCE = 2.0**-40
+_FLOAT64_EXPONENT_MASK = np.uint64(0x7FF << 52)
+_DITHER_ROUND_STEP = 2654435769  # 2^32 / the golden ratio.
+_DITHER_INDEX_STEP = 1779033703  # 2^32 * (sqrt(2) - 1).
 
 
 def iterate_blocks(length: int) -> Iterator[slice]:
@@ -104,21 +108,50 @@ def subtract_floats(values: Array, base: Array, output: Array) -> None:
         np.subtract(values, base, out=output, dtype=dtype)
 
 
-def add_floats(base: Array, delta: Array, output: Array) -> None:
-    """Store base + delta in output, saturating. Raises ValueError for a NaN."""
+def add_floats(base: Array, delta: Array, output: Array, round_number: int) -> None:
+    """Store base + delta in output, saturating. Raises ValueError for a NaN.
+
+    A 16-bit base is one whole tensor, and round_number selects its dither.
+    """
     limit = BFLOAT16_MAX if is_bfloat16(base.dtype) else float(np.finfo(base.dtype).max)
-    # A float32 sum would round a 16-bit result twice.
     scratch = None if base.dtype == delta.dtype else np.empty(min(len(base), BLOCK_LENGTH), np.float64)
     with np.errstate(over="ignore", invalid="ignore"):
         for block in iterate_blocks(len(base)):
             total = output[block] if scratch is None else scratch[: block.stop - block.start]
-            np.add(base[block], delta[block], out=total, dtype=total.dtype)
+            # Unlike base + delta, base - (0 - delta) keeps a base of -0.0 where delta is 0.
+            np.subtract(0, delta[block], out=total)
+            np.subtract(base[block], total, out=total, dtype=total.dtype)
             if not -limit <= total.min() <= total.max() <= limit:
                 if np.isnan(total).any():
                     raise ValueError("the model or the delta contains a NaN")
                 total.clip(-limit, limit, out=total)
             if scratch is not None:
-                output[block] = total
+                output[block] = _round_with_dither(total, base.dtype, _compute_dither(block, round_number))
+
+
+def _compute_dither(indices: slice, round_number: int) -> Array:
+    """Return a value in [0, 1) for each index of a tensor, which over the rounds is a golden-ratio sequence.
+
+    It depends on no name or offset, so tied tensors get the same. See journal/sixteen-bit-rounding.md.
+    """
+    phases = np.arange(indices.start, indices.stop).astype(np.uint32)
+    phases *= np.uint32(_DITHER_INDEX_STEP)
+    phases += np.uint32(round_number * _DITHER_ROUND_STEP % 2**32)
+    return phases * 2.0**-32
+
+
+def _round_with_dither(values: Array, dtype: DType, dither: Array) -> Array:
+    """Return one of the two nearest values of the 16-bit dtype, so that the mean over dither is values."""
+    mantissa_bits, min_exponent = (7, -126) if is_bfloat16(dtype) else (10, -14)
+    powers_of_two = (values.view(np.uint64) & _FLOAT64_EXPONENT_MASK).view(np.float64)
+    spacings = np.maximum(powers_of_two, 2.0**min_exponent) * 2.0**-mantissa_bits
+    rounded: Array = np.copysign(np.floor(values / spacings + dither) * spacings, values)
+    return rounded
+
+
+def clear_negative_residues(base: Array, output: Array) -> None:
+    """Set output to 0 where only the rounding of a float64 mean has taken a positive base below 0."""
+    output[(output < 0) & (output >= -_FLOAT64_MEAN_TOLERANCE * base)] = 0
 
 
 def get_integer_range(dtype: DType) -> tuple[int, int]:

@@ -7,13 +7,19 @@ tensors. The float32 section holds the float32, float16 and bfloat16 tensors. Ea
 import math
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import TypeAlias
 
 import numpy as np
 
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.model import arithmetic
 from hubfleet.model.header import Array, DType, FormatError, Tensor, is_float_dtype, parse_file, parse_header
+from hubfleet.model.statistics import find_statistics
 from hubfleet.runtime.buffers import Buffer
+
+Coefficient: TypeAlias = float | tuple[float, float]
+"""One factor for a whole vector, or one for its parameters and one for its statistics."""
 
 _WIDE: DType = np.dtype("<f8")
 _NARROW: DType = np.dtype("<f4")
@@ -35,8 +41,12 @@ class _Segment:
 class Layout:
     """Immutable. Every method is blocking and thread-safe, and changes an argument only if it says so."""
 
-    def __init__(self, header: bytes) -> None:
-        """header is the length prefix and the JSON header of a valid model file."""
+    def __init__(self, header: bytes, statistics: Collection[str] | None = None) -> None:
+        """header is the length prefix and the JSON header of a valid model file.
+
+        statistics is the result of find_statistics for round 0. Without it, the header alone decides.
+        """
+        self._statistics = statistics
         parsed = parse_header(header)
         self.header = header
         self.model_size = parsed.file_size
@@ -55,6 +65,27 @@ class Layout:
                 self._segments[tensor.name] = _Segment(tensor, is_float, vector_dtype, offset)
                 offset += tensor.element_count * vector_dtype.itemsize
         return offset
+
+    @cached_property
+    def statistics(self) -> frozenset[str]:
+        """The names of the floating-point tensors that are measured, such as a running variance."""
+        return frozenset(find_statistics(self.header) if self._statistics is None else self._statistics)
+
+    @cached_property
+    def tensor_ranges(self) -> dict[str, range]:
+        """The bytes of each tensor in a vector, in ascending order."""
+        return {
+            name: range(
+                item.vector_offset,
+                item.vector_offset + item.tensor.element_count * item.vector_dtype.itemsize,
+            )
+            for name, item in self._segments.items()
+        }
+
+    @cached_property
+    def statistic_ranges(self) -> list[range]:
+        """The bytes of each statistic in a vector, in ascending order."""
+        return [extent for name, extent in self.tensor_ranges.items() if name in self.statistics]
 
     def decode_weights(self, model: Buffer) -> dict[str, Array]:
         """Return views of the tensors in model. They are writable if model is."""
@@ -186,14 +217,17 @@ class Layout:
             np.frombuffer(data, _NARROW, narrow_count, wide_count * 8),
         )
 
-    def sum_weighted(self, offset: int, terms: Iterable[tuple[float, Buffer]]) -> Buffer:
+    def sum_weighted(self, offset: int, terms: Iterable[tuple[Coefficient, Buffer]]) -> Buffer:
         """Return the sum of coefficient * data, accumulated in float64 in the order of terms, saturating.
 
         Each data is the same range of a finite vector, from offset. It is not used after the next term is
         requested, so the caller may reuse one buffer. Raises ValueError for no terms or a wrong range.
         """
         result = None
-        for coefficient, data in terms:
+        for coefficients, data in terms:
+            coefficient, statistic_coefficient = (
+                coefficients if isinstance(coefficients, tuple) else (coefficients, coefficients)
+            )
             wide, narrow = self.split_range(offset, data)
             if result is None:
                 result = arithmetic.allocate_buffer(len(data))
@@ -201,29 +235,58 @@ class Layout:
                 wide_total.fill(0)
                 narrow_total = arithmetic.scale_float32(coefficient, narrow)
                 scratch = np.empty(min(len(narrow), arithmetic.BLOCK_LENGTH))
+                wide_indices, narrow_indices = self.list_statistic_indices(offset, len(data))
+                wide_statistics, narrow_statistics = (
+                    np.zeros(len(wide_indices)),
+                    np.zeros(len(narrow_indices)),
+                )
             elif len(data) != len(result):
                 raise ValueError(f"a term has {len(data)} bytes, expected {len(result)}")
             else:
                 arithmetic.accumulate_float32(narrow_total, coefficient, narrow, scratch)
             if len(wide):
                 arithmetic.accumulate_float64(wide_total, coefficient, wide)
+                arithmetic.accumulate_float64(wide_statistics, statistic_coefficient, wide[wide_indices])
+            arithmetic.accumulate_float32(
+                narrow_statistics, statistic_coefficient, narrow[narrow_indices], scratch
+            )
         if result is None:
             raise ValueError("terms is empty")
+        wide_total[wide_indices], narrow_total[narrow_indices] = wide_statistics, narrow_statistics
         arithmetic.round_to_float32(narrow_total, narrow_result)
         return result
 
-    def apply_delta(self, model: Buffer, vector: Buffer) -> Buffer:
-        """Return the model file model + vector, saturating. Raises ValueError for a NaN or a wrong size."""
+    def list_statistic_indices(self, offset: int, size: int) -> tuple[Array, Array]:
+        """Return the indices of the statistics in the two results of split_range, for size bytes from offset."""
+        wide, narrow = [np.empty(0, np.intp)], [np.empty(0, np.intp)]
+        narrow_offset = max(offset, self.wide_size)
+        for extent in self.statistic_ranges:
+            start, stop = max(extent.start, offset), min(extent.stop, offset + size)
+            if start < stop <= self.wide_size:
+                wide.append(np.arange((start - offset) // 8, (stop - offset) // 8))
+            elif start < stop:
+                narrow.append(np.arange((start - narrow_offset) // 4, (stop - narrow_offset) // 4))
+        return np.concatenate(wide), np.concatenate(narrow)
+
+    def apply_delta(self, model: Buffer, vector: Buffer, round_number: int = 0) -> Buffer:
+        """Return the model file model + vector, saturating. Raises ValueError for a NaN or a wrong size.
+
+        round_number is that of the result. It selects the dither with which 16-bit tensors are rounded.
+        """
         self._check_model(model)
         if len(vector) != self.vector_size:
             raise ValueError(f"vector has {len(vector)} bytes, expected {self.vector_size}")
         result = arithmetic.allocate_buffer(self.model_size)
         result[: len(self.header)] = self.header
         for segment in self._merged_segments:
-            add = arithmetic.add_floats if segment.is_float else arithmetic.add_integers
-            add(
-                segment.tensor.get_values(model), segment.get_delta(vector), segment.tensor.get_values(result)
-            )
+            base, output = segment.tensor.get_values(model), segment.tensor.get_values(result)
+            if segment.is_float:
+                arithmetic.add_floats(base, segment.get_delta(vector), output, round_number)
+            else:
+                arithmetic.add_integers(base, segment.get_delta(vector), output)
+        for tensor in (self._segments[name].tensor for name in self.statistics):
+            if tensor.dtype == _WIDE:
+                arithmetic.clear_negative_residues(tensor.get_values(model), tensor.get_values(result))
         return result
 
     def _check_model(self, model: Buffer) -> None:
@@ -240,10 +303,14 @@ class Layout:
 
 
 def _merge_segments(segments: Iterable[_Segment]) -> list[_Segment]:
-    """Join adjacent tensors of one dtype, so that many small tensors cost the same as one large one."""
+    """Join adjacent tensors of one dtype, so that many small tensors cost the same as one large one.
+
+    16-bit floating-point tensors stay apart, since their dither depends on the index within the tensor.
+    """
     merged: list[_Segment] = []
     for segment in segments:
-        last = merged[-1].tensor if merged else None
+        is_dithered = segment.is_float and segment.tensor.dtype.itemsize == 2
+        last = merged[-1].tensor if merged and not is_dithered else None
         if last and last.dtype == segment.tensor.dtype and last.file_end == segment.tensor.file_offset:
             count = last.element_count + segment.tensor.element_count
             merged[-1] = replace(merged[-1], tensor=replace(last, shape=(count,), element_count=count))

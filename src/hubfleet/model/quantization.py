@@ -1,73 +1,130 @@
 """A lossy 8-bit encoding of a range of a vector.
 
-The encoding is: the float64 values unchanged; one float32 scale per GROUP_LENGTH float32 values, which is
-the group's largest magnitude; one int8 per float32 value. The error of a value is at most scale / 254.
+Each tensor of the float32 section is divided into groups of GROUP_LENGTH values, counted from its own start. The
+scale of a group is its largest magnitude, also where the range has only a part of it. A decoded value thus depends on
+its tensor alone, so tied tensors stay equal. Its error is at most scale / 254, and encoding it again changes nothing.
+
+The encoding is: the float64 values and the statistics unchanged; one float32 scale per group; one int8 per other value.
 """
+
+import functools
+from dataclasses import dataclass
 
 import numpy as np
 
-from hubfleet.model.arithmetic import allocate_buffer, iterate_blocks
+from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.header import Array
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
 
 GROUP_LENGTH = 128
-"""Divides arithmetic.BLOCK_LENGTH, so that no group spans two blocks."""
+MARGIN_BYTES = 4 * GROUP_LENGTH
+"""How far a group can extend beyond a range."""
 _MAX_CODE = 127
 
 
-def compute_quantized_size(layout: Layout, offset: int, size: int) -> int:
-    """Return the size in bytes of the encoding of size bytes from offset. Raises ValueError."""
-    wide_count, narrow_count = layout.count_range_values(offset, size)
-    return 8 * wide_count + 4 * _count_groups(narrow_count) + narrow_count
+@functools.lru_cache(maxsize=1)
+def _list_groups(layout: Layout) -> tuple[Array, Array]:
+    """Return the bounds of the groups as indices of the float32 section, and which groups are quantized."""
+    starts, is_quantized = [], []
+    for name, extent in layout.tensor_ranges.items():
+        if extent.start >= layout.wide_size:
+            starts.append(np.arange(extent.start, extent.stop, 4 * GROUP_LENGTH))
+            is_quantized.append(np.full(len(starts[-1]), name not in layout.statistics))
+    bounds = (np.concatenate([*starts, [layout.vector_size]]) - layout.wide_size) // 4
+    return bounds, np.concatenate([*is_quantized, [False]])
 
 
-def quantize(layout: Layout, offset: int, data: Buffer) -> Buffer:
-    """Encode data, the range of a finite vector from offset. Raises ValueError for a wrong range."""
-    wide, narrow = layout.split_range(offset, data)
-    result = allocate_buffer(compute_quantized_size(layout, offset, len(data)))
-    encoded_wide, scales, codes = _split_encoding(result, len(wide), len(narrow))
+@dataclass(frozen=True)
+class _Groups:
+    """The groups that overlap a range of a vector."""
+
+    wide_count: int
+    bounds: Array
+    """Of the whole groups, as indices of the float32 section."""
+    lengths: Array
+    """The number of each group's values that are in the range."""
+    is_quantized: Array
+
+    @classmethod
+    def from_range(cls, layout: Layout, offset: int, size: int) -> "_Groups":
+        wide_count, narrow_count = layout.count_range_values(offset, size)
+        bounds, is_quantized = _list_groups(layout)
+        start = max(0, offset - layout.wide_size) // 4
+        first = int(np.searchsorted(bounds, start, "right")) - 1
+        stop = int(np.searchsorted(bounds, start + narrow_count)) if narrow_count else first
+        bounds = bounds[first : stop + 1]
+        return cls(
+            wide_count, bounds, np.diff(bounds.clip(start, start + narrow_count)), is_quantized[first:stop]
+        )
+
+    @property
+    def parts(self) -> list[tuple[str, int]]:
+        """The dtype and the length of each part of the encoding."""
+        return [
+            ("<f8", self.wide_count),
+            ("<f4", int(self.lengths[~self.is_quantized].sum())),
+            ("<f4", int(self.is_quantized.sum())),
+            ("i1", int(self.lengths[self.is_quantized].sum())),
+        ]
+
+    @property
+    def encoded_size(self) -> int:
+        return sum(np.dtype(dtype).itemsize * length for dtype, length in self.parts)
+
+    def split_encoding(self, data: Buffer) -> list[Array]:
+        arrays: list[Array] = []
+        for dtype, length in self.parts:
+            arrays.append(np.frombuffer(data, dtype, length, sum(array.nbytes for array in arrays)))
+        return arrays
+
+    def get_value_mask(self) -> Array:
+        """Return whether each float32 value of the range is quantized."""
+        return self.is_quantized.repeat(self.lengths)
+
+    def repeat_scales(self, scales: Array) -> Array:
+        return scales.repeat(self.lengths[self.is_quantized])
+
+
+def quantize(layout: Layout, offset: int, size: int, data_offset: int, data: Buffer) -> Buffer:
+    """Encode the size bytes of a finite vector from offset. Raises ValueError for a wrong range.
+
+    data is the vector from data_offset. It covers the range and MARGIN_BYTES on both sides, where they exist.
+    """
+    groups = _Groups.from_range(layout, offset, size)
+    wide, narrow = layout.split_range(offset, memoryview(data)[offset - data_offset :][:size])
+    result = allocate_buffer(groups.encoded_size)
+    encoded_wide, exact_values, scales, codes = groups.split_encoding(result)
     encoded_wide[:] = wide
-    for block in iterate_blocks(len(narrow)):
-        values = narrow[block]
-        peaks = np.maximum.reduceat(np.abs(values), np.arange(0, len(values), GROUP_LENGTH))
-        scales[_get_group_range(block)] = peaks
-        ratios = values / np.where(peaks > 0, peaks, 1).repeat(GROUP_LENGTH)[: len(values)]
+    if len(narrow):
+        group_offset = layout.wide_size + 4 * int(groups.bounds[0]) - data_offset
+        group_values = np.frombuffer(data, "<f4", groups.bounds[-1] - groups.bounds[0], group_offset)
+        peaks = np.maximum.reduceat(np.abs(group_values), groups.bounds[:-1] - groups.bounds[0])
+        scales[:] = peaks[groups.is_quantized]
+        mask = groups.get_value_mask()
+        exact_values[:] = narrow[~mask]
+        ratios = narrow[mask] / groups.repeat_scales(np.where(scales > 0, scales, 1))
         ratios *= _MAX_CODE
-        codes[block] = np.rint(ratios, out=ratios)
+        codes[:] = np.rint(ratios, out=ratios)
     return result
 
 
 def dequantize(layout: Layout, offset: int, size: int, data: Buffer) -> Buffer:
     """Decode data to the size bytes of a vector from offset. Raises ValueError for an invalid encoding."""
-    expected_size = compute_quantized_size(layout, offset, size)
-    if len(data) != expected_size:
-        raise ValueError(f"the quantized range has {len(data)} bytes, expected {expected_size}")
-    result = allocate_buffer(size)
-    wide, narrow = layout.split_range(offset, result)
-    encoded_wide, scales, codes = _split_encoding(data, len(wide), len(narrow))
-    if not (np.isfinite(encoded_wide).all() and np.isfinite(scales).all()):
+    groups = _Groups.from_range(layout, offset, size)
+    if len(data) != groups.encoded_size:
+        raise ValueError(f"the quantized range has {len(data)} bytes, expected {groups.encoded_size}")
+    encoded_wide, exact_values, scales, codes = groups.split_encoding(data)
+    if not all(np.isfinite(values).all() for values in (encoded_wide, exact_values, scales)):
         raise ValueError("the quantized range contains a NaN or an infinity")
     if codes.min(initial=0) < -_MAX_CODE:
         raise ValueError(f"the quantized range contains a code below {-_MAX_CODE}")
+    result = allocate_buffer(size)
+    wide, narrow = layout.split_range(offset, result)
     wide[:] = encoded_wide
-    for block in iterate_blocks(len(narrow)):
-        values = narrow[block]
-        values[:] = codes[block]
-        values /= _MAX_CODE
-        values *= scales[_get_group_range(block)].repeat(GROUP_LENGTH)[: len(values)]
+    values = codes.astype(np.float32)
+    values /= _MAX_CODE
+    values *= groups.repeat_scales(scales)
+    mask = groups.get_value_mask()
+    narrow[mask], narrow[~mask] = values, exact_values
     return result
-
-
-def _count_groups(value_count: int) -> int:
-    return -(-value_count // GROUP_LENGTH)
-
-
-def _get_group_range(block: slice) -> slice:
-    return slice(block.start // GROUP_LENGTH, _count_groups(block.stop))
-
-
-def _split_encoding(data: Buffer, wide_count: int, narrow_count: int) -> tuple[Array, Array, Array]:
-    wide = np.frombuffer(data, "<f8", wide_count)
-    scales = np.frombuffer(data, "<f4", _count_groups(narrow_count), wide.nbytes)
-    return wide, scales, np.frombuffer(data, np.int8, narrow_count, wide.nbytes + scales.nbytes)

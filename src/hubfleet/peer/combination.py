@@ -26,6 +26,7 @@ class Combination:
         self._context = parts.context
         self._plan = plan
         self._parent = parent
+        self._parent_record = parts.context.ledger.record.body
         self._gather_time = get_time()
         self._progress: dict[int, float] = {}
 
@@ -67,7 +68,7 @@ class Combination:
             await parts.store.changed.wait(self._context.heartbeat_interval)
 
         def build_model() -> tuple[Buffer, ModelManifest]:
-            model = parts.layout.apply_delta(previous_model, delta)
+            model = parts.layout.apply_delta(previous_model, delta, self._plan.round)
             # Releases up to 0.2.2 gave small models chunks of the usual size too.
             chunk_size = None if parent.chunk_size == USUAL_CHUNK_BYTES else parent.chunk_size
             return model, ModelManifest.from_model(model, chunk_size)
@@ -78,7 +79,7 @@ class Combination:
         """Return None if a relay or a hub has computed a sum that the updates' norms rule out."""
         reduction, plan = self._parts.reduction, self._plan
         self._gather_time = get_time()
-        delta = await reduction.gather_delta(plan, manifests, self._progress)
+        delta = await reduction.gather_delta(plan, self._parent_record, manifests, self._progress)
         norms = await self._context.disk.run(lambda: reduction.measure_slice_norms(plan, delta))
         if is_plausible_norm(math.hypot(*norms.values()), manifests):
             return delta

@@ -54,7 +54,7 @@ class Peer:
         rng: random.Random,
         keyring: Keyring,
     ) -> None:
-        self.layout = Layout(genesis.model_header)
+        self.layout = Layout(genesis.model_header, genesis.statistics)
         self._read_initial_model = read_initial_model
         self._network = network
         self.genesis = genesis

@@ -14,6 +14,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.model.files import validate_model
+from hubfleet.model.statistics import find_statistics
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.peer_directory import PeerConfig
 from hubfleet.provisioning.validation import InventoryRow, validate_rows, validate_settings
@@ -36,6 +37,7 @@ def create_fleet(
     validate_model(model)
     configs = build_configs(rows, range(len(rows)))
     genesis = Genesis.create(secrets.token_bytes(_FLEET_ID_BYTES), roster, model)
+    genesis = msgspec.structs.replace(genesis, statistics=find_statistics(genesis.model_header, model))
     try:
         with _stage_fleet(output_directory) as staging_directory:
             admin = AdminDirectory(staging_directory / "admin")
