@@ -12,6 +12,7 @@ from typing import Annotated
 import typer
 from threadpoolctl import threadpool_limits
 
+from simulator.faults.injector import list_fault_names
 from simulator.runner import CHANGE_PROBABILITY, MAINTENANCE_PROBABILITY, SeedResult, run_seed
 
 MAX_VIOLATION_CHARACTERS = 300
@@ -28,6 +29,7 @@ MaintenanceOption = Annotated[
 BlackHolesOption = Annotated[
     bool, typer.Option("--black-holes", help="Add paths that drop only large frames.")
 ]
+OnlyOption = Annotated[str, typer.Option(metavar="NAME,...", help="Start only these faults.")]
 
 
 @app.command("run")
@@ -38,6 +40,7 @@ def run_seeds(
     changes: ChangesOption = CHANGE_PROBABILITY,
     maintenance: MaintenanceOption = MAINTENANCE_PROBABILITY,
     black_holes: BlackHolesOption = False,
+    only: OnlyOption = "",
 ) -> None:
     """Run many seeds, print each violation and a summary, and exit with 1 if there was a violation."""
     seed_range = range(*_parse_range(seeds, "--seeds"))
@@ -49,6 +52,7 @@ def run_seeds(
         change_probability=changes,
         maintenance_probability=maintenance,
         has_black_holes=black_holes,
+        fault_names=_parse_fault_names(only),
     )
     start_time = time.monotonic()
     results = []
@@ -71,9 +75,19 @@ def replay_seed(
     changes: ChangesOption = CHANGE_PROBABILITY,
     maintenance: MaintenanceOption = MAINTENANCE_PROBABILITY,
     black_holes: BlackHolesOption = False,
+    only: OnlyOption = "",
 ) -> None:
     """Run one seed, and print its timeline of faults and commits."""
-    result = run_seed(seed, _parse_peer_range(peers), sys.stdout, log, changes, maintenance, black_holes)
+    result = run_seed(
+        seed,
+        _parse_peer_range(peers),
+        sys.stdout,
+        log,
+        changes,
+        maintenance,
+        black_holes,
+        _parse_fault_names(only),
+    )
     print(result.violation_traceback or "", end="")
     _print_summary([result])
     print(f"trace digest: {result.trace_digest}")
@@ -95,6 +109,14 @@ def _parse_peer_range(text: str) -> tuple[int, int]:
             f"expected {MIN_PEER_COUNT} <= MIN <= MAX, got {text!r}", param_hint="--peers"
         )
     return minimum, maximum
+
+
+def _parse_fault_names(text: str) -> list[str]:
+    names, known_names = text.split(",") if text else [], list_fault_names()
+    for name in names:
+        if name not in known_names:
+            raise typer.BadParameter(f"{name!r} is none of {', '.join(known_names)}", param_hint="--only")
+    return names
 
 
 def _print_summary(results: list[SeedResult]) -> None:

@@ -38,6 +38,7 @@ class FileSystem:
         self.on_durable: Callable[[str], None] = lambda path: None
         """Called when a sync leaves both the name and the content of a file durable."""
         self.on_remove: Callable[[str], None] = lambda path: None
+        self.on_rename: Callable[[str], None] = lambda target: None
         self._sequence = itertools.count()
         self._change_times = itertools.count(1)
         self._root = self.create_inode(is_directory=True)
@@ -137,6 +138,7 @@ class FileSystem:
                 inode.is_corrupt = False  # Its content no longer matters, so it excuses no later fence.
             self._link(target, inode, source)
             self._unlink(source)
+            self.on_rename(target)
             if f"/{SPARE_PREFIX}" in target:  # The file is retired, to be overwritten.
                 self.on_remove(source)
 

@@ -35,6 +35,9 @@ class Fleet:
         self.durable_callbacks: list[Callable[[Host, str], None]] = []
         """Called inside the disk operation that made a path durable, so they must not stop the host."""
         self.remove_callbacks: list[Callable[[Host, str], None]] = []
+        self.rename_callbacks: list[Callable[[Host, str], None]] = []
+        self.has_lost_stores = False
+        """More stores were destroyed than the design tolerates, so rounds may be lost and the fleet may stall."""
         self._seed = seed
         self._timeline = timeline
         self._timeline_hash = hashlib.sha256()
@@ -44,6 +47,7 @@ class Fleet:
         self.initial_model = safetensors.numpy.save(
             {TENSOR_NAME: np.zeros(config.coordinate_count, np.float32)}
         )
+        self.history.models[0] = self.initial_model
         self.roster = config.create_roster()
         chunk_size = 8 * -(-len(self.initial_model) // (8 * config.chunk_count))
         fleet_id = self.create_rng("fleet id").randbytes(16)
@@ -63,7 +67,8 @@ class Fleet:
             host.genesis, host.is_enrolled, host.was_enrolled = self.genesis, True, True
         for host in self.all_hosts:
             host.disk.files.on_durable = partial(self._notify_durable, host)
-            host.disk.files.on_remove = partial(self._notify_remove, host)
+            host.disk.files.on_remove = partial(self._notify, self.remove_callbacks, host)
+            host.disk.files.on_rename = partial(self._notify, self.rename_callbacks, host)
 
     @property
     def now(self) -> float:
@@ -187,9 +192,8 @@ class Fleet:
 
     def _notify_durable(self, host: Host, path: str) -> None:
         host.synced_paths.add(path)
-        for callback in list(self.durable_callbacks):
-            callback(host, path)
+        self._notify(self.durable_callbacks, host, path)
 
-    def _notify_remove(self, host: Host, path: str) -> None:
-        for callback in self.remove_callbacks:
+    def _notify(self, callbacks: list[Callable[[Host, str], None]], host: Host, path: str) -> None:
+        for callback in list(callbacks):
             callback(host, path)

@@ -37,7 +37,7 @@ class History:
     """Rounds from 1, in the order of their first report."""
     views: dict[int, RoundView] = field(default_factory=dict)
     models: dict[int, bytes] = field(default_factory=dict)
-    """Copies of the rounds that an operator may prune, for the audit."""
+    """Copies from the disks, for the audit of rounds that are pruned or lost."""
     submissions: dict[tuple[str, int], list[Submission]] = field(default_factory=dict)
     """By peer name and base round. The submissions of one key have distinct sample counts."""
 

@@ -5,12 +5,12 @@ import random
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
+from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import StatusView
-from hubfleet.storage.durable import is_damage
 from simulator import store
 from simulator.arithmetic import ArithmeticFault, ErrorKind
 from simulator.backup import Backup, RestoreMethod
@@ -23,6 +23,17 @@ if TYPE_CHECKING:
     from simulator.fleet import Fleet
 
 MAX_CLOCK_OFFSET_SECONDS = 12 * 3600.0
+RESTART_SECONDS = 2.0
+
+
+def can_misread_store(code: int | None, prefixes: tuple[str, ...]) -> bool:
+    """Return whether a read fault can make a file on which a vote or a report depends look damaged."""
+    is_harmless = all(prefix.startswith(store.VECTOR_PREFIXES) for prefix in prefixes)
+    return not is_harmless and _looks_like_damage(code)
+
+
+def _looks_like_damage(code: int | None) -> bool:
+    return code in (None, errno.EIO)
 
 
 class Host:
@@ -88,10 +99,12 @@ class Host:
     @property
     def is_healthy(self) -> bool:
         disk = self.disk
-        has_disk_fault = (
-            disk.is_full or disk.extra_latency or disk.read_errno or disk.read_fault or disk.sync_fault
-        )
-        return self.is_responsive and not has_disk_fault and self.arithmetic_fault is None
+        return self.is_responsive and not (disk.is_full or disk.extra_latency or self.has_hardware_fault)
+
+    @property
+    def has_hardware_fault(self) -> bool:
+        disk = self.disk
+        return bool(disk.read_errno or disk.read_fault or disk.sync_fault or self.arithmetic_fault)
 
     def get_status(self) -> StatusView:
         return self.loop.call_now(self.peer.get_status)
@@ -213,9 +226,10 @@ class Host:
         No content changes. The peer cannot tell a flipped bit or EIO from damage, so it may then be fenced.
         """
         fault = self.disk.read_fault = DiskFault(code, prefixes, probability)
-        self._misreads_files = code is None or is_damage(OSError(code, ""))
+        self._misreads_files = can_misread_store(code, prefixes)
         if self._misreads_files:
             self._excuse_fence()
+        if _looks_like_damage(code):
             fault.on_error = self._mark_misread
         result = "a flipped bit" if code is None else errno.errorcode[code]
         self._fleet.record_fault(self.name, f"gets {result} from {probability:.0%} of reads under {prefixes}")
@@ -296,9 +310,11 @@ class Host:
         self.kill()
         self._mark_damaged()
         files, paths = self.disk.files, None if paths is None else list(paths)
-        state = files.copy_files().get(store.STATE_PATH)
+        state, old_inode = files.copy_files().get(store.STATE_PATH), backup.inodes.get(store.STATE_PATH)
+        # While the store has a link to the old state, the peer has not acted on a newer one.
+        is_current = method in ("move", "merge") and old_inode is not None and old_inode.link_count > 0
         backup.restore(method, paths)
-        if method == "copy" or files.copy_files().get(store.STATE_PATH) != state:
+        if method == "copy" or not (is_current or files.copy_files().get(store.STATE_PATH) == state):
             self.erased_round = self._fleet.history.latest_round
         self._fleet.record_fault(self.name, f"has {paths or 'its store'} restored from a backup ({method})")
 
@@ -331,8 +347,21 @@ class Host:
             self._fleet.record_fault(self.name, "counts as intact again")
 
     async def _run_peer(self, peer: Peer) -> None:
-        await peer.run()
+        fault = self.disk.read_fault
+        try:
+            await peer.run()
+        except ConfigurationError as error:
+            # A process that cannot read its state exits, and its service manager starts it again.
+            if not (isinstance(error.__cause__, OSError) and (fault or self.disk.read_fault)):
+                raise
+            self.kill()
+            self._fleet.scheduler.call_later(RESTART_SECONDS, self._restart_after_exit, self.loop)
+            return
         raise RuntimeError("Peer.run returned before it was cancelled")
+
+    def _restart_after_exit(self, loop: VirtualLoop) -> None:
+        if self.loop is loop and self._power_cut_id is None:
+            self.start()
 
     def _stop_process(self) -> None:
         self.cancel_pending_faults()

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.peer.views import RoundView
+from simulator import store
 from simulator.checkers.base import Checker
 from simulator.checkers.fencing import FencingChecker
 from simulator.checkers.p1_agreement import AgreementChecker
@@ -36,6 +37,15 @@ class Monitor:
         for checker in self.checkers:
             checker.check_round_view(host, view)
         self._fleet.history.views.setdefault(view.round, view)
+        self._copy_model(view.round, view.model_hash)
+
+    def _copy_model(self, round_number: int, model_hash: str) -> None:
+        models = self._fleet.history.models
+        for host in self._fleet.all_hosts:
+            if round_number in models:
+                return
+            if model := store.read_durable_model(host.disk.files, round_number, model_hash):
+                models[round_number] = model
 
     def list_pending_conditions(self) -> list[str]:
         return [condition for checker in self.checkers for condition in checker.list_pending_conditions()]

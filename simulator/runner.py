@@ -4,6 +4,7 @@ import math
 import random
 import time
 import traceback
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 from typing import TextIO
 
@@ -13,14 +14,17 @@ from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import add_spares, generate_config
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
-from simulator.faults.injector import FaultInjector, get_change_weights
+from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_weights
 from simulator.faults.links import drop_large_frames
+from simulator.faults.restores import erase_majority
 from simulator.operator import CHANGE_TIMEOUT_SECONDS
 from simulator.simulation import Simulation
 from simulator.violation import Violation
 
 CHANGE_PROBABILITY = 0.5
 MAINTENANCE_PROBABILITY = 0.5
+ERASED_MAJORITY_PROBABILITY = 0.0
+MAX_DEFERRED_ROUNDS = 2
 
 
 @dataclass(frozen=True)
@@ -53,12 +57,14 @@ def run_seed(
     change_probability: float = CHANGE_PROBABILITY,
     maintenance_probability: float = MAINTENANCE_PROBABILITY,
     has_black_holes: bool = False,
+    fault_names: Collection[str] = (),
 ) -> SeedResult:
     """change_probability is the share of seeds in which an operator also changes the roster.
 
     maintenance_probability is the share of those in which the operator also renews keys and prunes rounds.
     has_black_holes adds paths that drop only large frames (journal/black-holes.md). Turn it on after a change to the
     transport or the failover. It is off by default, so that fixed seeds keep their faults.
+    fault_names, if any, are the only faults that start.
     """
     start_time = time.process_time()
     config = generate_config(random.Random(f"{seed}/config"), *peer_range)
@@ -77,11 +83,11 @@ def run_seed(
         if (rng := simulation.create_rng("faulty host")).random() < 0.3:
             simulation.workload.faulty_host = rng.choice(simulation.hosts)
         context = FaultContext(simulation)
-        injectors = [FaultInjector(context)]
+        injectors = [FaultInjector(context, FAULT_WEIGHTS, fault_names)]
         if config.spare_site_indexes:
             change_context = FaultContext(simulation, "changes")
             weights = get_change_weights(ChangeFaults(change_context, simulation.operator), has_maintenance)
-            injectors.append(FaultInjector(change_context, weights))
+            injectors.append(FaultInjector(change_context, weights, fault_names))
         if has_black_holes:
             simulation.network.has_large_handshakes = simulation.create_rng("handshakes").random() < 0.5
             injectors.append(FaultInjector(FaultContext(simulation, "black holes"), {drop_large_frames: 1}))
@@ -122,19 +128,23 @@ def _run_phases(simulation: Simulation, context: FaultContext, injectors: list[F
     injectors[0].start(mean_interval=duration / context.rng.choice((4, 8, 16)))
     for injector in injectors[1:]:
         injector.start_faults(mean_interval=duration / 8)
+    injectors[0].start_once(erase_majority, ERASED_MAJORITY_PROBABILITY, 0.7 * duration)
     simulation.run_for(duration)
     for injector in injectors:
         injector.freeze()
     simulation.record_event("scenario", "the current faults stay in effect")
-    target_round = simulation.history.latest_round + 2
+    has_faulty_host = any(host.is_responsive and host.has_hardware_fault for host in simulation.hosts)
+    commit_count = MAX_DEFERRED_ROUNDS + 2 if has_faulty_host else 2
+    target_round = simulation.history.latest_round + commit_count
     simulation.run_until(
         lambda: (
             simulation.history.latest_round >= target_round
             or simulation.connectivity.majority_since == math.inf
         ),
-        3 * MAX_COMMIT_GAP_SECONDS,
-        "two commits by the connected majority",
+        (commit_count + 1) * MAX_COMMIT_GAP_SECONDS,
+        f"{commit_count} commits by the connected majority",
     )
+    _check_inclusion(simulation)
     deadline = simulation.now + 1.2 * CHANGE_TIMEOUT_SECONDS
     while (
         simulation.operator.has_pending_request()
@@ -143,6 +153,18 @@ def _run_phases(simulation: Simulation, context: FaultContext, injectors: list[F
     ):
         simulation.run_for(context.heartbeat)
     simulation.finish()
+
+
+def _check_inclusion(simulation: Simulation) -> None:
+    """A faulty host must not keep the updates of healthy ones out, even if none lives long enough to expire."""
+    checker, views = simulation.monitor.exactly_once, simulation.history.views
+    for update_id, acknowledgement in checker.acknowledgements.items():
+        rounds = [number for number in acknowledgement.missed_rounds if number in views]
+        is_settled = update_id in checker.included_rounds or update_id in checker.rejections
+        submission = acknowledgement.submission
+        is_only_content = len(simulation.history.submissions[submission.peer, submission.base_round]) == 1
+        if len(rounds) > MAX_DEFERRED_ROUNDS and is_only_content and not is_settled:
+            checker.report_violation(f"{update_id} is deferred, although it was reachable in rounds {rounds}")
 
 
 def _describe_violation(error: Exception) -> str:

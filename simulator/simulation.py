@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import itertools
 import logging
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import ExitStack
@@ -28,6 +29,7 @@ HEALED_ROUND_COUNT = 8
 """The healed phase may take this many rounds, and at least MAX_COMMIT_GAP_SECONDS."""
 AUDITED_UPDATE_COUNT = 16
 """How many included updates the audit looks up with get_update, besides all that are not included."""
+STALLED_HEARTBEAT_COUNT = 40
 STEPS_PER_COLLECTION = 1_000_000
 
 
@@ -114,12 +116,24 @@ class Simulation(Fleet):
         self.record_event("scenario", "the healed phase begins")
         self.operator.is_waiting = False
         self.heal_all()
+        if self.has_lost_stores:
+            self._finish_without_progress()
+            return
         self.wait_for_round(self.history.latest_round + 2)
         self.workload.is_submitting = False
         self.wait_for_round(self.history.latest_round, self.hosts)
         self._wait_for_convergence()
         self.record_event("scenario", "the audit begins")
         self._audit_history()
+        self.scheduler.run_until(self.now)
+
+    def _finish_without_progress(self) -> None:
+        """Give a fork the time to show, and check the weights of the rounds that were seen."""
+        self.run_for(STALLED_HEARTBEAT_COUNT * self.settings.heartbeat_interval)
+        views, models = self.history.views, self.history.models
+        for number in itertools.takewhile(lambda item: item in views and item in models, itertools.count()):
+            for checker in self.monitor.checkers:
+                checker.check_model(self.hosts[0], views[number], models[number])
         self.scheduler.run_until(self.now)
 
     def _wait_for_convergence(self) -> None:

@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from functools import lru_cache
 
 from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.ledger import StoredCommit
@@ -10,6 +11,9 @@ from simulator.filesystem import FileSystem
 
 STATE_PATH = "state"
 STABLE_PATH = "model.safetensors"
+VECTOR_PREFIXES = ("scratch/", "updates/")
+"""No vote and no report depends on these files."""
+PREFIXES = (*VECTOR_PREFIXES, "rounds/", "archive/", STATE_PATH, "changes", STABLE_PATH)
 
 _ROUND_DIRECTORIES = ("rounds", "archive")
 _MODEL_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})-([0-9a-f]{64})\.safetensors")
@@ -41,9 +45,14 @@ def has_other_archive_copies(files: FileSystem, others: list[FileSystem]) -> boo
     return all(any(other.read_durable(path) for other in others) for path in list_archive_paths(files))
 
 
+@lru_cache(maxsize=32)
+def hash_model(model: bytes) -> str:
+    return hashlib.sha256(model).hexdigest()
+
+
 def read_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bytes | None:
     contents = (files.read_durable(path) for path in get_model_paths(round_number, model_hash))
-    return next((data for data in contents if data and hashlib.sha256(data).hexdigest() == model_hash), None)
+    return next((data for data in contents if data and hash_model(data) == model_hash), None)
 
 
 def has_durable_model(files: FileSystem, round_number: int, model_hash: str) -> bool:

@@ -1,5 +1,6 @@
 """Changes of the roster, the settings, the keys and the retention, also concurrent, replayed and forged ones."""
 
+import itertools
 from typing import Any
 
 import msgspec
@@ -77,18 +78,13 @@ class ChangeFaults:
         """Like `hubfleet prune`, spare the staleness window. Only rounds that the audit has copies of are pruned."""
         fleet, history = context.fleet, context.fleet.history
         limit = min((host.ledger.settled.oldest_base_round for host in self._list_current_hosts()), default=0)
-        history.models[0] = fleet.initial_model
-        while (number := len(history.models)) < limit and (view := history.views.get(number)):
-            copies = (
-                store.read_durable_model(host.disk.files, number, view.model_hash) for host in fleet.hosts
-            )
-            if (model := next(filter(None, copies), None)) is None:
-                break
-            history.models[number] = model
-        counts = range(
-            fleet.membership.versions[-1].pruned_round_count + 1, min(limit, len(history.models)) + 1
+        copied_count = next(
+            number
+            for number in itertools.count()
+            if number not in history.models or number not in history.views
         )
-        if counts and 0 in history.views:
+        counts = range(fleet.membership.versions[-1].pruned_round_count + 1, min(limit, copied_count) + 1)
+        if counts:
             yield from self._submit(
                 pruned_round_count=context.rng.choice((counts[-1], context.rng.choice(counts)))
             )

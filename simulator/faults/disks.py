@@ -45,7 +45,7 @@ def wipe_disks(context: FaultContext) -> Steps:
         if can_destroy_disk(context.fleet, host):
             host.wipe_disk()
             wiped.append(host)
-    yield from _restart_damaged_hosts(context, wiped)
+    yield from restart_damaged_hosts(context, wiped)
 
 
 def restore_old_copy(context: FaultContext) -> Steps:
@@ -55,7 +55,7 @@ def restore_old_copy(context: FaultContext) -> Steps:
     # A copy without a state file is an unused bundle, which has a stricter precondition.
     if store.STATE_PATH in files and can_destroy_disk(context.fleet, host):
         host.restore_disk(files)
-        yield from _restart_damaged_hosts(context, [host])
+        yield from restart_damaged_hosts(context, [host])
 
 
 def restore_unused_bundle(context: FaultContext) -> Steps:
@@ -70,7 +70,7 @@ def restore_unused_bundle(context: FaultContext) -> Steps:
     is_detectable = all(len(unaware.intersection(item.hosts)) < item.quorum_size for item in rosters)
     if is_detectable and can_destroy_disk(fleet, host):
         host.restore_unused_bundle()
-        yield from _restart_damaged_hosts(context, [host])
+        yield from restart_damaged_hosts(context, [host])
 
 
 def flip_bit(context: FaultContext) -> Steps:
@@ -84,7 +84,7 @@ def flip_bit(context: FaultContext) -> Steps:
         host.flip_bit(context.rng.choice(context.rng.choice(list(directories.values()))))
         if context.rng.random() < 0.7:
             host.kill()
-            yield from _restart_damaged_hosts(context, [host])
+            yield from restart_damaged_hosts(context, [host])
 
 
 def _has_started_record(host: Host, peer_id: int, latest_round: int) -> bool:
@@ -95,7 +95,7 @@ def _has_started_record(host: Host, peer_id: int, latest_round: int) -> bool:
     )
 
 
-def _restart_damaged_hosts(context: FaultContext, hosts: list[Host]) -> Steps:
+def restart_damaged_hosts(context: FaultContext, hosts: list[Host]) -> Steps:
     """Half of the time, power fails again during the recovery: the fence must survive that."""
     yield context.rng.choice((0.0, context.draw_duration()))
     for host in hosts:

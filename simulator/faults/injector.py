@@ -1,6 +1,9 @@
 """Starts faults at random times, and advances them."""
 
-from simulator.faults import disks, links, processes
+import itertools
+from collections.abc import Collection
+
+from simulator.faults import disks, hardware, links, processes, restores
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
 
@@ -28,6 +31,12 @@ FAULT_WEIGHTS: dict[Fault, float] = {
     disks.restore_old_copy: 1,
     disks.restore_unused_bundle: 1,
     disks.flip_bit: 2,
+    hardware.corrupt_reads: 0,
+    hardware.corrupt_arithmetic: 0,
+    hardware.fail_syncs: 0,
+    restores.restore_backups: 0,
+    restores.reimage_hosts: 0,
+    restores.overwrite_stable_path: 1,
 }
 
 
@@ -44,14 +53,26 @@ def get_change_weights(faults: ChangeFaults, has_maintenance: bool) -> dict[Faul
     } | (maintenance if has_maintenance else {})
 
 
+def list_fault_names() -> list[str]:
+    names = [fault.__name__ for fault in (*FAULT_WEIGHTS, restores.erase_majority)]
+    return sorted(names + [name for name in vars(ChangeFaults) if not name.startswith("_")])
+
+
 class FaultInjector:
     """Each run enables a random subset of the faults, so that rare combinations repeat within it."""
 
-    def __init__(self, context: FaultContext, weights: dict[Fault, float] = FAULT_WEIGHTS) -> None:
+    def __init__(
+        self, context: FaultContext, weights: dict[Fault, float], names: Collection[str] = ()
+    ) -> None:
+        """With names, the subset is the faults of those names."""
+        self._names = names
         self.started_faults: list[str] = []
         self._context = context
+        weights = {fault: weight or 1 for fault, weight in weights.items() if weight or names}
         share = context.rng.choice((0.15, 0.4, 1.0))
         faults = context.rng.sample(list(weights), max(min(2, len(weights)), round(share * len(weights))))
+        if names:
+            faults = [fault for fault in weights if fault.__name__ in names]
         self._weights = {fault: weights[fault] for fault in faults}
 
     def start(self, mean_interval: float) -> None:
@@ -62,18 +83,26 @@ class FaultInjector:
     def start_faults(self, mean_interval: float) -> None:
         self._advance(self._start_faults(mean_interval))
 
+    def start_once(self, fault: Fault, probability: float, max_delay: float) -> None:
+        rng = self._context.rng
+        if fault.__name__ in self._names if self._names else rng.random() < probability:
+            self._advance(itertools.chain([rng.uniform(0.0, max_delay)], self._run_fault(fault)))
+
     def freeze(self) -> None:
         """Start no more faults, and leave the current ones in effect."""
         self._context.is_active = False
 
     def _start_faults(self, mean_interval: float) -> Steps:
         context = self._context
-        while True:
+        while self._weights:
             yield context.rng.expovariate(1 / mean_interval)
             (fault,) = context.rng.choices(list(self._weights), list(self._weights.values()))
-            self.started_faults.append(fault.__name__)
-            context.fleet.record_event("fault", fault.__name__)
-            self._advance(fault(context))
+            self._advance(self._run_fault(fault))
+
+    def _run_fault(self, fault: Fault) -> Steps:
+        self.started_faults.append(fault.__name__)
+        self._context.fleet.record_event("fault", fault.__name__)
+        yield from fault(self._context)
 
     def _advance(self, steps: Steps) -> None:
         if self._context.is_active and (delay := next(steps, None)) is not None:

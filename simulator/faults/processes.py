@@ -19,7 +19,7 @@ def stop_targets(context: FaultContext) -> Steps:
                 host.crash_inside_disk_function(rng.randrange(12), stop)
             else:
                 host.stop_after_steps(rng.randint(1, 200), stop)
-        yield from _wait_until(context, lambda: not any(host.is_responsive for host in targets))
+        yield from wait_until(context, lambda: not any(host.is_responsive for host in targets))
     for host in targets:
         host.cancel_pending_faults()
         stop(host)
@@ -32,7 +32,7 @@ def stop_replacements(context: FaultContext) -> Steps:
     role, stop = context.rng.choice(("coordinator", "hub")), _select_stop(context)
     stopped: list[Host] = []
     for _ in range(context.rng.randint(2, 3)):
-        yield from _wait_until(context, lambda: context.fleet.find_hosts_with_role(role))
+        yield from wait_until(context, lambda: context.fleet.find_hosts_with_role(role))
         yield context.rng.uniform(0, context.heartbeat)
         for host in context.fleet.find_hosts_with_role(role):
             stop(host)
@@ -61,7 +61,7 @@ def stop_first_holders(context: FaultContext) -> Steps:
             stop(host)
 
     fleet.durable_callbacks.append(stop_holder)
-    yield from _wait_until(context, lambda: len(holders) == holder_count)
+    yield from wait_until(context, lambda: len(holders) == holder_count)
     fleet.durable_callbacks.remove(stop_holder)
     yield context.heartbeat / 2 + context.draw_duration()
     yield from restart_hosts(context, holders)
@@ -86,7 +86,7 @@ def crash_repeatedly(context: FaultContext) -> Steps:
         host.start()
         stop = context.rng.choice((Host.kill, Host.lose_power))
         host.crash_inside_disk_function(context.rng.randrange(25), stop)
-        yield from _wait_until(context, lambda: not host.is_running)
+        yield from wait_until(context, lambda: not host.is_running)
     host.cancel_pending_faults()
     host.start()
 
@@ -105,7 +105,7 @@ def _select_stop(context: FaultContext) -> Stop:
     return context.rng.choice((Host.kill, Host.lose_power, Host.lose_power, Host.pause))
 
 
-def _wait_until(context: FaultContext, predicate: Callable[[], object]) -> Steps:
+def wait_until(context: FaultContext, predicate: Callable[[], object]) -> Steps:
     """Wait for predicate, for at most two rounds."""
     deadline = context.fleet.now + 2 * context.round_time
     while not predicate() and context.fleet.now < deadline:

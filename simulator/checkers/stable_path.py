@@ -1,0 +1,53 @@
+"""P1 and P4 for the inference program: a peer publishes only committed models, and never an older one."""
+
+from simulator import store
+from simulator.checkers.base import Checker
+from simulator.fleet import Fleet
+from simulator.host import Host
+
+
+class StablePathChecker(Checker):
+    name = "publication"
+
+    def __init__(self, fleet: Fleet) -> None:
+        super().__init__(fleet)
+        self._published_rounds: dict[Host, int] = {}
+        """A lower bound, since a round without updates repeats the model."""
+        self._unchecked: list[tuple[Host, str]] = []
+        """A restarted peer may publish a round that it has stored and that nobody has reported yet."""
+        fleet.rename_callbacks.append(self._note_publication)
+
+    def check_deadlines(self) -> None:
+        if not self._unchecked:
+            return
+        rounds_by_hash = {store.hash_model(self.fleet.initial_model): [0]}
+        for known_rounds in (self.history.reports, self.history.views):
+            for round_number, known in known_rounds.items():
+                rounds_by_hash.setdefault(known.model_hash, []).append(round_number)
+        publications, self._unchecked = self._unchecked, []
+        waiting_hosts = set()
+        for host, model_hash in publications:
+            rounds, published_round = rounds_by_hash.get(model_hash), self._published_rounds.get(host, 0)
+            if rounds is None or host in waiting_hosts:
+                waiting_hosts.add(host)
+                self._unchecked.append((host, model_hash))
+            elif max(rounds) < published_round:
+                self.report_violation(f"{host} publishes round {max(rounds)} after round {published_round}")
+            else:
+                self._published_rounds[host] = max(published_round, min(rounds))
+
+    def list_pending_conditions(self) -> list[str]:
+        self.check_deadlines()
+        conditions = [
+            f"{self.name}: {host} has published {model_hash}, which is the model of no round"
+            for host, model_hash in self._unchecked
+        ]
+        for host in self.fleet.hosts:
+            inode = host.disk.files.find_inode(store.STABLE_PATH)
+            if inode is None or store.hash_model(inode.data) != host.get_status().model_hash:
+                conditions.append(f"{self.name}: {host} has not published the round that it reports")
+        return conditions
+
+    def _note_publication(self, host: Host, path: str) -> None:
+        if path == store.STABLE_PATH:
+            self._unchecked.append((host, store.hash_model(host.disk.files.get_file(path).data)))
