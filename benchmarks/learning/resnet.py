@@ -41,7 +41,8 @@ from benchmarks.learning.resnet_task import (
 from hubfleet.model.delta import compute_delta
 
 SCENARIO_NAMES = ("ordinary", "late", "new-class", "learning-rate", "sample-count")
-LATE_SITE, NEW_CLASS_SITE, MISTAKEN_BOX = "a", "d", "c-000"
+LATE_BOXES = ("a-000", "a-001", "a-002")
+NEW_CLASS_SITE, MISTAKEN_BOX = "d", "c-000"
 MAX_DELAY_ROUNDS = 10
 PIXEL_COUNT = 28 * 28
 SUMMARY_ROUND_COUNT = 5
@@ -94,7 +95,9 @@ def run_rounds(
             norms = measure_norms(submission.delta)
             if all(map(math.isfinite, norms.values())):
                 delta_norms[box.name] = norms
-                submissions_by_round[round_number + delay * (box.site == LATE_SITE)].append(submission)
+                submissions_by_round[round_number + delay * (box.name in arguments.late_boxes)].append(
+                    submission
+                )
         committed = aggregator.commit_round(round_number, submissions_by_round.pop(round_number, []))
         weights = committed.weights
         yield {
@@ -160,4 +163,5 @@ if __name__ == "__main__":
         "--settings", type=json.loads, default={}, help="fields of the fleet's Settings, as JSON"
     )
     parser.add_argument("--source", type=Path, help="the src directory of the checkout that the peers run")
+    parser.set_defaults(late_boxes=LATE_BOXES)
     run_command(run_benchmark, parser.parse_args())

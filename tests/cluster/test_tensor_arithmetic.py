@@ -1,0 +1,173 @@
+"""Statistics, 16-bit tensors and tied tensors on real peers."""
+
+import json
+import math
+import subprocess
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import ml_dtypes
+import msgspec
+import numpy as np
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from hubfleet.model.files import decode_file, encode_weights
+from testbed.fleet import Fleet
+from testbed.network.loopback import LoopbackNetwork
+from testbed.network.provider import Site
+from tests.cluster.workload import NO_COLLECT_TIMEOUT, TIMEOUT_SECONDS, Tensors, Workload
+
+SITES = (Site("a", 2), Site("b", 2), Site("c", 1))
+SAMPLE_COUNT = 10
+
+
+class EightBitFleet(Fleet):
+    def _build_row(self, site: Site, name: str) -> dict[str, object]:
+        return super()._build_row(site, name) | {"batch_bits": 8}
+
+
+class RoundDriver:
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.round = 0
+
+    def commit_round(self, deltas: Mapping[tuple[str, int], Tensors]) -> Tensors:
+        """Submit deltas, by peer and base round, let the other peers skip, and return the next model."""
+        clients = self.fleet.clients
+        for (name, base_round), delta in deltas.items():
+            clients[name].submit_update(delta, base_round=base_round, sample_count=SAMPLE_COUNT)
+        for name in self.fleet.names:
+            if (name, self.round) not in deltas:
+                clients[name].skip_round(self.round)
+        self.round += 1
+        for client in clients.values():
+            client.wait_for_round(self.round, TIMEOUT_SECONDS)
+        return decode_file(client.get_model_file(self.round))
+
+    def commit_fresh_round(self, delta: Tensors) -> Tensors:
+        return self.commit_round({(name, self.round): delta for name in self.fleet.names})
+
+
+def convert_to_earlier_release(fleet: Fleet) -> None:
+    """Release 0.2.4 did not list the statistics in the genesis."""
+    for name in fleet.names:
+        path = fleet.get_peer_directory(name) / "genesis.msgpack"
+        fields = msgspec.msgpack.decode(path.read_bytes())
+        fields.pop("statistics", None)
+        path.unlink()
+        path.write_bytes(msgspec.msgpack.encode(fields))
+
+
+@pytest.fixture
+def start_fleet(tmp_path: Path) -> Iterator[Callable[..., RoundDriver]]:
+    with ExitStack() as stack:
+
+        def start(
+            weights: Tensors,
+            batch_bits: int = 32,
+            collect_timeout: float = NO_COLLECT_TIMEOUT,
+            is_upgraded: bool = False,
+        ) -> RoundDriver:
+            network = stack.enter_context(closing(LoopbackNetwork(SITES)))
+            settings = Settings(round_period=0.0, collect_timeout=collect_timeout, heartbeat_interval=0.4)
+            fleet_type = EightBitFleet if batch_bits == 8 else Fleet
+            fleet = fleet_type(tmp_path, SITES, network, encode_weights(weights), settings)
+            stack.enter_context(closing(fleet))
+            if is_upgraded:
+                convert_to_earlier_release(fleet)
+            fleet.start(*fleet.names)
+            Workload(fleet).wait_until_voting(*fleet.names)
+            return RoundDriver(fleet)
+
+        yield start
+
+
+def create_layer(names: list[str], kernel: float, mean: float, variance: float) -> Tensors:
+    """names are those of a kernel, a scale, an offset, a mean, a variance and, optionally, a counter."""
+    vectors = [np.full(4, value, np.float32) for value in (kernel + 1, kernel, mean, variance)]
+    return dict(zip(names, [np.full((4, 3), kernel, np.float32), *vectors, np.array(1)], strict=False))
+
+
+TORCH_NAMES = [
+    "conv.weight",
+    "bn.weight",
+    "bn.bias",
+    "bn.running_mean",
+    "bn.running_var",
+    "bn.num_batches_tracked",
+]
+LIST_NAMES = [f"parameter_{index}" for index in range(6, 12)]
+
+
+@pytest.mark.parametrize(
+    ("names", "is_upgraded"),
+    [(TORCH_NAMES, False), (LIST_NAMES, False), (LIST_NAMES[:5], False), (LIST_NAMES[:5], True)],
+    ids=["named", "nameless", "nameless without a counter", "nameless without a counter, upgraded"],
+)
+def test_late_update_keeps_statistics_in_the_range_of_their_inputs(start_fleet, names, is_upgraded):
+    driver = start_fleet(create_layer(names, 0, 0, 1), is_upgraded=is_upgraded)
+    late_peer, *other_peers = driver.fleet.names
+    first_delta = create_layer(names, 0.5, 2, 0.05 - 1)
+    driver.commit_round({(name, 0): first_delta for name in other_peers})
+    deltas = {(name, 1): create_layer(names, 0.25, 1, 0) for name in other_peers}
+    weights = driver.commit_round({(late_peer, 0): first_delta} | deltas)
+
+    np.testing.assert_allclose(weights[names[4]], 0.05, rtol=1e-6)
+    np.testing.assert_allclose(weights[names[3]], 3, rtol=1e-6)
+    np.testing.assert_allclose(weights[names[0]], 0.5 + (4 * 0.25 + 0.5 / math.sqrt(2)) / 5, rtol=1e-6)
+    directory = driver.fleet.get_peer_directory(late_peer)
+    command = [sys.executable, "-m", "hubfleet", "tensors", "--json", "--peer-directory", directory]
+    rows = map(json.loads, subprocess.run(command, capture_output=True, check=True).stdout.splitlines())
+    statistics = {row["name"] for row in rows if row["kind"] == "statistic"}
+    assert set(names[3:5]) <= statistics <= set(names[3 if len(names) == 6 else 1 : 5])
+
+
+def test_fleet_whose_updates_are_all_late_still_measures_its_statistics(start_fleet):
+    driver = start_fleet(create_layer(TORCH_NAMES, 0, 0, 1), collect_timeout=2.0)
+    delta, variances = create_layer(TORCH_NAMES, 0.5, 2, 0.05 - 1), []
+    driver.commit_round({})
+    for name in driver.fleet.names[:3]:
+        variances.append(driver.commit_round({(name, 0): delta})["bn.running_var"][0])
+    assert 0.05 <= min(variances) <= variances[-1] < 0.7
+
+
+def test_sixteen_bit_tensors_accumulate_small_updates(start_fleet):
+    dtypes_and_deltas = {"half": (np.float16, 0.4 * 2**-10), "brain": (ml_dtypes.bfloat16, 0.0025)}
+    weights, delta = {}, {}
+    for prefix, (dtype, value) in dtypes_and_deltas.items():
+        for name in (f"{prefix}.weight", f"{prefix}.tied.weight"):
+            weights[name] = np.array([1] * 101 + [-0.0, 0.1], dtype)
+            delta[name] = np.float32([value] * 101 + [0, 0])
+    driver = start_fleet(weights)
+    for _ in range(100):
+        result = driver.commit_fresh_round(delta)
+
+    for prefix, (dtype, value) in dtypes_and_deltas.items():
+        values, spacing = result[f"{prefix}.weight"], float(ml_dtypes.finfo(dtype).eps)
+        np.testing.assert_allclose(values[:101].astype(np.float64), 1 + 100 * value, rtol=0, atol=3 * spacing)
+        assert values[101:].tobytes() == weights[f"{prefix}.weight"][101:].tobytes()
+        assert values.tobytes() == result[f"{prefix}.tied.weight"].tobytes()
+
+
+def test_eight_bit_batches_keep_tied_tensors_equal_and_variances_positive(start_fleet):
+    """The copies are in different hubs' slices, and every hub is in the site of some batch."""
+    rng = np.random.default_rng(0)
+    shapes = {"a.weight": (37, 301), "b.bias": (77,), "c.running_var": (50,), "d.weight": (37, 301)}
+    weights = {name: np.ones(shape, np.float32) for name, shape in shapes.items()}
+    driver = start_fleet(weights, batch_bits=8)
+    for _ in range(4):
+        delta = {name: rng.standard_normal(shape, np.float32) for name, shape in shapes.items()}
+        delta["d.weight"], delta["c.running_var"] = delta["a.weight"], -0.9 * weights["c.running_var"]
+        expected = {name: weights[name] + delta[name] for name in shapes}
+        weights = driver.commit_fresh_round(delta)
+
+        np.testing.assert_array_equal(weights["a.weight"], weights["d.weight"])
+        assert (
+            1e-4
+            < np.abs(weights["a.weight"] - expected["a.weight"]).max()
+            < np.abs(delta["a.weight"]).max() / 250
+        )
+        np.testing.assert_allclose(weights["c.running_var"], expected["c.running_var"], rtol=1e-5)
