@@ -27,7 +27,7 @@ class Submission:
     update_id: str | None = None
     """Set by the first acknowledgement."""
     is_absurd: bool = False
-    """It must be rejected as an outlier."""
+    """It must be clipped or rejected."""
 
 
 @dataclass

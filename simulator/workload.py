@@ -21,7 +21,8 @@ class Workload:
         self.is_submitting = True
         """While False, every trainer skips every round."""
         self.faulty_host: Host | None = None
-        """Its updates are by base round in turn 3e38, 1,000 times too large, and normal."""
+        """Its updates are by base round in turn 3e38, 1,000 times too large, and normal. Every second normal one
+        has a sample_count that is a million times too large."""
         self.scale = 1.0
         """The magnitude of every host's updates."""
         self._fleet = fleet
@@ -82,6 +83,8 @@ class Workload:
             has_reference = any(peer != host.name for peer in self._checker.list_included_peers(base_round))
             submission.value = 1000 * value if base_round % 3 and has_reference else 3e38
             submission.is_absurd = True
+        elif host is self.faulty_host and base_round % 6 == 5 and not submissions:
+            submission.sample_count *= 10**6
         submissions.append(submission)
         return submissions[-1]
 

@@ -11,6 +11,7 @@ from hubfleet.peer.views import RoundView, UpdateView
 from hubfleet.runtime.buffers import Buffer
 from simulator import store
 from simulator.checkers.base import Checker
+from simulator.checkers.update_limits import LimitModel
 from simulator.fleet import TENSOR_NAME, Fleet
 from simulator.history import Submission
 from simulator.host import Host
@@ -50,6 +51,7 @@ class ExactlyOnceChecker(Checker):
         """The round and the reason of each update id that a record rejects."""
         self._unsettled: dict[str, Acknowledgement] = {}
         self._weights = np.zeros(fleet.config.coordinate_count)
+        self._limits = LimitModel(fleet)
         self._synced_hosts: dict[str, list[Host]] = {}
         fleet.durable_callbacks.append(self._note_copy)
 
@@ -125,8 +127,6 @@ class ExactlyOnceChecker(Checker):
             submission = self.history.find_submission(*key, update.sample_count)
             if submission is None or submission.update_id not in (None, update.update_id):
                 self.report_violation(f"round {view.round} includes {update}, which nobody submitted")
-            elif submission.is_absurd:
-                self.report_violation(f"round {view.round} includes the absurd {submission}")
             elif key in self._included_ids:
                 other_id = self._included_ids[key]
                 self.report_violation(
@@ -135,7 +135,9 @@ class ExactlyOnceChecker(Checker):
                 )
             elif not update.base_round < view.round <= self._get_last_round(submission):
                 self.report_violation(f"round {view.round} includes {update} with staleness {staleness}")
-            elif not math.isclose(update.weight, update.sample_count / math.sqrt(1 + staleness)):
+            elif not math.isclose(
+                update.weight, update.clip_factor * update.capped_sample_count / math.sqrt(1 + staleness)
+            ):
                 self.report_violation(f"round {view.round} gives the wrong weight to {update}")
             self._included_ids[key] = update.update_id
             self.included_rounds[update.update_id] = view.round
@@ -146,13 +148,19 @@ class ExactlyOnceChecker(Checker):
 
     def check_model(self, host: Host, view: RoundView, model: Buffer) -> None:
         """Compare the weights with an independent computation of the aggregation formula."""
+        for message in self._limits.check_round(view):
+            self.report_violation(f"round {view.round} {message}")
         expected, magnitude = self._weights, np.abs(self._weights)
-        total_sample_count = sum(update.sample_count for update in view.updates)
+        total_sample_count = sum(update.capped_sample_count for update in view.updates)
         for update in view.updates:
             if submission := self.history.find_submission(
                 update.peer, update.base_round, update.sample_count
             ):
-                weight = update.sample_count / math.sqrt(view.round - update.base_round)
+                weight = (
+                    update.clip_factor
+                    * update.capped_sample_count
+                    / math.sqrt(view.round - update.base_round)
+                )
                 term = weight * submission.value / total_sample_count
                 expected[submission.coordinate] += term
                 magnitude[submission.coordinate] += abs(term)
@@ -185,7 +193,7 @@ class ExactlyOnceChecker(Checker):
                 self.report_violation(
                     f"{update_id} was acknowledged at {acknowledgement.time:.3f} s, stored only on {holders}"
                 )
-            if update_id in self.rejections and not acknowledgement.submission.is_absurd:
+            if update_id in self.rejections and abs(acknowledgement.submission.value) < 1e38:
                 reason = self.rejections[update_id][1]
                 self.report_violation(f"a record rejects the valid {acknowledgement.submission}: {reason}")
             if detail == "expired" and len(acknowledgement.missed_rounds) > MAX_MISSED_ROUNDS:

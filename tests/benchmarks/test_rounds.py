@@ -24,7 +24,7 @@ PARAMETER_COUNT = 1000
 def create_update(peer, base_round, round_number):
     sample_count = compute_sample_count(SEED, peer, base_round)
     weight = sample_count / math.sqrt(round_number - base_round)
-    return IncludedUpdate(f"{peer}-{base_round}", peer, base_round, sample_count, weight)
+    return IncludedUpdate(f"{peer}-{base_round}", peer, base_round, sample_count, sample_count, 1.0, weight)
 
 
 def create_history(listed_updates, summed_updates):

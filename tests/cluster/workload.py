@@ -144,6 +144,9 @@ class Workload:
         updates = [self.acknowledged[update.update_id] for update in view.updates]
         listed = [(update.peer, update.base_round, update.sample_count) for update in view.updates]
         assert listed == [(update.peer, update.base_round, update.sample_count) for update in updates]
+        assert all(
+            (item.capped_sample_count, item.clip_factor) == (item.sample_count, 1) for item in view.updates
+        )
         total_sample_count = sum(update.sample_count for update in updates)
         expected = {name: values.astype(np.float64) for name, values in previous.items()}
         for update in updates:

@@ -31,6 +31,9 @@ def verify_stored_rounds(fleet: StoredFleet, expected_rounds: list[dict]) -> Non
         for expected in expected_rounds:
             actual = msgspec.to_builtins(client.get_round(expected["round"]))
             actual["voters"] = expected["voters"]  # Each peer reports the quorum that it saw.
+            for update in actual["updates"]:
+                limits = update.pop("capped_sample_count"), update.pop("clip_factor")
+                assert limits == (update["sample_count"], 1.0)
             assert {key: actual[key] for key in expected} == expected
             model = client.get_model_file(expected["round"])
             assert hashlib.sha256(model).hexdigest() == expected["model_hash"]

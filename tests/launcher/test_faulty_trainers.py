@@ -39,3 +39,9 @@ def test_diverged_trainer_is_rejected_in_every_round(tmp_path):
     rounds = parse_json_lines(result)
     assert [(line["update_count"], line["metrics"]) for line in rounds] == [(3, {"step": 0.5})] * 3
     assert result.stderr.count("was rejected: outlier: norm") == 3
+
+
+def test_fleet_without_update_limits_includes_a_diverged_trainer(tmp_path):
+    statement = "step = 1e30 if context.peer == 'peer1' else 0.5"
+    result = run_trainer(tmp_path, statement, "--rounds", 1, "--json", "--no-update-limits")
+    assert [line["update_count"] for line in parse_json_lines(result)] == [4]

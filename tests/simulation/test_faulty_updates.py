@@ -1,16 +1,18 @@
-"""One faulty host. finish() audits that no absurd update is in the weights, and that no valid one is rejected."""
+"""One faulty host. finish() audits that its absurd updates are clipped or rejected, and that no other one is."""
 
 import numpy as np
 import pytest
 
+from hubfleet.aggregation import batching
 from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.limits import Limits
 from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.size_history import SizeHistory
 from simulator import Simulation, Site, create_sites
 from simulator.traffic import record_frames
 from tests.simulation.test_data_path import (
     create_config,
     list_offers,
-    list_pieces,
     list_site_tree,
     run_to_round,
 )
@@ -24,24 +26,45 @@ def list_rejected_ids(view):
     return [int(item.update_id.partition("-")[0]) for item in view.rejected]
 
 
+def list_limited_names(view):
+    return [
+        item.peer for item in view.updates if item.clip_factor * item.capped_sample_count < item.sample_count
+    ]
+
+
+def count_uploads(frames, key):
+    """Return the number of different batches in which an update was offered to the hubs."""
+    manifests = [frame.request.manifest for frame in list_offers(frames, Purpose.SLICE)]
+    return len({item.id for item in manifests if key in item.keys})
+
+
+def disable_prediction(monkeypatch):
+    """Make the relays sum all that no plan has separated, as when their site's updates mislead them."""
+    monkeypatch.setattr(batching, "Limits", UnlimitedLimits)
+
+
+class UnlimitedLimits(Limits):
+    @classmethod
+    def from_ledger(cls, ledger, updates, value_count):
+        return cls(SizeHistory(), (), (), value_count)
+
+
 @pytest.mark.parametrize("faulty_id", [0, 5, 12, 14], ids=["large site", "large site", "pair", "alone"])
-def test_absurd_update_is_rejected_and_its_site_is_included_in_the_same_round(faulty_id):
+def test_absurd_update_is_limited_and_its_site_is_included_in_the_same_round(faulty_id):
     with Simulation(create_config(create_sites(12, 2, 1)), faulty_id) as simulation:
         faulty = simulation.workload.faulty_host = simulation.hosts[faulty_id]
         frames = record_frames(simulation)
-        for round_number in range(1, 6):
+        for round_number in range(1, 7):
             view = run_to_round(simulation, round_number)
-            is_absurd = round_number != 3
-            assert list_rejected_ids(view) == [faulty_id] * is_absurd
-            expected = [host.name for host in simulation.hosts if not (is_absurd and host is faulty)]
+            is_rejected = round_number in (1, 4)
+            assert list_rejected_ids(view) == [faulty_id] * is_rejected
+            assert list_limited_names(view) == [faulty.name] * (round_number in (2, 5, 6))
+            expected = [host.name for host in simulation.hosts if not (is_rejected and host is faulty)]
             assert list_included_names(view) == sorted(expected)
-            assert 1 <= view.metrics["loss"] <= 2
-        assert simulation.now < 5 * 90, "a round waited for the collect timeout"
-        if faulty_id != 14:
-            slices = [frame for frame in list_pieces(frames) if frame.request.purpose == Purpose.SLICE]
-            manifests = [getattr(frame.request, "manifest", None) for frame in frames]
-            absurd_ids = {item.id for item in manifests if item and item.peak_measures[0] > 100}
-            assert absurd_ids and not [frame for frame in slices if frame.request.manifest_id in absurd_ids]
+            if round_number not in (2, 5):
+                assert 1 <= view.metrics["loss"] <= 2
+            assert {count_uploads(frames, (host.id, round_number - 1)) for host in simulation.hosts} == {1}
+        assert simulation.now < 6 * 90, "a round waited for the collect timeout"
         simulation.finish()
 
 
@@ -100,30 +123,29 @@ def test_peer_that_computes_wrong_sums_never_reaches_the_model(role, value, monk
         simulation.finish()
 
 
+@pytest.mark.parametrize("max_staleness", [0, 288])
 @pytest.mark.parametrize("faulty_id", [0, 5, 12], ids=["large site", "large site", "pair"])
-def test_updates_summed_with_an_outlier_in_their_last_round_are_included(faulty_id):
-    settings = Settings(round_period=100.0, collect_timeout=180.0, max_staleness=0)
+def test_mixed_batch_is_split_and_included_in_the_same_round(faulty_id, max_staleness, monkeypatch):
+    settings = Settings(round_period=100.0, collect_timeout=180.0, max_staleness=max_staleness)
+    disable_prediction(monkeypatch)
     with Simulation(create_config(create_sites(12, 2, 3), settings=settings), faulty_id) as simulation:
-        simulation.workload.scale = 2.0**20
         run_to_round(simulation, 1)
-        simulation.workload.scale = 1.0  # The relays still expect the old scale, and separate nothing.
         faulty = simulation.workload.faulty_host = simulation.hosts[faulty_id]
         frames = record_frames(simulation)
 
         view = run_to_round(simulation, 2)
 
-        manifests = [frame.request.manifest for frame in list_offers(frames, Purpose.SLICE)]
-        assert any((faulty_id, 1) in item.keys and len(item.keys) > 1 for item in manifests)
-        assert list_rejected_ids(view) == [faulty_id]
-        assert list_included_names(view) == sorted(
-            host.name for host in simulation.list_other_hosts([faulty])
-        )
+        assert count_uploads(frames, (faulty_id, 1)) == 2
+        assert list_limited_names(view) == [faulty.name]
+        assert list_included_names(view) == sorted(host.name for host in simulation.hosts)
         assert simulation.now < 180, "the round waited for the collect timeout"
+        simulation.wait_for_round(6)  # A rejected update and a capped count follow.
         simulation.finish()
+        assert [len(simulation.history.views[number].updates) for number in range(3, 7)] == [17, 16, 17, 17]
 
 
 @pytest.mark.parametrize("seed", range(980200, 980203))
-def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_had_an_outlier(seed):
+def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_was_mixed(seed, monkeypatch):
     """An upload takes 63 s, so the second one ends after the collect timeout and the wait for expiring updates."""
     config = create_config(
         (Site(3, 0.4, 100.0), *[Site(3, 100.0, 100.0)] * 3),
@@ -131,30 +153,30 @@ def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_had_an_out
         training_time=3.0,
         coordinates_per_peer=2**16,
     )
+    disable_prediction(monkeypatch)
     with Simulation(config, seed) as simulation:
-        simulation.workload.scale = 2.0**20
         run_to_round(simulation, 1)
-        simulation.workload.scale, simulation.workload.faulty_host = 1.0, simulation.hosts[0]
+        simulation.workload.faulty_host = simulation.hosts[0]
 
         view = run_to_round(simulation, 2)
 
-        assert (list_rejected_ids(view), len(view.updates)) == ([0], 11)
+        assert set(list_included_names(view)) >= {host.name for host in simulation.hosts[1:]}
         simulation.finish()
 
 
-def test_slow_site_does_not_extend_a_round_with_a_second_batch_past_the_limit_of_p5():
-    """An upload of the last site takes 640 s. The outlier is in the batch of a fast site."""
+def test_slow_site_does_not_extend_a_round_with_a_second_batch_past_the_limit_of_p5(monkeypatch):
+    """An upload of the last site takes 640 s. The absurd update is in the batch of a fast site."""
     config = create_config(
         (*[Site(3, 500.0, 500.0)] * 4, Site(1, 1.0, 100.0)),
         settings=Settings(round_period=100.0, collect_timeout=80.0, max_staleness=0),
         training_time=10.0,
         scaled_model_bytes=80e6,
     )
+    disable_prediction(monkeypatch)
     with Simulation(config, 1) as simulation:
-        simulation.workload.scale = 2.0**20
         run_to_round(simulation, 1)
-        simulation.workload.scale, simulation.workload.faulty_host = 1.0, simulation.hosts[0]
+        simulation.workload.faulty_host = simulation.hosts[0]
 
         view = run_to_round(simulation, 2)
 
-        assert (list_rejected_ids(view), len(view.updates)) == ([0], 11)
+        assert (list_limited_names(view), len(view.updates)) == ([simulation.hosts[0].name], 12)

@@ -24,7 +24,9 @@ def create_history() -> History:
     history = History({name: name for name in PEERS}, max_staleness=2, conditions=[Condition(0.0)])
     history.samples = {name: [] for name in PEERS}
     for number in range(LAST_ROUND + 1):
-        updates = [IncludedUpdate(f"{n}{number - 1}", n, number - 1, 10, 10.0) for n in PEERS if number]
+        updates = [
+            IncludedUpdate(f"{n}{number - 1}", n, number - 1, 10, 10, 1.0, 10.0) for n in PEERS if number
+        ]
         hashes = f"record{number}", f"record{number - 1}", f"model{number}"
         history.rounds[number] = RoundView(number, *hashes, [], PEERS[:3], {}, updates, [])
         history.first_report_times[number] = report_time = PERIOD * number + 1

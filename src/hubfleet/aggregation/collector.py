@@ -1,13 +1,13 @@
-"""The coordinator's choice of what a round includes. No I/O."""
+"""The coordinator's choice of what a round includes, and with which weights. No I/O."""
 
-from collections.abc import Mapping
-from dataclasses import replace
+from collections.abc import Sequence
+from dataclasses import dataclass
 
-from hubfleet.aggregation.manifest import Manifest, Measures
-from hubfleet.aggregation.outliers import Verdict, judge_updates
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.aggregation.limits import Limits, MeasuredUpdate
+from hubfleet.aggregation.manifest import Manifest, merge_metrics
+from hubfleet.ledger.bitmap import has_bit, make_bitmap
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Rejection, Update, UpdateKey
+from hubfleet.ledger.record import Adjustment, Rejection, UpdateKey, compute_weight, get_adjustment
 from hubfleet.transport.channel import Message
 
 
@@ -16,96 +16,106 @@ class Submit(Message, frozen=True):
 
     plan_id: int
     manifest: Manifest
-    is_announcement: bool = False
-    """The slices have not been sent, since manifest may be an outlier. Refused for as long as it is one."""
+
+
+@dataclass(frozen=True)
+class Weighting:
+    """The aggregation formula for the batches of one round."""
+
+    adjustments: list[Adjustment]
+    coefficients: list[float]
+    """For each batch, its factor in the change of the model."""
+    metrics: dict[str, float]
+
+
+def compute_weighting(limits: Limits, manifests: Sequence[Manifest], round_number: int) -> Weighting:
+    adjustments = limits.compute_adjustments([manifest.measured_updates for manifest in manifests])
+    by_key = {item.key: item for item in adjustments}
+    batches = [[get_adjustment(by_key, update) for update in manifest.updates] for manifest in manifests]
+    counts = [sum(item.capped_sample_count for item in batch) for batch in batches]
+    total_count = sum(counts)
+    return Weighting(
+        adjustments,
+        [sum(compute_weight(item, round_number) for item in batch) / total_count for batch in batches],
+        {name: mean for name, (mean, _) in merge_metrics(manifests, counts).items()},
+    )
 
 
 class Collector:
     """Accepts each open key at most once, however often and in whichever batches it is submitted."""
 
-    def __init__(
-        self,
-        ledger: Ledger,
-        value_count: int = 1,
-        rejected: Mapping[UpdateKey, tuple[Rejection, Measures]] | None = None,
-    ) -> None:
-        """value_count is the number of values in a delta. rejected has outliers whose verdict is final."""
-        self.rejected = rejected = rejected or {}
+    def __init__(self, ledger: Ledger, value_count: int = 1, separated_peers: int = 0) -> None:
+        """value_count is the number of values in a delta."""
         self.accepted: list[Manifest] = []
+        self.contributors = 0
+        """The bitmap of the peers with an update in accepted."""
+        self.separated_peers = separated_peers
+        """The bitmap of the peers whose updates are accepted only as batches of one."""
         self._ledger = ledger
         self._value_count = value_count
-        self._accepted_peers = 0
         self._owners: dict[UpdateKey, bytes] = {}
-        self._announced: dict[UpdateKey, tuple[Update, Measures]] = {
-            key: (rejection.update, measures) for key, (rejection, measures) in rejected.items()
-        }
-        self._verdict: Verdict | None = None
+        self._returned: dict[UpdateKey, MeasuredUpdate] = {}
+        """The updates of the batches that return_mixed_batches removed, until they are accepted again."""
 
     @property
-    def contributors(self) -> int:
-        """The bitmap of the peers with an update that the round need not wait for."""
-        return self._accepted_peers | make_bitmap(key[0] for key in self._announced if self.has_key(key))
+    def returned_peers(self) -> int:
+        return make_bitmap(peer_id for peer_id, _ in self._returned)
 
     def has_key(self, key: UpdateKey) -> bool:
-        return key in self._owners or (key in self._announced and key in self.judge_updates().excluded)
+        return key in self._owners
 
     def add(self, manifest: Manifest) -> list[UpdateKey]:
-        """Accept manifest, or return the keys that are settled, invalid or in another accepted batch."""
+        """Accept manifest, or return the keys that are settled, invalid, separated or in another accepted batch."""
         conflicts = self._find_conflicts(manifest)
         if not conflicts and manifest.updates[0].key not in self._owners:
             self.accepted.append(manifest)
             self._owners.update(dict.fromkeys(manifest.keys, manifest.id))
-            self._accepted_peers |= make_bitmap(peer_id for peer_id, _ in manifest.keys)
-            self._announced = {key: item for key, item in self._announced.items() if key not in manifest.keys}
-            self._verdict = None
+            self.contributors |= make_bitmap(peer_id for peer_id, _ in manifest.keys)
+            for key in manifest.keys:
+                self._returned.pop(key, None)
         return conflicts
 
-    def announce(self, manifest: Manifest) -> list[UpdateKey]:
-        """Let the updates of manifest be judged without their deltas. Returns the same keys as add."""
-        conflicts = self._find_conflicts(manifest)
-        if not conflicts:
-            for update, measures in manifest.list_measured_updates():
-                if update.key not in self._owners and update.key not in self._announced:
-                    self._announced[update.key] = update, measures
-                    self._verdict = None
-        return conflicts
+    def compute_limits(self) -> Limits:
+        return Limits.from_ledger(self._ledger, self._list_updates(), self._value_count)
 
-    def judge_updates(self) -> Verdict:
-        if self._verdict is None:
-            updates = [item for manifest in self.accepted for item in manifest.list_measured_updates()]
-            updates += self._announced.values()
-            verdict = judge_updates(self._ledger, updates, self._value_count)
-            rejections = {item.update.key: item for item in verdict.rejections}
-            rejections.update((key, rejection) for key, (rejection, _) in self.rejected.items())
-            self._verdict = replace(
-                verdict, excluded=verdict.excluded.union(rejections), rejections=tuple(rejections.values())
-            )
-        return self._verdict
-
-    def list_included(self) -> list[Manifest]:
-        """Return the accepted batches without an outlier. The other updates of such a batch stay deferred."""
-        excluded = self.judge_updates().excluded
-        return [manifest for manifest in self.accepted if excluded.isdisjoint(manifest.keys)]
-
-    def find_blocking_outliers(self, base_round: int) -> dict[UpdateKey, tuple[Rejection, Measures]]:
-        """Return the outliers of base_round that keep a valid update out, by being in its batch."""
-        rejections = {item.update.key: item for item in self.judge_updates().rejections}
-        return {
-            update.key: (rejections[update.key], measures)
-            for manifest in self.accepted
-            if manifest.base_round == base_round and not manifest.keys <= rejections.keys()
-            for update, measures in manifest.list_measured_updates()
-            if update.key in rejections
+    def return_mixed_batches(self, limits: Limits) -> list[UpdateKey]:
+        """Remove the batches that no single coefficient serves, and return their keys."""
+        mixed = {
+            item.id: item for item in self.accepted if not limits.can_weight_together(item.measured_updates)
         }
+        updates = {item.update.key: item for manifest in mixed.values() for item in manifest.measured_updates}
+        self.accepted = [manifest for manifest in self.accepted if manifest.id not in mixed]
+        self._owners = {key: owner for key, owner in self._owners.items() if owner not in mixed}
+        self.contributors = make_bitmap(peer_id for peer_id, _ in self._owners)
+        self.separated_peers |= make_bitmap(
+            key[0] for key, item in updates.items() if not limits.is_ordinary(item)
+        )
+        self._returned |= updates
+        return list(updates)
+
+    def apply_limits(self, limits: Limits) -> tuple[list[Manifest], list[Rejection]]:
+        """Return the batches to include, and the rejections. Call it after return_mixed_batches."""
+        rejections = [
+            Rejection(item.update, reason)
+            for item in self._list_updates()
+            if (reason := limits.find_rejection_reason(item))
+        ]
+        rejected_keys = {rejection.update.key for rejection in rejections}
+        return [manifest for manifest in self.accepted if rejected_keys.isdisjoint(manifest.keys)], rejections
+
+    def _list_updates(self) -> list[MeasuredUpdate]:
+        accepted = (item for manifest in self.accepted for item in manifest.measured_updates)
+        return [*accepted, *self._returned.values()]
 
     def _find_conflicts(self, manifest: Manifest) -> list[UpdateKey]:
         ledger = self._ledger
+        is_new_sum = len(manifest.updates) > 1 and self._owners.get(manifest.updates[0].key) != manifest.id
         return [
             update.key
             for update in manifest.updates
             if not ledger.settled.is_open(update.key)
             or not ledger.roster.is_owner(update.peer, update.base_round)
             or update.base_round > ledger.round
-            or update.key in self.rejected
+            or (is_new_sum and has_bit(self.separated_peers, update.peer))
             or self._owners.get(update.key, manifest.id) != manifest.id
         ]

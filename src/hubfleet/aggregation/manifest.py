@@ -12,6 +12,7 @@ from typing import Annotated, Self, TypeAlias
 
 import msgspec
 
+from hubfleet.aggregation.limits import MeasuredUpdate
 from hubfleet.ledger.record import Batch, Update, UpdateKey
 from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import compute_digest
@@ -26,10 +27,8 @@ MAX_METRIC_RATIO = 1e4
 NORM_TOLERANCE = 4.0  # Rounding to a denormal number, and to 8 bits, can each double a value.
 
 _Norm: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
-Norms: TypeAlias = tuple[_Norm, _Norm]
-"""The L2 norms of a delta's floating-point tensors, and of its integer and bool tensors."""
-Measures: TypeAlias = tuple[float, ...]
-"""The two norms of an update and its sample count."""
+Norms: TypeAlias = Annotated[tuple[_Norm, ...], msgspec.Meta(min_length=1)]
+"""The L2 norms of the parts of a delta, in the order of limits.NORM_KINDS."""
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
@@ -81,14 +80,9 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def base_round(self) -> int:
         return self.updates[0].base_round
 
-    def list_measured_updates(self) -> list[tuple[Update, Measures]]:
-        pairs = zip(self.updates, self.norms, strict=True)
-        return [(update, (*norms, float(update.sample_count))) for update, norms in pairs]
-
     @cached_property
-    def peak_measures(self) -> Measures:
-        """The largest value of each measure among updates."""
-        return tuple(map(max, zip(*(measures for _, measures in self.list_measured_updates()), strict=True)))
+    def measured_updates(self) -> list[MeasuredUpdate]:
+        return [MeasuredUpdate(*pair) for pair in zip(self.updates, self.norms, strict=True)]
 
 
 def is_plausible_norm(norm: float, manifests: Sequence[Manifest]) -> bool:
@@ -97,13 +91,20 @@ def is_plausible_norm(norm: float, manifests: Sequence[Manifest]) -> bool:
     return norm <= NORM_TOLERANCE * largest
 
 
-def merge_metrics(manifests: Sequence[Manifest]) -> dict[str, tuple[float, int]]:
-    """Return the sample-weighted mean of each metric. Of too many names, the most widely reported are kept."""
+def merge_metrics(
+    manifests: Sequence[Manifest], capped_counts: Sequence[int] | None = None
+) -> dict[str, tuple[float, int]]:
+    """Return the sample-weighted mean of each metric. Of too many names, the most widely reported are kept.
+
+    capped_counts replaces the sample_count of each manifest.
+    """
     limits = _compute_metric_limits(manifests)
     merged: dict[str, tuple[float, int]] = {}
     update_counts: Counter[str] = Counter()
-    for manifest in manifests:
+    for index, manifest in enumerate(manifests):
         for name, (value, sample_count) in manifest.metrics.items():
+            if capped_counts:
+                sample_count = max(1, sample_count * capped_counts[index] // manifest.sample_count)
             mean, known_count = merged.get(name, (0.0, 0))
             share = sample_count / max(1, known_count + sample_count)
             if abs(value) <= limits[name] and math.isfinite(mean := mean * (1 - share) + value * share):

@@ -8,8 +8,6 @@ from hubfleet.aggregation.inbox import Inbox, Purpose
 from hubfleet.aggregation.lag import get_measurement_seconds
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.context import PeerContext
-from hubfleet.ledger.record import Record, compute_weight
-from hubfleet.ledger.staleness import compute_coefficients
 from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
@@ -39,24 +37,18 @@ class Reduction:
         context.messenger.serve(Reduce, self._serve_reduce)
 
     async def gather_delta(
-        self, plan: Plan, parent: Record, manifests: Sequence[Manifest], progress: dict[int, float]
+        self,
+        plan: Plan,
+        manifests: Sequence[Manifest],
+        coefficients: Sequence[tuple[float, float]],
+        progress: dict[int, float],
     ) -> Buffer:
         """Return model[plan.round] - model[plan.round - 1] as a vector. Raises OSError.
 
         progress receives the share of each hub's slice that has arrived.
         """
         geometry = self._inbox.geometry
-        weights = [
-            (
-                compute_weight(item.sample_count, item.base_round, plan.round),
-                item.sample_count,
-                item.base_round,
-            )
-            for item in manifests
-        ]
-        terms = tuple(
-            zip(compute_coefficients(weights, parent), (item.id for item in manifests), strict=True)
-        )
+        terms = tuple(zip(coefficients, (manifest.id for manifest in manifests), strict=True))
         delta = np.empty(geometry.vector_size, np.uint8).data
         # A timeout would start the collection again with the same hubs, before a lagging one is identified.
         lag_timeout = get_measurement_seconds(self._context.settings)

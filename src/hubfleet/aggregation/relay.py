@@ -4,7 +4,8 @@ A relay has no authority. Whatever it holds, the senders hold too, and they go a
 So the same update may travel in several batches. Each relay, and finally the coordinator, takes a key
 once and names the keys that were taken before; the sender then batches the rest again.
 
-An update that is much larger than the others travels by itself, so that its rejection costs them nothing.
+A batch has one coefficient, so an update that may be capped or clipped travels apart from the others. If the
+coordinator finds one inside a batch, its plan names the peer, and the same conflict replies split the batch.
 """
 
 import asyncio
@@ -15,15 +16,16 @@ from typing import TypeAlias
 
 import msgspec
 
+from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.manifest import Manifest, is_plausible_norm
-from hubfleet.aggregation.outliers import select_ordinary
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Uploader
 from hubfleet.context import PeerContext
 from hubfleet.errors import InvalidUpdateError
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import PlanBoard
 from hubfleet.runtime.tasks import Signal
@@ -66,6 +68,8 @@ class Relay:
         """For each key, the one input that brings it into an output."""
         self._taken: set[UpdateKey] = set()
         """Keys that travel in somebody else's batch under the present plan."""
+        self._separated: set[UpdateKey] = set()
+        """Keys that a plan has kept out of every sum. They stay out until they are settled."""
         self._outputs: list[_Output] = []
         self._unsummable: set[Entry] = set()
         """Inputs whose sum came out wrong here, and which are sent on one by one."""
@@ -102,11 +106,21 @@ class Relay:
             key
             for key in manifest.keys
             if key in self._taken
+            or self._is_separated_from(key, manifest)
             or (key in self._admitted and self._admitted[key].manifest.id != manifest.id)
         ]
 
+    def _is_separated_from(self, key: UpdateKey, manifest: Manifest) -> bool:
+        return key in self._separated and len(manifest.updates) > 1
+
+    def _update_separated(self) -> None:
+        self._separated = set(filter(self._context.ledger.settled.is_open, self._separated))
+        if (plan := self._board.plan) and plan.separated_peers:
+            self._separated.update(key for key in self._admitted if has_bit(plan.separated_peers, key[0]))
+
     async def run(self) -> None:
         while True:
+            self._update_separated()
             self._drop_invalid()
             self._admit_inputs()
             groups = dict.fromkeys(map(self._get_group, self._list_waiting()))
@@ -119,7 +133,9 @@ class Relay:
             await self._changed.wait()
 
     def _is_valid(self, entry: Entry) -> bool:
-        return self._inbox.contains(entry) and self._taken.isdisjoint(entry.manifest.keys)
+        manifest = entry.manifest
+        is_whole = len(manifest.updates) == 1 or self._separated.isdisjoint(manifest.keys)
+        return self._inbox.contains(entry) and self._taken.isdisjoint(manifest.keys) and is_whole
 
     def _drop_invalid(self) -> None:
         """A batch is immutable, so one settled or taken update makes all of it useless."""
@@ -173,13 +189,11 @@ class Relay:
         del self._batching[group]
         inputs = [entry for entry in self._list_waiting() if self._get_group(entry) == group]
         earlier: list[_Output] = []
-        while inputs:
-            selected = self._select_inputs(inputs)
+        for selected in self._group_inputs(inputs):
             output = _Output(group, selected, list(earlier))
             self._outputs.append(output)
             output.task = self._context.tasks.spawn(self._run_output(output, is_root))
             earlier.append(output)
-            inputs = [entry for entry in inputs if entry not in selected]
         self._changed.notify()
 
     async def _measure_original(self, entry: Entry) -> None:
@@ -191,12 +205,14 @@ class Relay:
             logger.debug("an update could not be measured: %s", error)
             await asyncio.sleep(self._context.heartbeat_interval)
 
-    def _select_inputs(self, inputs: list[Entry]) -> list[Entry]:
-        """Return the inputs of the next batch."""
-        ordinary = select_ordinary(self._context.ledger, [entry.manifest for entry in inputs])
-        manifest_ids = {manifest.id for manifest in ordinary}
-        selected = [entry for entry in inputs if entry.manifest.id in manifest_ids]
-        return [entry for entry in selected if entry not in self._unsummable] or selected[:1]
+    def _group_inputs(self, inputs: list[Entry]) -> list[list[Entry]]:
+        manifests = [entry.manifest for entry in inputs]
+        alone = [
+            entry in self._unsummable or not self._separated.isdisjoint(entry.manifest.keys)
+            for entry in inputs
+        ]
+        groups = group_inputs(self._context.ledger, manifests, self._inbox.layout.value_count, alone)
+        return [[inputs[index] for index in indexes] for indexes in groups]
 
     async def _run_output(self, output: _Output, is_root: bool) -> None:
         def on_delivered() -> None:
@@ -211,7 +227,10 @@ class Relay:
             conflicts = await self._inbox.run_while_present(
                 entry, self._send(entry, output, is_root, on_delivered)
             )
-            self._taken.update(conflicts or ())
+            self._update_separated()
+            self._taken.update(
+                key for key in conflicts or () if not self._is_separated_from(key, entry.manifest)
+            )
         except ArithmeticError as error:
             logger.warning("sending %d inputs on without summing them: %s", len(output.inputs), error)
             self._unsummable.update(filter(self._is_valid, output.inputs))
@@ -230,13 +249,11 @@ class Relay:
     ) -> list[UpdateKey]:
         group = output.group
         if is_root and output.after:
-            # The coordinator judges the announcement by the updates that it has received before.
+            # The site's ordinary updates get the uplink first.
             await self._admitted_changed.wait_until(
                 lambda: all(item.is_delivered or item not in self._outputs for item in output.after)
             )
             on_delivered()
-            if conflicts := await self._uploader.announce(entry.manifest):
-                return conflicts
         if is_root:
             return await self._uploader.send_to_hubs(entry, group[1], on_delivered)
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from hubfleet.aggregation.collector import Submit
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.lag import CarrierWatch, SliceProgress, find_lagging_hubs
-from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
@@ -105,18 +104,6 @@ class Uploader:
                     self._send_slices(entry, plan, on_delivered), self._wait_for_change(plan)
                 )
             if conflicts:
-                return conflicts
-
-    async def announce(self, manifest: Manifest) -> list[UpdateKey]:
-        """Return no keys once a coordinator asks for the batch. An outlier is rejected without an upload."""
-        board = self._board
-        while True:
-            await board.changed.wait_until(lambda: board.plan)
-            plan = board.plan
-            assert plan is not None
-            request = Submit(plan.id, manifest, is_announcement=True)
-            conflicts = await run_until_first(self._submit(plan, request), self._wait_for_change(plan))
-            if board.plan == plan:
                 return conflicts
 
     async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:

@@ -92,7 +92,14 @@ def check_listed_weights(view: RoundView, max_staleness: int) -> Iterator[Violat
             message = f"{subject} has staleness {staleness}, expected 0 to {max_staleness}"
             yield Violation("P3", "staleness", message)
             continue
-        expected = compute_expected_weight(update.sample_count, update.base_round, view.round)
+        if not (0 <= update.clip_factor <= 1 <= update.capped_sample_count <= update.sample_count):
+            message = f"{subject} has clip_factor {update.clip_factor} and capped_sample_count"
+            yield Violation(
+                "P3", "weight", f"{message} {update.capped_sample_count} of {update.sample_count}"
+            )
+        expected = update.clip_factor * compute_expected_weight(
+            update.capped_sample_count, update.base_round, view.round
+        )
         if not math.isclose(update.weight, expected, rel_tol=1e-6):
             yield Violation("P3", "weight", f"{subject} has weight {update.weight}, expected {expected}")
 

@@ -64,6 +64,9 @@ def run_local_fleet(
         typer.Option(help=f"Seconds; scales failure detection. [default: {_DEFAULTS.heartbeat_interval:g}]"),
     ] = None,
     hub_count: Annotated[int | None, typer.Option(help="Hubs per round. [default: by fleet size]")] = None,
+    update_limits: Annotated[
+        bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
+    ] = None,
     seed: Annotated[int | None, typer.Option(min=0, help="Seed of the initial model. [default: 0]")] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -78,6 +81,7 @@ def run_local_fleet(
         "collect_timeout": collect_timeout,
         "heartbeat_interval": heartbeat_interval,
         "hub_count": hub_count,
+        "update_limits": update_limits,
     }
     given_options = {name: value for name, value in options.items() if value is not None}
     raise_interrupt_on_signal()

@@ -16,7 +16,7 @@ from hubfleet.api.probing_client import ProbingClient
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, format_metrics, print_json, print_table
 from hubfleet.errors import ConfigurationError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import parse_update_key
-from hubfleet.peer.views import RoundView, UpdateView
+from hubfleet.peer.views import IncludedUpdate, RoundView, UpdateView
 
 DEFAULT_ROUND_COUNT = 20
 
@@ -40,6 +40,8 @@ class UpdateRow(msgspec.Struct, frozen=True):
     state: str
     round: int | None
     sample_count: int | None
+    capped_sample_count: int | None
+    clip_factor: float | None
     reason: str | None
 
 
@@ -60,13 +62,15 @@ def list_rounds(
             view.round,
             view.model_hash[:12],
             len(view.updates),
+            sum(update.capped_sample_count < update.sample_count for update in view.updates),
+            sum(update.clip_factor < 1 for update in view.updates),
             len(view.rejected),
             " ".join(view.hubs) or None,
             format_metrics(view.metrics) or None,
         )
         for view in views
     ]
-    print_table([("ROUND", "MODEL", "UPDATES", "REJECTED", "HUBS", "METRICS"), *rows])
+    print_table([("ROUND", "MODEL", "UPDATES", "CAPPED", "CLIPPED", "REJECTED", "HUBS", "METRICS"), *rows])
 
 
 def list_updates(
@@ -86,7 +90,7 @@ def list_updates(
     if site is not None and all(member.site != site for member in members.values()):
         raise NotFoundError(f"the fleet has no site {site!r}")
     rows = []
-    for update_id, view, sample_count in _fetch_updates(client, state, first_round, last_round):
+    for update_id, view, included in _fetch_updates(client, state, first_round, last_round):
         key = parse_update_key(update_id)
         assert key is not None
         if key[0] not in members:  # It has joined since this command started.
@@ -101,7 +105,9 @@ def list_updates(
                     key[1],
                     view.state,
                     view.round,
-                    sample_count,
+                    included.sample_count if included else None,
+                    included.capped_sample_count if included else None,
+                    included.clip_factor if included else None,
                     view.reason,
                 )
             )
@@ -167,12 +173,12 @@ def _fetch_rounds(client: Client, first_round: int | None, last_round: int | Non
 
 def _fetch_updates(
     client: Client, state: UpdateState | None, first_round: int | None, last_round: int | None
-) -> Iterator[tuple[str, UpdateView, int | None]]:
-    """Yield the id, the state and the sample count, if known, of at least the updates in state."""
+) -> Iterator[tuple[str, UpdateView, IncludedUpdate | None]]:
+    """Yield the id, the state and the entry in its round, if any, of at least the updates in state."""
     if state != UpdateState.DEFERRED:
         for view in _fetch_rounds(client, first_round, last_round):
             for update in view.updates:
-                yield update.update_id, UpdateView(view.round, "committed", view.round), update.sample_count
+                yield update.update_id, UpdateView(view.round, "committed", view.round), update
             for rejection in view.rejected:
                 yield (
                     rejection.update_id,

@@ -37,6 +37,9 @@ def init_fleet(
     heartbeat_interval: Annotated[
         float, typer.Option(help="Seconds between heartbeats. The protocol's timeouts are multiples of it.")
     ] = _DEFAULTS.heartbeat_interval,
+    update_limits: Annotated[
+        bool, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
+    ] = True,
 ) -> None:
     """Create a fleet's credentials and one directory to copy to each box."""
     settings = Settings(
@@ -45,6 +48,7 @@ def init_fleet(
         hub_count=hub_count,
         max_staleness=max_staleness,
         heartbeat_interval=heartbeat_interval,
+        update_limits=update_limits,
     )
     rows = read_inventory(inventory)
     roster = build_roster(rows, settings)

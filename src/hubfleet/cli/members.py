@@ -91,7 +91,9 @@ def list_members(
         f"Roster version {view.roster_version} at round {view.round}: {len(view.members)} members, "
         f"quorum {view.quorum_size}."
     )
-    settings = msgspec.structs.asdict(view.settings).items()
+    settings = (
+        msgspec.structs.asdict(view.settings) | {"update_limits": view.settings.has_update_limits}
+    ).items()
     print(
         "Settings:", ", ".join(f"{name} {'default' if value is None else value}" for name, value in settings)
     )
@@ -177,6 +179,9 @@ def update_members(
     hub_count: Annotated[int | None, typer.Option(help="0 restores the default.")] = None,
     max_staleness: Annotated[int | None, typer.Option(metavar="ROUNDS")] = None,
     heartbeat_interval: SecondsOption = None,
+    update_limits: Annotated[
+        bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
+    ] = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
@@ -192,6 +197,7 @@ def update_members(
         "hub_count": hub_count,
         "max_staleness": max_staleness,
         "heartbeat_interval": heartbeat_interval,
+        "update_limits": update_limits,
     }
     has_link = any(value is not None for value in link.values())
     if (address is not None and name is None) or (has_link and name is None and site is None):

@@ -26,6 +26,8 @@ def show_status(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOptio
             ("hubs", " ".join(health.hubs) or None),
             ("roles", " ".join(health.roles) or None),
             ("held updates", health.held_update_count),
+            ("capped peers", " ".join(health.capped_peers) or None),
+            ("clipped peers", " ".join(health.clipped_peers) or None),
             ("roster version", health.roster_version),
         ]
     )

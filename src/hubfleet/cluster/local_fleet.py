@@ -36,6 +36,7 @@ class FleetOptions(msgspec.Struct, frozen=True):
     collect_timeout: float = Settings().collect_timeout
     heartbeat_interval: float = Settings().heartbeat_interval
     hub_count: int | None = None
+    update_limits: bool = True
 
 
 @dataclass(frozen=True)
@@ -114,6 +115,7 @@ def _provision_fleet(directory: Path, given_options: Mapping[str, Any], resource
         collect_timeout=options.collect_timeout,
         hub_count=options.hub_count,
         heartbeat_interval=options.heartbeat_interval,
+        update_limits=options.update_limits,
     )
     create_fleet(rows, model, settings, directory)
     (directory / OPTIONS_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(options)) + b"\n")

@@ -63,6 +63,8 @@ class Pulse(Message, frozen=True):
     """Set by a peer whose connections the coordinator refuses. Release 0.2.0 sees a repeated pulse."""
     quorum_age_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
     """With has_quorum, the age of the oldest promise that the quorum needs. Releases up to 0.2.1 omit it."""
+    separated_peers: bytes = b""
+    """See Plan.separated_peers."""
 
     def __post_init__(self) -> None:
         if not self.hubs or len(self.hubs) != len(self.shares):

@@ -10,10 +10,10 @@ from typing import Self
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.change import CommittedChange, SignedChange, apply_changes
 from hubfleet.ledger.genesis import Checkpoint, Genesis
-from hubfleet.ledger.record import Batch, Commit, EncodedRecord, ModelManifest, Record, Rejection
+from hubfleet.ledger.record import Adjustment, Batch, Commit, EncodedRecord, ModelManifest, Record, Rejection
 from hubfleet.ledger.roster import Roster
-from hubfleet.ledger.scale import Scale
 from hubfleet.ledger.settled import SettledKeys
+from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.ledger.snapshot import Snapshot, StoredCommit
 from hubfleet.ledger.staleness import compute_statistics_age
 
@@ -97,7 +97,8 @@ class Ledger:
         batches: Sequence[Batch] = (),
         rejections: Sequence[Rejection] = (),
         metrics: dict[str, float] | None = None,
-        scales: Sequence[Scale] = (),
+        adjustments: Sequence[Adjustment] = (),
+        size_history: SizeHistory | None = None,
         present: int = 0,
         promised: int = 0,
         archived_round_count: int = 0,
@@ -119,7 +120,8 @@ class Ledger:
             rejections=tuple(rejections),
             metrics=metrics or {},
             present=encode_bitmap(present & roster.bitmap),
-            scales=tuple(scales) or self.record.body.scales,
+            adjustments=tuple(adjustments),
+            size_history=size_history or self.record.size_history,
             started=encode_bitmap(self.started | promised),
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
             unarchived_rounds=tuple(unarchived_rounds),

@@ -3,7 +3,7 @@
 import hashlib
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Annotated, Self, TypeAlias
@@ -13,7 +13,7 @@ import msgspec
 from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.roster import PeerId
-from hubfleet.ledger.scale import Scale
+from hubfleet.ledger.size_history import LegacyScale, SizeHistory, convert_legacy_scales
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests, compute_digest
 
 MAX_SAMPLE_COUNT = 2**40
@@ -52,10 +52,28 @@ def parse_update_key(update_id: str) -> UpdateKey | None:
     return (int(match[1]), int(match[2])) if match else None
 
 
-def compute_weight(sample_count: int, base_round: int, round_number: int) -> float:
-    """Return the weight in round_number of sample_count samples trained on base_round."""
-    staleness = round_number - 1 - base_round
-    return sample_count / math.sqrt(1 + staleness)
+class Adjustment(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The effect of the limits on one included update."""
+
+    peer: PeerId
+    base_round: RoundNumber
+    capped_sample_count: int
+    clip_factor: float
+
+    @property
+    def key(self) -> UpdateKey:
+        return self.peer, self.base_round
+
+
+def get_adjustment(adjustments: Mapping[UpdateKey, Adjustment], update: Update) -> Adjustment:
+    """An update that adjustments does not list is neither capped nor clipped."""
+    return adjustments.get(update.key) or Adjustment(*update.key, update.sample_count, 1.0)
+
+
+def compute_weight(adjustment: Adjustment, round_number: int) -> float:
+    """Return the weight of an update in round_number."""
+    staleness = round_number - 1 - adjustment.base_round
+    return adjustment.clip_factor * adjustment.capped_sample_count / math.sqrt(1 + staleness)
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -121,8 +139,11 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     change: SignedChange | None = None
     statistics_age: int = 0
     """The model's statistics are those of this many rounds earlier. See ledger/staleness.py."""
-    scales: tuple[Scale, ...] = ()
-    """The size of recent updates, by which the next coordinator recognizes outliers."""
+    adjustments: tuple[Adjustment, ...] = ()
+    """One for each included update that is capped or clipped."""
+    size_history: SizeHistory | None = None
+    scales: tuple[LegacyScale, ...] = ()
+    """What store version 2 has instead of size_history."""
 
 
 _record_decoder = msgspec.msgpack.Decoder(Record)
@@ -161,6 +182,14 @@ class EncodedRecord:
             item.key: (item, None) for item in self.updates
         }
         return outcomes | {item.update.key: (item.update, item.reason) for item in self.body.rejections}
+
+    @cached_property
+    def adjustments(self) -> dict[UpdateKey, Adjustment]:
+        return {item.key: item for item in self.body.adjustments}
+
+    @cached_property
+    def size_history(self) -> SizeHistory:
+        return self.body.size_history or convert_legacy_scales(self.body.scales)
 
     @cached_property
     def present(self) -> int:

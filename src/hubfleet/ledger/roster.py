@@ -54,6 +54,13 @@ class Settings(msgspec.Struct, frozen=True):
     hub_count: int | None = None
     max_staleness: int = 288
     heartbeat_interval: float = 2.0
+    update_limits: bool | msgspec.UnsetType = msgspec.UNSET
+    """False turns off the capping, clipping and rejection of updates. Unset means True, and is not encoded, which
+    preserves the digests of rosters that have no such field."""
+
+    @property
+    def has_update_limits(self) -> bool:
+        return self.update_limits is not False
 
     @property
     def request_timeout(self) -> float:

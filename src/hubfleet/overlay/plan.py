@@ -27,6 +27,8 @@ class Plan(msgspec.Struct, frozen=True, array_like=True):
     """The relative size of each hub's slice of the model."""
     id: int
     """Changes whenever the coordinator forgets what was submitted, so that senders submit it again."""
+    separated_peers: int = 0
+    """Bitmap of the peers whose updates need a coefficient of their own, and must not be summed with others."""
 
 
 class PlanBoard:

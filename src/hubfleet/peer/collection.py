@@ -5,19 +5,19 @@ import logging
 import math
 from dataclasses import dataclass
 
-from hubfleet.aggregation.collector import Collector, Submit
-from hubfleet.aggregation.manifest import merge_metrics
+from hubfleet.aggregation.collector import Collector, Submit, compute_weighting
+from hubfleet.aggregation.limits import Limits
 from hubfleet.consensus.messages import Report
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.ledger.bitmap import has_bit, make_bitmap
-from hubfleet.ledger.record import Batch, ModelManifest, Rejection, UpdateKey
+from hubfleet.ledger.record import Adjustment, Batch, ModelManifest, Rejection, UpdateKey
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
-from hubfleet.ledger.scale import Scale
+from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.combination import Combination
 from hubfleet.peer.hub_plan import HubPlan
 from hubfleet.peer.parts import Parts
-from hubfleet.peer.round_budget import TRANSFER_MARGIN, RoundBudget
+from hubfleet.peer.round_budget import RoundBudget
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
@@ -36,7 +36,8 @@ class RoundContent:
     batches: list[Batch]
     rejections: list[Rejection]
     metrics: dict[str, float]
-    scales: tuple[Scale, ...]
+    adjustments: list[Adjustment]
+    size_history: SizeHistory
 
 
 class Collection:
@@ -65,6 +66,10 @@ class Collection:
         self._combining: asyncio.Task[None] | None = None
         self._combination: Combination | None = None
 
+    @property
+    def separated_peers(self) -> int:
+        return self._collector.separated_peers
+
     def on_report(self, report: Report) -> None:
         now = get_time()
         self._expiring_owners.update(dict.fromkeys(report.expiring_owners, now))
@@ -79,17 +84,11 @@ class Collection:
         """The caller has verified the signatures."""
         if not self.plan_id or request.plan_id != self.plan_id or self._combining:
             raise RefusedError("the plan is not collecting updates")
-        manifest, collector = request.manifest, self._collector
-        if not manifest.norms:
+        if not request.manifest.norms:
             raise RefusedError("the batch has no norms")
         self._context.messenger.prepare_calls(self._hub_plan.hubs)
         self._changed.notify()
-        if not request.is_announcement:
-            return collector.add(manifest)
-        conflicts = collector.announce(manifest)
-        if not conflicts and manifest.keys <= collector.judge_updates().excluded:
-            raise RefusedError("the batch is an outlier among the updates so far")
-        return conflicts
+        return self._collector.add(request.manifest)
 
     def open(self) -> None:
         """Count the round as open from now, unless it opened earlier or is due later."""
@@ -124,8 +123,11 @@ class Collection:
         if len(self._hub_plan.hubs) > 1 and self._is_out_of_time():
             self._hub_plan.remove_other_hubs()
             self._start_plan()
-        if self._combining is None and self._should_close() and not self._request_new_batches():
-            self._combining = self._context.tasks.spawn(self._combine())
+        if self._combining is None and self._should_close():
+            limits = self._collector.compute_limits()
+            self._return_mixed_batches(limits)
+            if self._should_close():
+                self._combining = self._context.tasks.spawn(self._combine(limits))
 
     def get_progress(self) -> tuple[int, int, bool]:
         """Return bitmaps of the contributors and of the peers still awaited, and whether the round is closed."""
@@ -151,7 +153,7 @@ class Collection:
         self._plan_time = get_time()
         self._resend_limit = self._plan_time + settings.collect_timeout + 2 * settings.failure_timeout
         self.plan_id = 1 + self._context.rng.getrandbits(31)
-        self._collector = Collector(self._ledger, self._parts.layout.value_count, self._collector.rejected)
+        self._collector = Collector(self._ledger, self._parts.layout.value_count, self.separated_peers)
         self.cancel()
 
     def _extend_deadline(self, seconds: float, limit: float) -> None:
@@ -191,24 +193,16 @@ class Collection:
             return False
         return 4 * self._collector.contributors.bit_count() < self._list_awaited().bit_count()
 
-    def _request_new_batches(self) -> bool:
-        """Start a plan that refuses the outliers whose batches would take valid updates to expiry (promise P3).
-
-        Return whether there are any. In an earlier round, the next one includes such updates at no delay to others.
-        """
-        collector, now = self._collector, get_time()
-        outliers = collector.find_blocking_outliers(self._expiring_base_round)
-        if not outliers or now >= self._rebatch_limit:
-            return False
-        self._rebatch_limit = min(self._rebatch_limit, now + MAX_EXTENSION_SECONDS)  # Promise P5.
-        keys = (key for manifest in collector.accepted for key in manifest.keys)
-        self._expiring_owners.update(
-            (owner, now) for owner, base in keys if base == self._expiring_base_round
-        )
-        collector.rejected = {**collector.rejected, **outliers}
-        self._extend_deadline(TRANSFER_MARGIN * self.budget.get_slowest_upload_seconds(), self._rebatch_limit)
-        self._start_plan(self._rebatch_limit)
-        return True
+    def _return_mixed_batches(self, limits: Limits) -> None:
+        """Leave time to split and resend each batch that has both ordinary and limited updates."""
+        if keys := self._collector.return_mixed_batches(limits):
+            now = get_time()
+            self._rebatch_limit = min(self._rebatch_limit, now + MAX_EXTENSION_SECONDS)  # Promise P5.
+            self._expiring_owners.update(
+                (owner, now) for owner, base in keys if base == self._expiring_base_round
+            )
+            seconds = self._context.settings.failure_timeout + self.budget.estimate_resend_seconds(2.0)
+            self._extend_deadline(seconds, min(self._rebatch_limit, self._deadline_limit))
 
     def _list_awaited(self) -> int:
         """A peer that returns in mid-round may contribute, but the others do not wait for it."""
@@ -241,21 +235,26 @@ class Collection:
         if self._is_held_open():
             return False
         is_late = now >= max(self._get_close_limit(), self._plan_time + self._context.heartbeat_interval)
-        is_complete = (not self._list_awaited() & ~contributors or is_late) and contributors
+        missing = self._list_awaited() & ~contributors
+        if returned := self._collector.returned_peers:
+            missing |= returned & self._roll_call.get_heard(now)
+        is_complete = (not missing or is_late) and contributors
         return now >= self.deadline or bool(
             now >= self.open_time and is_complete and self._hub_plan.is_roll_call_over()
         )
 
-    async def _combine(self) -> None:
+    async def _combine(self, limits: Limits) -> None:
         """Compute the next model from what was accepted."""
-        verdict = self._collector.judge_updates()
+        included, rejections = self._collector.apply_limits(limits)
         ledger, hub_plan = self._ledger, self._hub_plan
         plan = Plan(
             ledger.round + 1, self._context.peer_id, tuple(hub_plan.hubs), hub_plan.shares, self.plan_id
         )
         self._combination = combination = Combination(self._parts, plan, ledger.record.body.model)
         try:
-            included, model, manifest = await combination.compute_model(self._collector.list_included())
+            included, model, manifest = await combination.compute_model(
+                included, lambda manifests: compute_weighting(limits, manifests, plan.round).coefficients
+            )
             hub = None if included or get_time() >= self._get_extension_limit() else combination.suspected_hub
             if hub is not None and hub_plan.exclude_hub(hub, "its sums are wrong"):
                 raise RefusedError("no sum is plausible")
@@ -267,11 +266,17 @@ class Collection:
             self._start_plan()
             self._resend_limit = min(self._resend_limit, self._get_extension_limit())
         else:
-            for rejection in verdict.rejections:
+            for rejection in rejections:
                 logger.warning("rejecting update %s as an %s", rejection.update.id, rejection.reason)
             batches = [item.batch for item in included]
-            metrics = {name: mean for name, (mean, _) in merge_metrics(included).items()}
+            weighting = compute_weighting(limits, included, plan.round)
             self.content = RoundContent(
-                manifest, model, batches, list(verdict.rejections), metrics, verdict.scales
+                manifest,
+                model,
+                batches,
+                rejections,
+                weighting.metrics,
+                weighting.adjustments,
+                limits.build_history(),
             )
         self._changed.notify()

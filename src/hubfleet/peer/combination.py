@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections.abc import Callable
 
 from hubfleet.aggregation.lag import is_lagging, is_overdue
 from hubfleet.aggregation.manifest import Manifest, is_plausible_norm
@@ -26,9 +27,9 @@ class Combination:
         self._context = parts.context
         self._plan = plan
         self._parent = parent
-        self._parent_record = parts.context.ledger.record.body
         self._gather_time = get_time()
         self._progress: dict[int, float] = {}
+        self._compute_coefficients: Callable[[list[Manifest]], list[tuple[float, float]]]
 
     def list_lagging_hubs(self, usual_seconds: float, spare_seconds: float) -> list[int]:
         """Return the hubs whose sum arrives too slowly, whichever end is the cause."""
@@ -46,9 +47,12 @@ class Combination:
         ]
 
     async def compute_model(
-        self, included: list[Manifest]
+        self,
+        included: list[Manifest],
+        compute_coefficients: Callable[[list[Manifest]], list[tuple[float, float]]],
     ) -> tuple[list[Manifest], Buffer | None, ModelManifest]:
         """Return included without its corrupt batches, and the model with them if any remain. Raises OSError."""
+        self._compute_coefficients = compute_coefficients
         # Only a write reveals a hung disk, after which this peer resigns.
         disk_probe = asyncio.get_running_loop().call_later(
             self._context.settings.failure_timeout, self._parts.state.request_save
@@ -79,7 +83,9 @@ class Combination:
         """Return None if a relay or a hub has computed a sum that the updates' norms rule out."""
         reduction, plan = self._parts.reduction, self._plan
         self._gather_time = get_time()
-        delta = await reduction.gather_delta(plan, self._parent_record, manifests, self._progress)
+        delta = await reduction.gather_delta(
+            plan, manifests, self._compute_coefficients(manifests), self._progress
+        )
         norms = await self._context.disk.run(lambda: reduction.measure_slice_norms(plan, delta))
         if is_plausible_norm(math.hypot(*norms.values()), manifests):
             return delta

@@ -9,7 +9,7 @@ from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Notice, Pulse, Rep
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.distribution.archive_progress import compute_progress
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.peer.collection import Collection, RoundContent
 from hubfleet.peer.hub_plan import HubPlan
@@ -267,7 +267,8 @@ class Coordinator:
             batches=content.batches,
             rejections=content.rejections,
             metrics=content.metrics,
-            scales=content.scales,
+            adjustments=content.adjustments,
+            size_history=content.size_history,
             present=self._roll_call.get_healthy(get_time()) & ledger.roster.bitmap,
             promised=self._promises.promised & ledger.roster.bitmap,
             archived_round_count=archived_round_count,
@@ -285,11 +286,12 @@ class Coordinator:
         now, last = get_time(), self._pulse
         quorum_age = self._roll_call.get_promise_age(self._ledger.roster.is_quorum, now)
         has_quorum = quorum_age is not None
-        is_unchanged = last and (last.has_quorum, last.plan_id, last.proposal, last.staged) == (
-            has_quorum,
-            self._collection.plan_id,
-            self._proposal,
-            self._staged,
+        separated_peers = encode_bitmap(self._collection.separated_peers)
+        is_unchanged = (
+            last
+            and (last.has_quorum, last.plan_id) == (has_quorum, self._collection.plan_id)
+            and (last.proposal, last.staged) == (self._proposal, self._staged)
+            and last.separated_peers == separated_peers
         )
         if (
             is_unchanged
@@ -317,5 +319,6 @@ class Coordinator:
             is_resigning=is_resigning,
             staged=self._staged,
             quorum_age_milliseconds=math.ceil(1000 * (quorum_age or 0.0)),
+            separated_peers=separated_peers,
         )
         self._parts.follower.send_pulse(self._pulse)

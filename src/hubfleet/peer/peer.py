@@ -15,7 +15,7 @@ from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Commit, compute_weight, parse_update_key
+from hubfleet.ledger.record import Commit, compute_weight, get_adjustment, parse_update_key
 from hubfleet.model.layout import Layout
 from hubfleet.peer.changes import Changes
 from hubfleet.peer.freezer import Freezer
@@ -238,9 +238,12 @@ class Peer:
                     roster.get_name(update.peer),
                     update.base_round,
                     update.sample_count,
-                    compute_weight(update.sample_count, update.base_round, body.round),
+                    adjustment.capped_sample_count,
+                    adjustment.clip_factor,
+                    compute_weight(adjustment, body.round),
                 )
                 for update in commit.record.updates
+                for adjustment in [get_adjustment(commit.record.adjustments, update)]
             ],
             rejected=[RejectedUpdate(rejection.update.id, rejection.reason) for rejection in body.rejections],
             roster_version=roster.get_version(body.round),

@@ -7,6 +7,7 @@ import math
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.collector import Submit
 from hubfleet.consensus.messages import Pulse, Report
+from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.coordinator import Coordinator, Outcome
 from hubfleet.peer.parts import Parts
@@ -132,7 +133,10 @@ class RoundDriver:
         if pulse.candidate:
             self._parts.board.publish(None)
         elif pulse.plan_id:
-            plan = Plan(pulse.round, pulse.coordinator, pulse.hubs, pulse.shares, pulse.plan_id)
+            separated_peers = decode_bitmap(pulse.separated_peers)
+            plan = Plan(
+                pulse.round, pulse.coordinator, pulse.hubs, pulse.shares, pulse.plan_id, separated_peers
+            )
             self._parts.board.publish(plan, follower.heard_time + pulse.left_milliseconds / 1000)
         if pulse.has_quorum:
             self._parts.elevator.elect_next(pulse.hubs)

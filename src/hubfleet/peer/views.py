@@ -52,6 +52,8 @@ class IncludedUpdate(msgspec.Struct, frozen=True):
     peer: str
     base_round: int
     sample_count: int
+    capped_sample_count: int
+    clip_factor: float
     weight: float
 
 

@@ -91,6 +91,14 @@ class Observation:
         return peers
 
     @cached_property
+    def capped_peers(self) -> list[str]:
+        return self.list_names(self.decode_peers(self.ledger.record.size_history.capped_peers))
+
+    @cached_property
+    def clipped_peers(self) -> list[str]:
+        return self.list_names(self.decode_peers(self.ledger.record.size_history.clipped_peers))
+
+    @cached_property
     def unreachable_sites(self) -> list[str]:
         return _list_sites_without(self.heard, self.ledger.roster) if self.census else []
 
@@ -102,7 +110,7 @@ def diagnose_fleet(observation: Observation) -> Health:
     phase, progress = _describe_progress(observation)
     problems = _list_own_problems(status)
     if phase not in ("locked_out", "joining"):
-        problems += _list_fleet_problems(observation)
+        problems += _list_fleet_problems(observation) + _list_limited_peers(observation)
     if status.state == "isolated" and phase not in (*_STALLED_PHASES, "no_coordinator", "polling"):
         problems.append("no quorum has promised, so the disks may be slow")
     max_gap = max(MAX_COMMIT_GAP_SECONDS, roster.settings.round_period + roster.settings.collect_timeout)
@@ -123,6 +131,8 @@ def diagnose_fleet(observation: Observation) -> Health:
         problems=problems,
         summary=f"{level}: {'; '.join(clauses + problems)}",
         unreachable_sites=observation.unreachable_sites,
+        capped_peers=observation.capped_peers,
+        clipped_peers=observation.clipped_peers,
     )
 
 
@@ -170,6 +180,17 @@ def _list_own_problems(status: Status) -> list[str]:
         if cause
     ]
     return problems or (["this peer is recovering"] if status.state == "recovering" else [])
+
+
+def _list_limited_peers(observation: Observation) -> list[str]:
+    return [
+        f"{label}: {format_names(names)}"
+        for label, names in (
+            ("sample count capped", observation.capped_peers),
+            ("oversized update clipped", observation.clipped_peers),
+        )
+        if names
+    ]
 
 
 def _list_fleet_problems(observation: Observation) -> list[str]:

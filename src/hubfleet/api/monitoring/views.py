@@ -33,6 +33,10 @@ class Health(Status, frozen=True, kw_only=True):
     summary: str
     """level, progress, the peer counts and problems in one line."""
     unreachable_sites: list[str]
+    capped_peers: list[str]
+    """The peers whose latest update had its sample_count capped."""
+    clipped_peers: list[str]
+    """The peers whose latest update was scaled down, or rejected for its size."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True):

@@ -1,0 +1,76 @@
+"""What the documented limits allow a record to cap and to clip, from the submissions and not from the record."""
+
+import statistics
+from collections.abc import Iterator
+
+from hubfleet.peer.views import RoundView
+from simulator.fleet import Fleet
+from simulator.history import Submission
+
+MAX_COUNT_RATIO = 100
+MEMORY_PRECISION = 1.003
+"""A record remembers the count of a peer that is not in the round to within this factor."""
+
+
+class LimitModel:
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet = fleet
+        self._latest_counts: dict[str, int] = {}
+        self._included: set[Submission] = set()
+        self._max_ordinary_value = 0.0
+
+    def check_round(self, view: RoundView) -> Iterator[str]:
+        """Yield the violations of view. Call it for each round in order."""
+        history = self._fleet.history
+        pairs = [
+            (update, submission)
+            for update in sorted(view.updates, key=lambda update: update.base_round)
+            if (submission := history.find_submission(update.peer, update.base_round, update.sample_count))
+        ]
+        for update, submission in pairs:
+            self._included.add(submission)
+            self._latest_counts[update.peer] = update.sample_count
+            if not submission.is_absurd:
+                self._max_ordinary_value = max(self._max_ordinary_value, abs(submission.value))
+        low, high = self._bound_count_limit(view.round) if pairs else (0, 0)
+        uncapped = sum(
+            item.sample_count for item in view.updates if item.capped_sample_count == item.sample_count
+        )
+        for update, submission in pairs:
+            if update.capped_sample_count == update.sample_count:
+                is_count_right = update.sample_count <= high
+            else:
+                min_cap, max_cap = (min(limit, uncapped or limit) for limit in (low, high))
+                is_count_right = (
+                    update.sample_count > low and min_cap <= update.capped_sample_count <= max_cap
+                )
+            if not is_count_right:
+                yield f"has the wrong count in {update}: 100 medians are {low} to {high}, the others {uncapped}"
+            if not submission.is_absurd and update.clip_factor != 1:
+                yield f"clips the ordinary {update}"
+            effective_value = abs(submission.value) * update.clip_factor
+            if submission.is_absurd and not 0 < effective_value <= self._get_max_value():
+                yield f"includes the absurd {submission} with the value {effective_value}"
+
+    def _get_max_value(self) -> float:
+        return MEMORY_PRECISION * max(self._max_ordinary_value, 2.0)
+
+    def _bound_count_limit(self, round_number: int) -> tuple[int, float]:
+        """The coordinator may also have seen any update that is not included so far, and has ignored removed peers."""
+        candidates = {peer: [count] for peer, count in self._latest_counts.items()}
+        for (peer, base_round), submissions in self._fleet.history.submissions.items():
+            counts = [item.sample_count for item in submissions if item not in self._included]
+            if counts and base_round < round_number:
+                candidates.setdefault(peer, []).extend(counts)
+        certain = self._latest_counts.keys() & {
+            host.name for host in self._fleet.all_hosts if host.is_enrolled
+        }
+        bounds = []
+        for select in (min, max):
+            required = [select(candidates[peer]) for peer in certain]
+            optional = sorted(
+                (select(candidates[peer]) for peer in candidates.keys() - certain), reverse=select is max
+            )
+            sets = (required + optional[:count] for count in range(len(optional) + 1))
+            bounds.append(MAX_COUNT_RATIO * select(statistics.median(counts) for counts in sets if counts))
+        return int(bounds[0]), bounds[1] * MEMORY_PRECISION

@@ -1,0 +1,42 @@
+"""Decides which inputs a relay sums together. No I/O.
+
+A batch gets one coefficient, so an update that may be capped or clipped must stay out of its site's batch. The
+relay predicts that from its own inputs and the last record. If it is wrong, the coordinator's plan corrects it.
+"""
+
+import math
+import sys
+from collections.abc import Sequence
+
+from hubfleet.aggregation.limits import Limits
+from hubfleet.aggregation.manifest import Manifest
+from hubfleet.ledger.ledger import Ledger
+
+SEPARATION_MARGIN = 2.0
+"""The coordinator's medians differ from a relay's, so a relay separates a norm this much below its threshold."""
+MAX_NORM_RATIO = 4.0
+"""Large updates within this ratio share a batch, so that a fleet-wide change of scale costs few uploads."""
+
+
+def group_inputs(
+    ledger: Ledger, manifests: Sequence[Manifest], value_count: int, alone: Sequence[bool]
+) -> list[list[int]]:
+    """Return the indexes of the manifests of each batch, the ordinary batch first.
+
+    alone says for each manifest whether it must not be summed in any case.
+    """
+    if len(manifests) == 1:
+        return [[0]]
+    updates = [item for manifest in manifests for item in manifest.measured_updates]
+    limits = Limits.from_ledger(ledger, updates, value_count)
+    groups: dict[tuple[int, int], list[int]] = {}
+    for index, manifest in enumerate(manifests):
+        items = manifest.measured_updates
+        excess = SEPARATION_MARGIN * max(map(limits.measure_excess, items))
+        level = math.ceil(math.log(min(max(1.0, excess), sys.float_info.max), MAX_NORM_RATIO))
+        is_alone = alone[index] or any(
+            item.update.sample_count > limits.max_sample_count or limits.find_rejection_reason(item)
+            for item in items
+        )
+        groups.setdefault((level, index if is_alone else -1), []).append(index)
+    return [groups[key] for key in sorted(groups)]

@@ -1,0 +1,63 @@
+"""What a record remembers about the sizes of the peers' updates. aggregation/limits.py maintains it."""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+
+_CODES_PER_OCTAVE = 256
+_CODE_OF_ONE = 2**15
+
+
+class SizeHistory(msgspec.Struct, frozen=True, array_like=True):
+    """A table has each peer's latest non-zero value. See encode_table."""
+
+    count_table: bytes = b""
+    norm_tables: tuple[bytes, ...] = ()
+    """One for each norm of an update."""
+    peak_norms: tuple[float, ...] = ()
+    """For each norm, the largest value that a majority of the enrolled peers has had at one time, or 0."""
+    capped_peers: bytes = b""
+    """Bitmap of the peers whose latest update had its sample_count capped."""
+    clipped_peers: bytes = b""
+    """Bitmap of the peers whose latest update was scaled down or rejected."""
+
+
+def encode_table(values: Mapping[int, float]) -> bytes:
+    """Return 2 bytes for each peer id: the logarithm of its positive value, rounded up by at most 0.3%, or 0."""
+    codes = np.zeros(max(values, default=-1) + 1, "<u2")
+    for peer_id, value in values.items():
+        # The tolerance makes a decoded value return to its code.
+        code = _CODE_OF_ONE + math.ceil(math.log2(value) * _CODES_PER_OCTAVE - 1e-9)
+        codes[peer_id] = min(max(code, 1), 2**16 - 1)
+    return codes.tobytes()
+
+
+def decode_table(table: bytes) -> dict[int, float]:
+    codes = enumerate(np.frombuffer(table, "<u2").tolist())
+    return {peer_id: 2 ** ((code - _CODE_OF_ONE) / _CODES_PER_OCTAVE) for peer_id, code in codes if code}
+
+
+class LegacyScale(msgspec.Struct, frozen=True, array_like=True):
+    """What a record of store version 2 remembers of one measure: the float norm, the integer norm or the count."""
+
+    samples: tuple[tuple[int, int, float], ...] = ()
+    """A peer, a base round and a value."""
+    medians: tuple[tuple[int, float], ...] = ()
+    """A base round and a median, from the largest median to the latest."""
+    spreads: tuple[tuple[int, int, float], ...] = ()
+    contributors: tuple[bytes, bytes] = (b"", b"")
+
+
+def convert_legacy_scales(scales: Sequence[LegacyScale]) -> SizeHistory:
+    """Give every recent contributor the latest median."""
+    tables, peaks = [], []
+    for scale in scales:
+        peer_ids = [peer_id for peer_id, _, _ in scale.samples]
+        peer_ids += list_bits(decode_bitmap(scale.contributors[0]) | decode_bitmap(scale.contributors[1]))
+        tables.append(encode_table(dict.fromkeys(peer_ids, scale.medians[-1][1]) if scale.medians else {}))
+        peaks.append(scale.medians[0][1] if scale.medians else 0.0)
+    return SizeHistory(tables[-1], tuple(tables[:-1]), tuple(peaks[:-1])) if scales else SizeHistory()
