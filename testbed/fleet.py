@@ -65,7 +65,7 @@ class Fleet:
                     "directory": str(directory),
                     "rows": rows,
                     "model_path": str(model_path),
-                    "settings": msgspec.structs.asdict(settings),
+                    "settings": msgspec.to_builtins(settings),
                     "workload": workload,
                     "namespace_paths": {r["name"]: network.get_namespace_path(r["site"]) for r in rows},
                 }

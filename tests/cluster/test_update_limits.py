@@ -1,5 +1,6 @@
 """Mistaken counts and oversized updates through the HTTP API of real processes, under the default limits."""
 
+import json
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -92,7 +93,7 @@ def test_minority_cannot_raise_the_limit_by_growing(create_workload: WorkloadFac
     for scale in [*(4.0**exponent for exponent in range(16)), *[1.0] * 20, 1e8]:
         view, coefficients = run_round(workload, [scale, 1, 1, 1, 1, scale, 1, 1, 1, 1])
 
-        expected = [scale if scale <= 20 else 1, 1, 1, 1, 1] * 2
+        expected = [scale if scale <= 15 else 1, 1, 1, 1, 1] * 2
         np.testing.assert_allclose(10 * coefficients, expected, rtol=0.01)
         factors = [factor for _, factor in list_limits(workload, view)]
         assert factors[1:5] == factors[6:] == [1] * 4
@@ -101,7 +102,8 @@ def test_minority_cannot_raise_the_limit_by_growing(create_workload: WorkloadFac
     summary = run_command(workload, "status").splitlines()[0]
     assert summary.startswith("degraded") and f"oversized update clipped: {', '.join(names)}" in summary
     assert run_command(workload, "rounds").splitlines()[-1].split()[2:6] == ["10", "0", "2", "0"]
-    assert "1e-08" in run_command(workload, "updates", "--peer", names[0]).splitlines()[-1]
+    row = json.loads(run_command(workload, "updates", "--peer", names[0], "--json").splitlines()[-1])
+    assert (row["capped_sample_count"], row["clip_factor"]) == (10, pytest.approx(1e-8, rel=0.01))
 
 
 def test_only_an_impossible_update_is_rejected(create_workload: WorkloadFactory) -> None:

@@ -26,10 +26,8 @@ def list_rejected_ids(view):
     return [int(item.update_id.partition("-")[0]) for item in view.rejected]
 
 
-def list_limited_names(view):
-    return [
-        item.peer for item in view.updates if item.clip_factor * item.capped_sample_count < item.sample_count
-    ]
+def list_clipped_names(view):
+    return [item.peer for item in view.updates if item.clip_factor < 1]
 
 
 def count_uploads(frames, key):
@@ -45,8 +43,8 @@ def disable_prediction(monkeypatch):
 
 class UnlimitedLimits(Limits):
     @classmethod
-    def from_ledger(cls, ledger, updates, value_count):
-        return cls(SizeHistory(), (), (), value_count)
+    def from_ledger(cls, ledger, updates, layout):
+        return cls(SizeHistory(), (), (), layout.value_count)
 
 
 @pytest.mark.parametrize("faulty_id", [0, 5, 12, 14], ids=["large site", "large site", "pair", "alone"])
@@ -58,17 +56,20 @@ def test_absurd_update_is_limited_and_its_site_is_included_in_the_same_round(fau
             view = run_to_round(simulation, round_number)
             is_rejected = round_number in (1, 4)
             assert list_rejected_ids(view) == [faulty_id] * is_rejected
-            assert list_limited_names(view) == [faulty.name] * (round_number in (2, 5, 6))
+            assert list_clipped_names(view) == [faulty.name] * (round_number in (2, 5))
             expected = [host.name for host in simulation.hosts if not (is_rejected and host is faulty)]
             assert list_included_names(view) == sorted(expected)
             if round_number not in (2, 5):
                 assert 1 <= view.metrics["loss"] <= 2
             assert {count_uploads(frames, (host.id, round_number - 1)) for host in simulation.hosts} == {1}
+        assert faulty.name in [
+            item.peer for item in view.updates if item.capped_sample_count < item.sample_count
+        ]
         assert simulation.now < 6 * 90, "a round waited for the collect timeout"
         simulation.finish()
 
 
-def test_absurd_update_is_rejected_by_the_successor_of_a_lost_coordinator():
+def test_absurd_update_is_clipped_by_the_successor_of_a_lost_coordinator():
     with Simulation(create_config(create_sites(4, 4, 4)), 3) as simulation:
         run_to_round(simulation, 1)
         simulation.run_for(1.0)
@@ -80,7 +81,7 @@ def test_absurd_update_is_rejected_by_the_successor_of_a_lost_coordinator():
         coordinator.kill()
         simulation.wait_for_round(3)
         simulation.finish()
-        assert list_rejected_ids(simulation.history.views[2]) == [faulty.id]
+        assert list_clipped_names(simulation.history.views[2]) == [faulty.name]
 
 
 @pytest.mark.parametrize("sites", [(6, 2, 1), (1, 1, 1)], ids=str)
@@ -136,7 +137,7 @@ def test_mixed_batch_is_split_and_included_in_the_same_round(faulty_id, max_stal
         view = run_to_round(simulation, 2)
 
         assert count_uploads(frames, (faulty_id, 1)) == 2
-        assert list_limited_names(view) == [faulty.name]
+        assert list_clipped_names(view) == [faulty.name]
         assert list_included_names(view) == sorted(host.name for host in simulation.hosts)
         assert simulation.now < 180, "the round waited for the collect timeout"
         simulation.wait_for_round(6)  # A rejected update and a capped count follow.
@@ -179,4 +180,4 @@ def test_slow_site_does_not_extend_a_round_with_a_second_batch_past_the_limit_of
 
         view = run_to_round(simulation, 2)
 
-        assert (list_limited_names(view), len(view.updates)) == ([simulation.hosts[0].name], 12)
+        assert (list_clipped_names(view), len(view.updates)) == ([simulation.hosts[0].name], 12)

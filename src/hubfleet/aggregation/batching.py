@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.model.layout import Layout
 
 SEPARATION_MARGIN = 2.0
 """The coordinator's medians differ from a relay's, so a relay separates a norm this much below its threshold."""
@@ -19,7 +20,7 @@ MAX_NORM_RATIO = 4.0
 
 
 def group_inputs(
-    ledger: Ledger, manifests: Sequence[Manifest], value_count: int, alone: Sequence[bool]
+    ledger: Ledger, manifests: Sequence[Manifest], layout: Layout, alone: Sequence[bool]
 ) -> list[list[int]]:
     """Return the indexes of the manifests of each batch, the ordinary batch first.
 
@@ -28,7 +29,7 @@ def group_inputs(
     if len(manifests) == 1:
         return [[0]]
     updates = [item for manifest in manifests for item in manifest.measured_updates]
-    limits = Limits.from_ledger(ledger, updates, value_count)
+    limits = Limits.from_ledger(ledger, updates, layout)
     groups: dict[tuple[int, int], list[int]] = {}
     for index, manifest in enumerate(manifests):
         items = manifest.measured_updates

@@ -8,6 +8,8 @@ from hubfleet.aggregation.manifest import Manifest, merge_metrics
 from hubfleet.ledger.bitmap import has_bit, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Rejection, UpdateKey, compute_weight, get_adjustment
+from hubfleet.ledger.staleness import compute_coefficients
+from hubfleet.model.layout import Layout
 from hubfleet.transport.channel import Message
 
 
@@ -23,20 +25,22 @@ class Weighting:
     """The aggregation formula for the batches of one round."""
 
     adjustments: list[Adjustment]
-    coefficients: list[float]
-    """For each batch, its factor in the change of the model."""
+    coefficients: list[tuple[float, float]]
+    """For each batch, its factors in the change of the parameters and of the statistics."""
     metrics: dict[str, float]
 
 
-def compute_weighting(limits: Limits, manifests: Sequence[Manifest], round_number: int) -> Weighting:
+def compute_weighting(limits: Limits, manifests: Sequence[Manifest], ledger: Ledger) -> Weighting:
+    """Return the weighting of manifests in the round after ledger.round."""
     adjustments = limits.compute_adjustments([manifest.measured_updates for manifest in manifests])
     by_key = {item.key: item for item in adjustments}
     batches = [[get_adjustment(by_key, update) for update in manifest.updates] for manifest in manifests]
     counts = [sum(item.capped_sample_count for item in batch) for batch in batches]
-    total_count = sum(counts)
+    weights = [sum(compute_weight(item, ledger.round + 1) for item in batch) for batch in batches]
+    terms = list(zip(weights, counts, (manifest.base_round for manifest in manifests), strict=True))
     return Weighting(
         adjustments,
-        [sum(compute_weight(item, round_number) for item in batch) / total_count for batch in batches],
+        compute_coefficients(terms, ledger.record.body),
         {name: mean for name, (mean, _) in merge_metrics(manifests, counts).items()},
     )
 
@@ -44,15 +48,14 @@ def compute_weighting(limits: Limits, manifests: Sequence[Manifest], round_numbe
 class Collector:
     """Accepts each open key at most once, however often and in whichever batches it is submitted."""
 
-    def __init__(self, ledger: Ledger, value_count: int = 1, separated_peers: int = 0) -> None:
-        """value_count is the number of values in a delta."""
+    def __init__(self, ledger: Ledger, layout: Layout, separated_peers: int = 0) -> None:
         self.accepted: list[Manifest] = []
         self.contributors = 0
         """The bitmap of the peers with an update in accepted."""
         self.separated_peers = separated_peers
         """The bitmap of the peers whose updates are accepted only as batches of one."""
         self._ledger = ledger
-        self._value_count = value_count
+        self._layout = layout
         self._owners: dict[UpdateKey, bytes] = {}
         self._returned: dict[UpdateKey, MeasuredUpdate] = {}
         """The updates of the batches that return_mixed_batches removed, until they are accepted again."""
@@ -76,7 +79,7 @@ class Collector:
         return conflicts
 
     def compute_limits(self) -> Limits:
-        return Limits.from_ledger(self._ledger, self._list_updates(), self._value_count)
+        return Limits.from_ledger(self._ledger, self._list_updates(), self._layout)
 
     def return_mixed_batches(self, limits: Limits) -> list[UpdateKey]:
         """Remove the batches that no single coefficient serves, and return their keys."""

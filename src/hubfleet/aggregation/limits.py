@@ -12,13 +12,16 @@ from dataclasses import dataclass
 from itertools import zip_longest
 from typing import NamedTuple, Self
 
+import msgspec
+
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Update
 from hubfleet.ledger.size_history import SizeHistory, decode_table, encode_table
+from hubfleet.model.layout import Layout
 
 MAX_COUNT_RATIO = 100
-MAX_MEDIAN_RATIO = 20.0
+MAX_MEDIAN_RATIO = 15.0
 MAX_PEAK_RATIO = 4.0
 """A box that meets a new class takes steps as large as the fleet's first ones, however small the median is now."""
 MAX_PEAK_GROWTH = 2.0
@@ -36,7 +39,7 @@ class NormKind(NamedTuple):
 
 
 NORM_KINDS = (
-    NormKind("weights", 1.0, 1e12, 1e4),
+    NormKind("parameters", 1.0, 1e12, 1e4),
     NormKind("integer tensors", 50.0, math.inf, 2.0**53),
     NormKind("statistics", 50.0, 1e24, 1e12),
 )
@@ -55,7 +58,7 @@ class _NormLimit:
     threshold: float
     """The largest ordinary norm for an update with the median count."""
     target: float
-    """The norm to which a larger one is scaled. At threshold, one mistaken box would outweigh 20 others."""
+    """The norm to which a larger one is scaled. At threshold, one mistaken box would outweigh 15 others."""
     max_norm: float
 
 
@@ -85,11 +88,14 @@ class Limits:
         ]
 
     @classmethod
-    def from_ledger(cls, ledger: Ledger, updates: Iterable[MeasuredUpdate], value_count: int) -> Self:
-        """Return the limits of the round after ledger.round."""
+    def from_ledger(cls, ledger: Ledger, updates: Iterable[MeasuredUpdate], layout: Layout) -> Self:
+        """Return the limits of the round after ledger.round. Without enrolled peers, nothing is limited."""
         if not ledger.roster.settings.has_update_limits:
-            return cls(SizeHistory(), (), (), value_count)
-        return cls(ledger.record.size_history, updates, ledger.roster.by_id, value_count)
+            return cls(SizeHistory(), (), (), layout.value_count)
+        history = ledger.record.size_history
+        if ledger.record.body.scales and layout.statistics:  # Their norm includes the far larger statistics.
+            history = msgspec.structs.replace(history, norm_tables=(), peak_norms=())
+        return cls(history, updates, ledger.roster.by_id, layout.value_count)
 
     def _merge_values(self, table: bytes, values: Sequence[float]) -> dict[int, float]:
         """values has one item for each update. A zero says nothing about the usual size."""

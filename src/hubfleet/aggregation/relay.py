@@ -211,7 +211,7 @@ class Relay:
             entry in self._unsummable or not self._separated.isdisjoint(entry.manifest.keys)
             for entry in inputs
         ]
-        groups = group_inputs(self._context.ledger, manifests, self._inbox.layout.value_count, alone)
+        groups = group_inputs(self._context.ledger, manifests, self._inbox.layout, alone)
         return [[inputs[index] for index in indexes] for indexes in groups]
 
     async def _run_output(self, output: _Output, is_root: bool) -> None:

@@ -121,7 +121,7 @@ class Ledger:
             metrics=metrics or {},
             present=encode_bitmap(present & roster.bitmap),
             adjustments=tuple(adjustments),
-            size_history=size_history or self.record.size_history,
+            size_history=size_history or self.record.body.size_history,
             started=encode_bitmap(self.started | promised),
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
             unarchived_rounds=tuple(unarchived_rounds),

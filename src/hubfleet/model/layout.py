@@ -37,6 +37,11 @@ class _Segment:
     def get_delta(self, vector: Buffer) -> Array:
         return np.frombuffer(vector, self.vector_dtype, self.tensor.element_count, self.vector_offset)
 
+    def measure_norm(self, vector: Buffer) -> float:
+        if self.vector_dtype == _WIDE:
+            return arithmetic.measure_float64_norm(self.get_delta(vector))
+        return arithmetic.measure_float32_norm(self.get_delta(vector))
+
 
 class Layout:
     """Immutable. Every method is blocking and thread-safe, and changes an argument only if it says so."""
@@ -171,28 +176,30 @@ class Layout:
                 arithmetic.subtract_integers(values, base, segment.get_delta(vector))
         return vector
 
-    def measure_norms(self, vector: Buffer) -> tuple[float, float]:
-        """Return the L2 norms of the floating-point tensors and of the others, saturated at the largest float64.
+    @cached_property
+    def _segments_by_norm(self) -> list[list[_Segment]]:
+        groups: list[list[_Segment]] = [[], [], []]
+        for name, segment in self._segments.items():
+            groups[2 if name in self.statistics else 0 if segment.is_float else 1].append(segment)
+        return list(map(_merge_segments, groups))
+
+    def measure_norms(self, vector: Buffer) -> tuple[float, ...]:
+        """Return the L2 norms of the floating-point parameters, of the integer and bool tensors, and of the
+        statistics, saturated at the largest float64.
 
         Raises InvalidUpdateError for a NaN, an infinity or a wrong size.
         """
         if len(vector) != self.vector_size:
             raise InvalidUpdateError(f"the update has {len(vector)} bytes, expected {self.vector_size}")
-        float_norms = [arithmetic.measure_float32_norm(self.split_range(0, vector)[1])]
-        integer_norms: list[float] = []
-        for segment in self._merged_segments:
-            if segment.vector_dtype == _WIDE:
-                norm = arithmetic.measure_float64_norm(segment.get_delta(vector))
-                (float_norms if segment.is_float else integer_norms).append(norm)
-        if not all(map(math.isfinite, float_norms + integer_norms)):
+        norms = [[segment.measure_norm(vector) for segment in group] for group in self._segments_by_norm]
+        if not all(math.isfinite(norm) for group in norms for norm in group):
             name = next(
                 name
                 for name, segment in self._segments.items()
                 if not arithmetic.is_finite(segment.get_delta(vector))
             )
             raise InvalidUpdateError(f"tensor {name!r} contains a NaN or an infinity")
-        limit = arithmetic.FLOAT64_MAX
-        return min(math.hypot(*float_norms), limit), min(math.hypot(*integer_norms), limit)
+        return tuple(min(math.hypot(*group), arithmetic.FLOAT64_MAX) for group in norms)
 
     def measure_range_norm(self, offset: int, data: Buffer) -> float:
         """Return the L2 norm of data, the range of a vector from offset, or NaN unless every value is finite."""

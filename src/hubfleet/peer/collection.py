@@ -62,7 +62,7 @@ class Collection:
         self._rebatch_limit = self._plan_time = self._deadline_limit = math.inf
         self._resend_deadline = self._resend_limit = self._sum_failure_time = -math.inf
         self._on_time = self._ledger.record.present or context.roster.bitmap
-        self._collector = Collector(self._ledger, parts.layout.value_count)
+        self._collector = Collector(self._ledger, parts.layout)
         self._combining: asyncio.Task[None] | None = None
         self._combination: Combination | None = None
 
@@ -153,7 +153,7 @@ class Collection:
         self._plan_time = get_time()
         self._resend_limit = self._plan_time + settings.collect_timeout + 2 * settings.failure_timeout
         self.plan_id = 1 + self._context.rng.getrandbits(31)
-        self._collector = Collector(self._ledger, self._parts.layout.value_count, self.separated_peers)
+        self._collector = Collector(self._ledger, self._parts.layout, self.separated_peers)
         self.cancel()
 
     def _extend_deadline(self, seconds: float, limit: float) -> None:
@@ -253,7 +253,7 @@ class Collection:
         self._combination = combination = Combination(self._parts, plan, ledger.record.body.model)
         try:
             included, model, manifest = await combination.compute_model(
-                included, lambda manifests: compute_weighting(limits, manifests, plan.round).coefficients
+                included, lambda manifests: compute_weighting(limits, manifests, ledger).coefficients
             )
             hub = None if included or get_time() >= self._get_extension_limit() else combination.suspected_hub
             if hub is not None and hub_plan.exclude_hub(hub, "its sums are wrong"):
@@ -269,7 +269,7 @@ class Collection:
             for rejection in rejections:
                 logger.warning("rejecting update %s as an %s", rejection.update.id, rejection.reason)
             batches = [item.batch for item in included]
-            weighting = compute_weighting(limits, included, plan.round)
+            weighting = compute_weighting(limits, included, ledger)
             self.content = RoundContent(
                 manifest,
                 model,

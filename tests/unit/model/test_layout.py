@@ -177,8 +177,10 @@ def test_norm_covers_floats_only_and_stays_finite():
 
     def measure(a, b):
         delta = {"a": np.full(4, a, np.float32), "b": np.float64([b]), "c": np.int64([1000])}
-        float_norm, integer_norm = layout.measure_norms(layout.decode_delta_file(encode_weights(delta)))
-        assert integer_norm == 1000
+        float_norm, integer_norm, statistic_norm = layout.measure_norms(
+            layout.decode_delta_file(encode_weights(delta))
+        )
+        assert (integer_norm, statistic_norm) == (1000, 0)
         return float_norm
 
     assert measure(0, 0) == 0
