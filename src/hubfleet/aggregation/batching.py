@@ -14,7 +14,7 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.model.layout import Layout
 
 SEPARATION_MARGIN = 2.0
-"""The coordinator's medians differ from a relay's, so a relay separates a norm this much below its threshold."""
+"""The coordinator's medians differ from a relay's, so a relay separates an update this much below the limits."""
 MAX_NORM_RATIO = 4.0
 """Large updates within this ratio share a batch, so that a fleet-wide change of scale costs few uploads."""
 
@@ -36,7 +36,8 @@ def group_inputs(
         excess = SEPARATION_MARGIN * max(map(limits.measure_excess, items))
         level = math.ceil(math.log(min(max(1.0, excess), sys.float_info.max), MAX_NORM_RATIO))
         is_alone = alone[index] or any(
-            item.update.sample_count > limits.max_sample_count or limits.find_rejection_reason(item)
+            SEPARATION_MARGIN * item.update.sample_count > limits.max_sample_count
+            or limits.find_rejection_reason(item)
             for item in items
         )
         groups.setdefault((level, index if is_alone else -1), []).append(index)
