@@ -29,6 +29,9 @@ NORM_TOLERANCE = 4.0  # Rounding to a denormal number, and to 8 bits, can each d
 _Norm: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
 Norms: TypeAlias = Annotated[tuple[_Norm, ...], msgspec.Meta(min_length=1)]
 """The L2 norms of the parts of a delta, in the order of limits.NORM_KINDS."""
+Metric: TypeAlias = float | tuple[float, int]
+"""A value measured on the samples of its update, or a value and its own sample count."""
+Metrics: TypeAlias = Mapping[str, Metric]
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
@@ -47,8 +50,11 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
             raise ValueError(f"a batch of {len(self.updates)} updates has {len(self.norms)} norms")
 
     @classmethod
-    def from_update(cls, update: Update, metrics: Mapping[str, float], norms: Norms | None = None) -> Self:
-        weighted = {name: (float(value), update.sample_count) for name, value in metrics.items()}
+    def from_update(cls, update: Update, metrics: Metrics, norms: Norms | None = None) -> Self:
+        weighted = {
+            name: item if isinstance(item, tuple) else (float(item), update.sample_count)
+            for name, item in metrics.items()
+        }
         return cls(Batch((update,)), weighted, (norms,) if norms else ())
 
     @classmethod

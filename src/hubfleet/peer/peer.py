@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from typing import Literal
 
 import msgspec
 
 from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.manifest import Metrics
 from hubfleet.context import PeerContext
 from hubfleet.distribution.latest_model import publish_latest_model
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
@@ -279,7 +280,7 @@ class Peer:
         base_round: int,
         sample_count: int,
         vector: Buffer,
-        metrics: Mapping[str, float] | None = None,
+        metrics: Metrics | None = None,
         *,
         syncs_first: bool = True,
     ) -> str:

@@ -1,11 +1,10 @@
 """Accepts this peer's updates, and derives the state of any update from the records."""
 
 import math
-from collections.abc import Mapping
 
 from hubfleet.aggregation.courier import Courier
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
-from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Norms, compute_update_digest
+from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Metrics, Norms, compute_update_digest
 from hubfleet.aggregation.routes import Routes
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
@@ -53,7 +52,7 @@ class Updates:
         base_round: int,
         sample_count: int,
         vector: Buffer,
-        metrics: Mapping[str, float],
+        metrics: Metrics,
         syncs_first: bool,
     ) -> str:
         """base_round must not be above the ledger's round."""
@@ -177,14 +176,15 @@ class Updates:
         return (False, None), b""
 
 
-def _check_numbers(base_round: int, sample_count: int, metrics: Mapping[str, float]) -> None:
+def _check_numbers(base_round: int, sample_count: int, metrics: Metrics) -> None:
     if not 1 <= sample_count <= MAX_SAMPLE_COUNT:
         raise InvalidUpdateError(f"sample_count must be from 1 to {MAX_SAMPLE_COUNT}, not {sample_count}")
     if base_round < 0:
         raise InvalidUpdateError(f"base_round must not be negative, not {base_round}")
     if len(metrics) > MAX_METRIC_COUNT:
         raise InvalidUpdateError(f"an update can have {MAX_METRIC_COUNT} metrics, not {len(metrics)}")
-    for name, value in metrics.items():
+    for name, metric in metrics.items():
+        value = metric[0] if isinstance(metric, tuple) else metric
         if len(name) > MAX_METRIC_NAME_LENGTH or not name.isprintable():
             raise InvalidUpdateError(
                 f"a metric name must be at most {MAX_METRIC_NAME_LENGTH} printable characters"

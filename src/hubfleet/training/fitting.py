@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
+from hubfleet.aggregation.manifest import Metric
 from hubfleet.errors import HubfleetError, InvalidUpdateError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
 from hubfleet.model.arithmetic import allocate_buffer
@@ -25,7 +26,7 @@ class TrainerError(Exception):
 class LocalUpdate:
     vector: Buffer
     sample_count: int
-    metrics: dict[str, float]
+    metrics: dict[str, Metric]
 
 
 class Executor(Protocol):
@@ -61,32 +62,33 @@ def compute_update(
         return None
     if not isinstance(result, FitResult):
         raise InvalidUpdateError(f"fit returned a {type(result).__name__}, expected a FitResult or None")
-    if (
-        not isinstance(result.sample_count, numbers.Integral)
-        or not 0 <= result.sample_count <= MAX_SAMPLE_COUNT
-    ):
-        raise InvalidUpdateError(
-            f"sample_count is {result.sample_count!r}, expected an integer from 0 to {MAX_SAMPLE_COUNT}"
-        )
-    if result.sample_count == 0:
+    if (sample_count := _convert_count("sample_count", result.sample_count)) == 0:
         return None
     if not isinstance(result.weights, Mapping):
         raise InvalidUpdateError(f"weights is a {type(result.weights).__name__}, expected a mapping")
-    metrics = _convert_metrics(result.metrics)
-    return LocalUpdate(
-        layout.subtract_weights(result.weights, model, output), int(result.sample_count), metrics
-    )
+    metrics = _convert_metrics(result.metrics, result.metric_sample_counts)
+    return LocalUpdate(layout.subtract_weights(result.weights, model, output), sample_count, metrics)
 
 
-def _convert_metrics(metrics: Mapping[str, float]) -> dict[str, float]:
+def _convert_count(name: str, count: object) -> int:
+    if not isinstance(count, numbers.Integral) or not 0 <= int(count) <= MAX_SAMPLE_COUNT:
+        raise InvalidUpdateError(f"{name} is {count!r}, expected an integer from 0 to {MAX_SAMPLE_COUNT}")
+    return int(count)
+
+
+def _convert_metrics(metrics: Mapping[str, float], sample_counts: Mapping[str, int]) -> dict[str, Metric]:
     """Omit non-finite values: a recall without positive samples is no reason to lose an update."""
-    converted = {}
+    converted: dict[str, Metric] = {}
     for name, value in metrics.items():
         try:
-            if math.isfinite(value):
-                converted[str(name)] = float(value)
+            if not math.isfinite(value):
+                continue
         except (TypeError, ValueError):
             raise InvalidUpdateError(f"metric {name!r} is {value!r}, expected a number") from None
+        if name not in sample_counts:
+            converted[str(name)] = float(value)
+        elif count := _convert_count(f"metric_sample_counts[{name!r}]", sample_counts[name]):
+            converted[str(name)] = float(value), count
     return converted
 
 

@@ -62,18 +62,22 @@ class FlowerTrainer:
         parameters = [weights[name] for name in names]
         config = {**self._config, "server_round": context.base_round + 1}
 
-        # The inherited NumPyClient.evaluate returns a sample count of 0.
-        loss, evaluated_count, evaluation_metrics = self._client.evaluate(list(parameters), dict(config))
+        # As in Flower, each call gets arrays of its own. The inherited evaluate returns a sample count of 0.
+        loss, evaluated_count, evaluation_metrics = self._client.evaluate(
+            [array.copy() for array in parameters], dict(config)
+        )
         metrics = {**evaluation_metrics, "loss": loss} if evaluated_count else {}
+        metric_sample_counts = dict.fromkeys(metrics, evaluated_count)
         trained, sample_count, training_metrics = self._client.fit(parameters, config)
         if sample_count == 0:
             return None
         for name, value in training_metrics.items():
-            metrics[_TRAINING_PREFIX + name.removeprefix(_TRAINING_PREFIX)] = value
+            prefixed_name = _TRAINING_PREFIX + name.removeprefix(_TRAINING_PREFIX)
+            metrics[prefixed_name], metric_sample_counts[prefixed_name] = value, sample_count
         numeric_metrics = {
             name: float(value) for name, value in metrics.items() if isinstance(value, numbers.Real)
         }
-        return FitResult(_assign_names(names, trained), sample_count, numeric_metrics)
+        return FitResult(_assign_names(names, trained), sample_count, numeric_metrics, metric_sample_counts)
 
     def _get_names(self, tensor_count: int) -> list[str]:
         return self._names or [f"parameter_{index}" for index in range(tensor_count)]

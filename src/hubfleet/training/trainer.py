@@ -26,6 +26,8 @@ class FitResult:
     """The number of samples trained on, which weights the update. 0 skips the round."""
     metrics: Mapping[str, float] = field(default_factory=dict)
     """Each is averaged over the round's updates, weighted by sample_count."""
+    metric_sample_counts: Mapping[str, int] = field(default_factory=dict)
+    """Replaces sample_count for the metrics that were measured on other samples, such as a test set."""
 
 
 class Trainer(Protocol):

@@ -8,6 +8,7 @@ from typing import TypeAlias
 
 import msgspec
 
+from hubfleet.aggregation.manifest import Metric
 from hubfleet.training.trainer import FitContext
 
 LENGTH_SIZE = 4
@@ -33,7 +34,7 @@ class Ready(msgspec.Struct, tag=True):
 class Fitted(msgspec.Struct, tag=True):
     sample_count: int = 0
     """0 if the trainer has no new data."""
-    metrics: dict[str, float] = {}
+    metrics: dict[str, Metric] = {}
 
 
 class Failed(msgspec.Struct, tag=True):
