@@ -55,10 +55,14 @@ def create_extra_delta(name: str, update: dict) -> np.ndarray:
     return generator.normal(0, 100 if name == "F16_limits" else 0.05, initial.shape).astype(dtype)
 
 
-def _add_mean(tensor: np.ndarray, mean: np.ndarray) -> np.ndarray:
+def _add_mean(tensor: np.ndarray, mean: np.ndarray, sign: int) -> np.ndarray:
+    """A 16-bit sum may be rounded either way. `sign` selects the neighbour below or above."""
     if _is_float(tensor):
         limit = float(finfo(tensor.dtype).max)
-        return np.clip(tensor.astype(np.float64) + mean, -limit, limit).astype(tensor.dtype)
+        exact = np.clip(tensor.astype(np.float64) + mean, -limit, limit)
+        nearest = exact.astype(tensor.dtype)
+        neighbour = np.nextafter(nearest, tensor.dtype.type(sign * limit))
+        return np.where(sign * (exact - nearest.astype(np.float64)) > 0, neighbour, nearest)
     low, high = (0, 1) if tensor.dtype == bool else (np.iinfo(tensor.dtype).min, np.iinfo(tensor.dtype).max)
     pairs = zip(tensor.tolist(), mean.tolist(), strict=True)
     return np.array([min(high, max(low, value + round(change))) for value, change in pairs], tensor.dtype)
@@ -79,7 +83,7 @@ def _find_errors(record: dict, name: str, previous: np.ndarray, actual: np.ndarr
         precision = 0
     total, margin = terms.sum(axis=0), precision * np.abs(terms).sum(axis=0)
     sample_count = max(1, sum(update["sample_count"] for update in updates))
-    low, high = (_add_mean(previous, (total + sign * margin) / sample_count) for sign in (-1, 1))
+    low, high = (_add_mean(previous, (total + sign * margin) / sample_count, sign) for sign in (-1, 1))
     for index in np.flatnonzero(~((low <= actual) & (actual <= high))):
         mean = total[index] / sample_count
         yield f"{name}[{index}]: {previous[index]} + {mean} is {actual[index]}, expected {low[index]}"

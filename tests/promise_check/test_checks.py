@@ -419,7 +419,9 @@ def test_formula_error_bounds_the_quantization(divisor, eight_bit_peer, is_viola
         ("BOOL", False, (0, 1), False, True),
         ("BOOL", True, (-1, -1), False, True),
         ("F16", 65504, (100, 100), 65504, np.inf),
-        ("BF16", 1, (0.006, 0.006), 1.0078125, 1),
+        ("BF16", 1, (0.012, 0.012), 1.0078125, 1),
+        ("BF16", 1, (0.003, 0.003), 1.0078125, 1.015625),
+        ("BF16", 1, (0, 0), 1, 1.0078125),
         ("F64", 0, (0.1, 0.1), 0.1, np.float32(0.1)),
     ],
 )
