@@ -17,6 +17,12 @@ groups:
         annotations:
           summary: Two peers report different models for round {{ $labels.round }}.
 
+      - alert: HubfleetHistoryForked
+        expr: max by (job) (hubfleet_forked) == 1
+        labels: {severity: critical, promise: P1}
+        annotations:
+          summary: The history has forked. `hubfleet status` names the round and the peers, and `hubfleet recover` ends it.
+
       - alert: HubfleetLatestRoundMissing
         expr: job:hubfleet_round:max < max_over_time(job:hubfleet_round:max[1h])
         for: 5m

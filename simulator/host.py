@@ -10,6 +10,7 @@ from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.peer import Peer
+from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.peer.views import StatusView
 from simulator import store
 from simulator.arithmetic import ArithmeticFault, ErrorKind
@@ -350,6 +351,10 @@ class Host:
         fault = self.disk.read_fault
         try:
             await peer.run()
+        except RestartRequiredError:
+            self.kill()
+            self._fleet.scheduler.call_later(0.0, self._restart_after_exit, self.loop)
+            return
         except ConfigurationError as error:
             # A process that cannot read its state exits, and its service manager starts it again.
             if not (isinstance(error.__cause__, OSError) and (fault or self.disk.read_fault)):

@@ -4,6 +4,7 @@ import random
 from collections.abc import Callable
 
 from hubfleet.ledger.change import SIGNATURE_PURPOSE, SignedChange
+from hubfleet.ledger.fork import Branches, may_vote
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member, Roster, Settings
@@ -28,6 +29,8 @@ class PeerContext:
         self.peer_id = peer_id
         self.ledger = Ledger.from_genesis(genesis)
         """Known to be committed, though possibly not yet on this peer's disk."""
+        self.branches: Branches = ()
+        """The sides of a fork that no recovery has settled yet (rule S11)."""
         self.ledger_changed = Signal()
         self.roster_changed = Signal()
         """Notified after ledger_changed, if the ledger has a new roster version."""
@@ -75,6 +78,11 @@ class PeerContext:
         return not self.is_enrolled and self.peer_id in self.ledger.roster.all_by_id
 
     @property
+    def is_stopped_by_fork(self) -> bool:
+        """Whether a fork is known, and this peer is not on the only branch with a quorum."""
+        return not may_vote(self.branches, self.ledger)
+
+    @property
     def site_peer_ids(self) -> list[int]:
         """The enrolled peers of this peer's site, and in any case this peer."""
         peer_ids = self.roster.by_site.get(self.member.site, [])
@@ -91,9 +99,13 @@ class PeerContext:
             raise ValueError("the roster change is not signed with this fleet's admin key")
 
     def adopt(self, ledger: Ledger) -> None:
-        """Move to a later committed round. An earlier one is ignored (promise P4)."""
-        if ledger.round > self.ledger.round and self.may_adopt(ledger):
+        """Move to a later round of this branch. Any other ledger is ignored (promise P4 and rule S11)."""
+        current = self.ledger
+        is_descendant = ledger.round > current.round and ledger.may_descend_from(current)
+        if is_descendant and self.may_adopt(ledger):
             is_roster_changed = ledger.roster.version != self.roster.version
+            if ledger.lineage_id != current.lineage_id:
+                self.branches = ()
             self.ledger = ledger
             self.messenger.request_timeout = self.settings.request_timeout
             self.ledger_changed.notify()

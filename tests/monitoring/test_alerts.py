@@ -59,6 +59,7 @@ CASES = {
         {"hubfleet_model_fingerprint": 2**48 - 2},
         ["ModelsDiffer"],
     ),
+    "reported fork": ({"hubfleet_forked": 1}, {"hubfleet_forked": 0}, ["HistoryForked"]),
     "only holder lost": (
         {"hubfleet_round": [*list_rounds()[:32], "stale"]},
         {"hubfleet_round": list_rounds(6), "hubfleet_heard_peers": 1},

@@ -167,7 +167,7 @@ def cut_off_retired_sources(simulation, host):
     sources = [simulation.hosts[peer_id] for peer_id in +spread._download._request_counts]
     for channel in list(links.channels):
         if simulation.hosts[channel.peer_id] in sources:
-            host.loop.call_now(partial(links._retire, channel))
+            host.loop.call_now(partial(links.retire, channel))
     simulation.partition([host], sources)
 
 

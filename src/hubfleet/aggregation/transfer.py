@@ -237,6 +237,7 @@ class Transfers:
 
     async def _send_offer(self, entry: Entry, target: int, purpose: Purpose, blocks: range) -> OfferReply:
         """The signatures are most of an offer, which is repeated every heartbeat, so they travel only once."""
+        self._check_branch()
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
             offer, may_detour = Offer(manifest, purpose, blocks.start, blocks.stop), purpose == Purpose.SLICE
@@ -252,7 +253,13 @@ class Transfers:
         self._signed_targets[entry] = target
         return reply
 
+    def _check_branch(self) -> None:
+        """Rule S11: on another branch, the same base round is another model."""
+        if self._context.is_stopped_by_fork:
+            raise RefusedError(f"peer {self._context.peer_id} is stopped by a fork")
+
     async def _serve_offer(self, sender: int, offer: Offer, payload: Buffer) -> Reply:
+        self._check_branch()
         blocks = range(offer.start, offer.stop)
         whole, roster = self._inbox.geometry.blocks, self._context.roster
         is_slice = offer.purpose == Purpose.SLICE and 0 <= offer.start < offer.stop <= whole.stop

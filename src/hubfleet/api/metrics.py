@@ -54,6 +54,11 @@ class PeerMetrics(Collector):
             ("round", "The committed round on this disk. Absent while recovering.", status.round),
             ("model_fingerprint", "The first 48 bits of that round's model hash.", fingerprint),
             ("locked_out", "1 if this peer is removed or denied by others.", is_locked_out(status)),
+            (
+                "forked",
+                "1 if this peer knows of a fork that no recovery has settled.",
+                status.fork is not None,
+            ),
             ("is_voter", "1 if this peer votes.", status.is_voter),
             ("fenced", "1 if the store is fenced.", status.fence_reason is not None),
             ("storage_failing", "1 if the last write failed.", status.storage_error is not None),

@@ -1,8 +1,8 @@
-"""The recover command: continue the history with the survivors of a majority that is lost for good."""
+"""The recover command: continue one branch of a fork, or the history of a majority that is lost for good."""
 
 import itertools
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -11,7 +11,9 @@ import typer
 from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.cli.changes import AdminDirectoryOption, OutputOption, open_admin_directory
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json
-from hubfleet.ledger.roster import compute_quorum_size
+from hubfleet.ledger.roster import Roster, compute_quorum_size
+from hubfleet.peer.recovery_plan import ForkPlan
+from hubfleet.peer.rejoin import ABANDONED_DIRECTORY
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.inventory import read_inventory
@@ -35,7 +37,7 @@ def recover_fleet(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Continue with the running peers after a majority is lost for good, and lock out all others."""
+    """Continue this peer's history after a fork, or with the running peers after a majority is lost for good."""
     rows = read_inventory(inventory, is_partial=True) if inventory else []
     client = RecoveryClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
     admin = open_admin_directory(admin_directory, peer_directory)
@@ -93,6 +95,13 @@ def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequenc
         "removed": list(map(roster.get_name, draft.edit.removed)),
         "added": [row.name for row in draft.edit.added.values()],
         "directories": list(map(str, directories)),
+        "fork": plan.fork
+        and {
+            "first_round": plan.fork.first_round,
+            "last_abandoned_round": plan.fork.last_abandoned_round,
+            "rejoining": list(map(roster.get_name, plan.fork.rejoining)),
+            "unreachable": list(map(roster.get_name, plan.fork.unreachable)),
+        },
     }
 
 
@@ -104,9 +113,11 @@ def _describe_recovery(
         f"Survivors: {draft.survivor_count} of {len(parent.roster.members)} members. "
         f"The latest round that they know to be committed is {plan.committed_round}."
     )
+    if plan.fork:
+        yield from _describe_fork(plan.fork, plan.survivors, parent.roster)
     if plan.voted_record_hash:
         yield f"Round {parent.round} is kept too: a survivor voted for it, so it may have been committed."
-    if not draft.is_history_complete:
+    if not draft.is_history_complete and draft.survivor_count < len(parent.roster.members):
         yield f"Any round after {parent.round} that only the lost peers know of is abandoned."
     if plan.model_round != parent.round:
         yield (
@@ -122,13 +133,35 @@ def _describe_recovery(
     roster = f"{draft.member_count} members ({len(edit.added)} new) and a quorum of {quorum_size}"
     if not is_recovered:
         yield f"The fleet would continue at round {parent.round + 1} with {roster}."
-        yield "Nothing has changed. If the lost peers are gone for good, and not only cut off, add --yes."
+        if plan.fork:
+            yield "To keep another branch instead, give the --peer-directory of a peer that is on it."
+        condition = "the lost peers are gone for good, and not only cut off"
+        yield f"Nothing has changed. If {'this is right' if plan.fork and not edit.removed else condition}, add --yes."
         return
     yield f"Recovered: the fleet continues at round {parent.round + 1} with {roster}."
     for path in directories:
         yield f"Copy {path} to its box and start it with `hubfleet run`."
     if quorum_size > draft.survivor_count:
         yield f"Rounds commit once {quorum_size - draft.survivor_count} of the new peers run."
+
+
+def _describe_fork(fork: ForkPlan, survivors: Sequence[int], roster: Roster) -> Iterator[str]:
+    def format_names(peer_ids: Iterable[int]) -> str:
+        return _format_list(sorted(map(roster.get_name, peer_ids)))
+
+    continuing = set(survivors).difference(fork.rejoining)
+    yield f"The history has forked in round {fork.first_round}. That of {format_names(continuing)} continues."
+    if fork.rejoining:
+        yield (
+            f"Abandoned, with their updates and roster changes: rounds {fork.first_round} to "
+            f"{fork.last_abandoned_round} of {format_names(fork.rejoining)}. These boxes move them to "
+            f"data/{ABANDONED_DIRECTORY}/, and rejoin."
+        )
+    if fork.unreachable:
+        yield (
+            f"Abandoned, with their updates and roster changes: the rounds from {fork.first_round} on of "
+            f"{format_names(fork.unreachable)}, which did not answer."
+        )
 
 
 def _format_list(items: Sequence[object]) -> str:

@@ -38,6 +38,7 @@ class Recovery:
             and state.fence is None
             and state.storage_error is None
             and self._context.is_enrolled
+            and not self._context.is_stopped_by_fork
         )
 
     @property

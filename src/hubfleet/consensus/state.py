@@ -1,6 +1,7 @@
 """The state file: this peer's promise, vote, fence and ledger, replaced atomically as one value.
 
-The roster is not in it. The log of roster changes has a file of its own, written only when it grows.
+The roster is not in it. The log of roster changes has a file of its own, written only when it grows,
+and so have the full blocks of the ancestry.
 """
 
 import asyncio
@@ -13,9 +14,11 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY, RoundStore
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.change import CommittedChange
+from hubfleet.ledger.fork import Branches
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.ledger import Ledger, Snapshot
 from hubfleet.ledger.record import Commit
+from hubfleet.runtime.buffers import DIGEST_SIZE
 from hubfleet.runtime.tasks import Signal
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.durable import (
@@ -31,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 STATE_PATH = "state"
 CHANGES_PATH = "changes"
+ANCESTRY_PATH = "ancestry"
 MAX_UNSAVED_COMMIT_COUNT = 4
 MIN_WRITE_TIMEOUT_SECONDS = 30.0  # Linux gives a disk as long for one request.
 WRITE_TIMEOUT_FACTOR = 5  # In failure timeouts.
@@ -59,6 +63,9 @@ class State(msgspec.Struct, frozen=True):
     held_round: int
     awaited_lineage_id: bytes | None = None
     """Set while the peer is frozen for a recovery: it adopts only a ledger of this lineage."""
+    branches: Branches = ()
+    first_abandoned_round: int | None = None
+    """Set from learning that a recovery abandoned snapshot, until the files of those rounds are moved aside."""
 
 
 def mark_portable(disk: Disk) -> None:
@@ -81,6 +88,7 @@ class DurableState:
         self.is_unused = False
         self.held_round = -1
         self.awaited_lineage_id: bytes | None = None
+        self.first_abandoned_round: int | None = None
         self.storage_error: str | None = None
         self.changed = Signal()
         self._context = context
@@ -91,6 +99,7 @@ class DurableState:
         self._saved_generation = 0
         self._is_fence_saved = False
         self._saved_roster_version = context.roster.version
+        self._saved_block_count = 0
         self._requested = Signal()
         context.ledger_changed.subscribe(self._on_ledger_changed)
 
@@ -102,6 +111,8 @@ class DurableState:
             state = unseal_value(data, State)
             if (state.fleet_id, state.peer_id) != (self._fleet_id, context.peer_id):
                 raise ConfigurationError("the data directory belongs to another peer or another fleet")
+            if state.first_abandoned_round is not None:
+                state = self._discard_ledger(state)
             ledger = await self._load_ledger(state.snapshot)
         except FileNotFoundError:
             names = await disk.run(lambda: disk.list_directory("."))
@@ -120,24 +131,43 @@ class DurableState:
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
         self.held_round, self.awaited_lineage_id = state.held_round, state.awaited_lineage_id
+        context.branches, self.first_abandoned_round = state.branches, state.first_abandoned_round
         if state.identity not in (None, identity):
             self.set_fence("the store is a restored copy")
         return state.identity != identity
 
+    def _discard_ledger(self, state: State) -> State:
+        """Return state with the provisioned ledger. The fence stays, but its H was of the abandoned branch."""
+        return msgspec.structs.replace(
+            state,
+            snapshot=self._context.ledger.to_snapshot(),
+            fence=state.fence and Fence(state.fence.reason),
+            acceptor=self.acceptor,
+            held_round=-1,
+            branches=(),
+        )
+
     async def _load_ledger(self, snapshot: Snapshot) -> Ledger:
         """Raises CorruptionError or ValueError if snapshot, with the log of changes, is not a valid ledger."""
-        provisioned, disk = self._context.ledger, self._context.disk
+        provisioned = self._context.ledger
         body = snapshot.commit.to_commit().record.body
         if body.round < provisioned.round:
             return provisioned
-        if body.roster_digest == provisioned.roster.digest:
-            return provisioned.skip_to(snapshot)
+        changes: tuple[CommittedChange, ...] = ()
+        if body.roster_digest != provisioned.roster.digest:
+            changes = unseal_value(await self._read_log(CHANGES_PATH), tuple[CommittedChange, ...])
+        hashes = b""
+        size = (body.round - snapshot.ancestry_first_round) * DIGEST_SIZE - len(snapshot.ancestor_hashes)
+        if body.ancestry_digest and size:
+            hashes = unseal_value(await self._read_log(ANCESTRY_PATH), bytes)[:size]
+        return provisioned.skip_to(snapshot, changes[provisioned.roster.version :], hashes)
+
+    async def _read_log(self, path: str) -> bytes:
+        disk = self._context.disk
         try:
-            data = await disk.run(lambda: disk.read(CHANGES_PATH))
+            return await disk.run(lambda: disk.read(path))
         except FileNotFoundError:
-            raise CorruptionError("the log of roster changes is missing") from None
-        changes = unseal_value(data, tuple[CommittedChange, ...])
-        return provisioned.skip_to(snapshot, changes[provisioned.roster.version :])
+            raise CorruptionError(f"the file {path!r} is missing") from None
 
     def set_fence(self, reason: str) -> None:
         logger.warning("fenced: %s", reason)
@@ -207,10 +237,12 @@ class DurableState:
             None,
             self.is_unused,
             fence,
-            ledger.to_snapshot(),
+            ledger.to_snapshot(ledger.ancestry.tail_round),
             self.acceptor,
             self.held_round,
             self.awaited_lineage_id,
+            context.branches,
+            self.first_abandoned_round,
         )
 
         def write_state() -> None:
@@ -223,6 +255,9 @@ class DurableState:
             # The log comes first. A state that is older than the log ignores the newer entries.
             await disk.run(lambda: replace_file(disk, CHANGES_PATH, seal_value(ledger.changes)))
             self._saved_roster_version = ledger.roster.version
+        if len(blocks := ledger.ancestry.blocks) > self._saved_block_count:
+            await disk.run(lambda: replace_file(disk, ANCESTRY_PATH, seal_value(b"".join(blocks))))
+            self._saved_block_count = len(blocks)
         await disk.run(write_state)
         self._saved_generation, self.storage_error = generation, None
         self._is_fence_saved = (

@@ -1,15 +1,24 @@
-"""Copies a later ledger from another peer. A roster never travels: only the signed changes do."""
+"""Copies a later ledger from another peer. A roster never travels: only the signed changes do.
+
+A peer that skips rounds receives their record hashes, which prove that its own record is an ancestor (rule S11).
+"""
+
+import logging
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.change import MAX_CHANGE_BYTES, CommittedChange
+from hubfleet.ledger.fork import list_outvoting_branches
 from hubfleet.ledger.ledger import Ledger, Snapshot, StoredCommit
-from hubfleet.ledger.record import RoundNumber
-from hubfleet.runtime.buffers import Buffer
-from hubfleet.transport.channel import Channel, Message
+from hubfleet.ledger.record import Digest, RoundNumber
+from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
+from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
+logger = logging.getLogger(__name__)
+
 MAX_PAGE_BYTES = MAX_CHANGE_BYTES
+MAX_PAGE_HASH_COUNT = 2**14  # 256 KiB, about the size of a snapshot at 4,000 peers.
 MAX_STEPPED_ROUND_COUNT = 2  # A peer that is further behind skips to the latest round.
 
 
@@ -17,6 +26,7 @@ class GetLedger(Message, frozen=True):
     known_round: RoundNumber
     known_version: RoundNumber
     must_skip: bool = False
+    received_hash_count: RoundNumber = 0
 
 
 class LedgerUpdate(Message, frozen=True):
@@ -25,7 +35,24 @@ class LedgerUpdate(Message, frozen=True):
     commit: StoredCommit | None = None
     snapshot: Snapshot | None = None
     changes: tuple[CommittedChange, ...] = ()
-    """The changes after known_version. Without a snapshot, there are more."""
+    """The changes after known_version. Without a snapshot, there are more changes or hashes."""
+    hashes: bytes = b""
+    """A page of the record hashes from known_round on. The snapshot has the last page."""
+    commit_hash: bytes = b""
+    """The hash that the sender knows for commit, whose record may have been damaged since."""
+
+
+class GetRecordHash(Message, frozen=True):
+    """Answered with the hash of the receiver's record of round, or None if it cannot tell."""
+
+    round: RoundNumber
+
+
+async def fetch_record_hash(context: PeerContext, source: Channel, round_number: int) -> bytes | None:
+    """Raises OSError."""
+    timeout = context.settings.request_timeout
+    (record_hash,), _ = await source.call(GetRecordHash(round_number), tuple[Digest | None], timeout)
+    return record_hash
 
 
 class LedgerTransfer:
@@ -36,14 +63,19 @@ class LedgerTransfer:
         context.messenger.admission.on_unknown_peer = self._ask_unknown_peer
 
     async def fetch_ledger(self, source: Channel, must_skip: bool = False) -> Ledger:
-        """Return a later ledger of source. Raises OSError, or ValueError if it has no valid one."""
+        """Return a descendant of this peer's ledger. Raises OSError, or ValueError if source has none."""
         context, ledger = self._context, self._context.ledger
         changes: list[CommittedChange] = []
+        hashes = bytearray()
         while True:
-            request = GetLedger(ledger.round, ledger.roster.version + len(changes), must_skip)
+            request = GetLedger(
+                ledger.round, ledger.roster.version + len(changes), must_skip, len(hashes) // DIGEST_SIZE
+            )
             update, _ = await source.call(request, LedgerUpdate, context.settings.request_timeout)
             if update.commit:
                 commit = update.commit.to_commit()
+                if commit.record.hash != update.commit_hash:
+                    raise ValueError(f"peer {source.peer_id} sent a damaged record of round {commit.round}")
                 context.verify_change(commit.record.body.change)
                 return ledger.advance(commit)
             for entry in update.changes:
@@ -51,10 +83,24 @@ class LedgerTransfer:
                 if entry.signed.decode().base_version != ledger.roster.version + len(changes):
                     raise ValueError(f"peer {source.peer_id} sent roster changes out of order")
                 changes.append(entry)
+            hashes += update.hashes
             if update.snapshot:
-                return ledger.skip_to(update.snapshot, changes)
-            if not update.changes:
+                later = ledger.skip_to(update.snapshot, changes, bytes(hashes))
+                if 0 < ledger.round < later.ancestry.first_round:
+                    await self._check_migrated_round(source, ledger)
+                return later
+            if not update.changes and not update.hashes:
                 raise ValueError(f"peer {source.peer_id} has no round after {ledger.round}")
+
+    async def _check_migrated_round(self, source: Channel, ledger: Ledger) -> None:
+        """Store versions 1 and 2 kept no list of hashes, so source looks this one round up in its archive."""
+        record_hash = await fetch_record_hash(self._context, source, ledger.round)
+        if record_hash is None:
+            logger.warning(
+                "round %d is no longer in the archive, so its ancestry is not checked", ledger.round
+            )
+        elif record_hash != ledger.record.hash:
+            raise ValueError(f"peer {source.peer_id} has another record of round {ledger.round}")
 
     async def _ask_unknown_peer(self, channel: Channel) -> None:
         """A peer that missed changes may know no live member. It trusts a newcomer that the log enrols."""
@@ -69,14 +115,21 @@ class LedgerTransfer:
         ledger = self._context.ledger
         if ledger.round <= request.known_round:
             return LedgerUpdate(), b""
+        outvoting = list_outvoting_branches(self._context.branches, ledger)
+        if any(request.known_round < branch.first_round for branch in outvoting):
+            raise RefusedError("another branch of the history has a quorum")
         is_near = ledger.round - request.known_round <= MAX_STEPPED_ROUND_COUNT and not request.must_skip
         if (lineage := ledger.roster.lineage) and lineage.first_round > request.known_round + 1:
             is_near = False  # A peer that is frozen for a recovery adopts no commit of the old lineage.
         if is_near and (commit := self._store.find_cached_commit(request.known_round + 1)):
-            return LedgerUpdate(commit=StoredCommit.from_commit(commit)), b""
+            return LedgerUpdate(commit=StoredCommit.from_commit(commit), commit_hash=commit.record.hash), b""
         changes, size = ledger.changes[request.known_version :], 0
         for index, entry in enumerate(changes):
             size += len(entry.signed.data) + len(entry.signed.signature)
             if index and size > MAX_PAGE_BYTES:
                 return LedgerUpdate(changes=changes[:index]), b""
-        return LedgerUpdate(snapshot=ledger.to_snapshot(), changes=changes), b""
+        start_round = max(request.known_round, ledger.ancestry.first_round) + request.received_hash_count
+        if ledger.round - start_round > MAX_PAGE_HASH_COUNT:
+            hashes = ledger.ancestry.get_hashes(start_round, start_round + MAX_PAGE_HASH_COUNT)
+            return LedgerUpdate(changes=changes, hashes=hashes), b""
+        return LedgerUpdate(snapshot=ledger.to_snapshot(start_round), changes=changes), b""

@@ -52,6 +52,8 @@ class GetRecord(Message, frozen=True):
 class RecordExchange:
     def __init__(self, context: PeerContext, links: Links, store: RoundStore) -> None:
         self.changed = Signal(context.ledger_changed)
+        self.on_conflict: Callable[[Channel], None] = Channel.close
+        """Must end the link to a neighbour that may be on another branch."""
         self._context = context
         self._store = store
         self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
@@ -59,6 +61,7 @@ class RecordExchange:
         self._requested_hash: bytes | None = None
         self._awaited_hash: bytes | None = None
         self._latest_rounds: dict[Channel, int] = {}
+        self._latest_hashes: dict[Channel, bytes] = {}
         self._offered_hashes: dict[Channel, list[bytes]] = {}
         context.messenger.subscribe(Committed, self._on_committed)
         context.messenger.subscribe(HasRecord, self._on_has_record)
@@ -167,11 +170,22 @@ class RecordExchange:
 
     async def _fetch_ledger(self, source: Channel) -> None:
         context, ledger = self._context, self._context.ledger
+        end_link = self.on_conflict
         try:
             context.adopt(await self._transfer.fetch_ledger(source))
+        except OSError:
+            end_link = Channel.close
+            raise
         finally:
             if context.ledger is ledger:
-                source.close()  # It announced a later round and did not deliver it.
+                end_link(source)  # It announced a later round and did not deliver it.
+
+    def _is_conflicting(self, channel: Channel) -> bool:
+        """Of two neighbours, the one that is not behind can tell whether they are on one branch."""
+        record_hash = self._latest_hashes.get(channel)
+        return bool(
+            record_hash and self._context.ledger.is_conflicting(self._latest_rounds[channel], record_hash)
+        )
 
     async def _serve_record(self, sender: int, request: GetRecord, payload: Buffer) -> Reply:
         record = self.find_candidate(request.record_hash)
@@ -187,6 +201,8 @@ class RecordExchange:
         self._candidates.clear()
         self._requested_hash = None
         self._store.remember_commit(self._context.ledger.commit)
+        for channel in list(filter(self._is_conflicting, self._latest_hashes)):
+            self.on_conflict(channel)
         announcement = self._build_announcement()
         for channel, round_number in self._latest_rounds.items():
             if round_number < announcement.round:
@@ -194,8 +210,11 @@ class RecordExchange:
 
     def _on_committed(self, channel: Channel, message: Committed) -> None:
         if channel in self._latest_rounds:
-            self._latest_rounds[channel] = message.round
+            self._latest_rounds[channel], self._latest_hashes[channel] = message.round, message.record_hash
             self._offered_hashes[channel] = []
+            if self._is_conflicting(channel):
+                self.on_conflict(channel)
+                return
             self.commit(message.record_hash, decode_bitmap(message.voters))
             if message.round > self._context.ledger.round:
                 self.changed.notify()
@@ -215,3 +234,4 @@ class RecordExchange:
 
     def _on_link_down(self, channel: Channel) -> None:
         del self._latest_rounds[channel], self._offered_hashes[channel]
+        self._latest_hashes.pop(channel, None)

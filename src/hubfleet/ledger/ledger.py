@@ -5,8 +5,10 @@ Signatures are checked where a change arrives from outside the process: see Peer
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Self
 
+from hubfleet.ledger.ancestry import Ancestry
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.change import CommittedChange, SignedChange, apply_changes
 from hubfleet.ledger.genesis import Checkpoint, Genesis
@@ -16,6 +18,7 @@ from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.ledger.snapshot import Snapshot, StoredCommit
 from hubfleet.ledger.staleness import compute_statistics_age
+from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
 
 __all__ = ["Ledger", "Snapshot", "StoredCommit"]
 
@@ -26,38 +29,56 @@ class Ledger:
     settled: SettledKeys
     roster: Roster
     """The roster that decides the next round."""
+    ancestry: Ancestry
     changes: tuple[CommittedChange, ...] = ()
     """Every change so far. The one at index i turns roster version i into version i + 1."""
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
         """Return the ledger that a peer provisioned with genesis starts from."""
-        ledger = cls(Commit(EncodedRecord.decode(genesis.record), 0), SettledKeys(), genesis.roster)
+        commit = Commit(EncodedRecord.decode(genesis.record), 0)
+        ledger = cls(commit, SettledKeys(), genesis.roster, Ancestry(0))
         checkpoint = genesis.checkpoint
         return ledger.skip_to(checkpoint.snapshot, checkpoint.changes) if checkpoint else ledger
 
-    @classmethod
-    def from_snapshot(
-        cls, snapshot: Snapshot, roster: Roster, changes: tuple[CommittedChange, ...] = ()
+    def skip_to(
+        self, snapshot: Snapshot, changes: Sequence[CommittedChange] = (), earlier_hashes: bytes = b""
     ) -> Self:
-        """Raises ValueError unless the snapshot's record commits to its settled keys and to roster."""
-        commit = snapshot.commit.to_commit()
-        body = commit.record.body
-        if body.settled_digest != snapshot.settled.digest or body.roster_digest != roster.digest:
-            raise ValueError(f"the snapshot of round {body.round} does not match its record")
-        return cls(commit, snapshot.settled, roster, changes)
-
-    def skip_to(self, snapshot: Snapshot, changes: Sequence[CommittedChange] = ()) -> Self:
-        """Return the ledger of a later snapshot. Raises ValueError if it does not match.
+        """Return the ledger of a snapshot of this or a later round.
 
         changes continues this ledger's log. Entries that are newer than snapshot are ignored.
-        """
-        round_number = snapshot.commit.to_commit().round if changes else 0
-        entries = tuple(entry for entry in changes if entry.round <= round_number)
-        return self.from_snapshot(snapshot, apply_changes(self.roster, entries), self.changes + entries)
+        earlier_hashes precedes snapshot.ancestor_hashes, and together they reach back to this round.
 
-    def to_snapshot(self) -> Snapshot:
-        return Snapshot(StoredCommit.from_commit(self.commit), self.settled)
+        Raises ValueError if the parts do not match the snapshot's record, or that record does not descend
+        from this one (rule S11). A round before the result's ancestry.first_round is the caller's to check.
+        """
+        commit = snapshot.commit.to_commit()
+        body = commit.record.body
+        entries = tuple(entry for entry in changes if entry.round <= body.round)
+        roster = apply_changes(self.roster, entries)
+        if body.settled_digest != snapshot.settled.digest or body.roster_digest != roster.digest:
+            raise ValueError(f"the snapshot of round {body.round} does not match its record")
+        ancestry = Ancestry(body.round)
+        if body.ancestry_digest:
+            first_round, hashes = snapshot.ancestry_first_round, earlier_hashes + snapshot.ancestor_hashes
+            ancestry = self.ancestry if first_round <= self.round else Ancestry(first_round)
+            missing_size = (body.round - ancestry.stop_round) * DIGEST_SIZE
+            ancestry = ancestry.extend(hashes[len(hashes) - missing_size :])
+        ledger = type(self)(commit, snapshot.settled, roster, ancestry, self.changes + entries)
+        if ancestry.digest != (body.ancestry_digest or ancestry.digest) or not ledger.may_descend_from(self):
+            raise ValueError(f"the record of round {body.round} does not descend from round {self.round}")
+        return ledger
+
+    def may_descend_from(self, earlier: "Ledger") -> bool:
+        """True is a proof, unless the round of earlier precedes ancestry.first_round."""
+        is_ordered = earlier.ancestry.first_round <= self.ancestry.first_round
+        return is_ordered and not self.is_conflicting(earlier.round, earlier.record.hash)
+
+    def to_snapshot(self, known_round: int = 0) -> Snapshot:
+        """The snapshot omits the hashes of the rounds below known_round."""
+        ancestry = self.ancestry
+        hashes = ancestry.get_hashes(known_round, self.round)
+        return Snapshot(StoredCommit.from_commit(self.commit), self.settled, ancestry.first_round, hashes)
 
     def to_checkpoint(self) -> Checkpoint:
         return Checkpoint(self.to_snapshot(), self.changes)
@@ -74,6 +95,37 @@ class Ledger:
     def started(self) -> int:
         """Bitmap of the peers known to have promised or voted."""
         return decode_bitmap(self.record.body.started) | self.commit.voters
+
+    @property
+    def lineage_id(self) -> bytes:
+        """That of the latest recovery, or empty if there was none."""
+        return self.roster.lineage.id if self.roster.lineage else b""
+
+    @cached_property
+    def recoveries(self) -> dict[bytes, CommittedChange]:
+        """The changes that `hubfleet recover` signed, by lineage id, the oldest first."""
+        entries = self.changes if self.roster.lineage else ()
+        return {lineage.id: entry for entry in entries if (lineage := entry.signed.decode().lineage)}
+
+    def find_record_hash(self, round_number: int) -> bytes | None:
+        """Return the hash of round_number on this branch, or None if it is later or precedes the ancestry."""
+        if round_number == self.round:
+            return self.record.hash
+        return self.ancestry.get_hashes(round_number, round_number + 1) or None
+
+    def is_conflicting(self, round_number: int, record_hash: bytes) -> bool:
+        """Return whether this branch is known to have another record than record_hash in round_number."""
+        return self.find_record_hash(round_number) not in (None, record_hash)
+
+    def find_branch_id(self, round_number: int) -> bytes | None:
+        """Return None for a later round. Ledgers with equal results have the same records up to round_number."""
+        return self.find_record_hash(max(round_number, self.ancestry.first_round))
+
+    def is_intact(self) -> bool:
+        """Compute the hashes of the record and its ancestry again, which shows damage in memory."""
+        ancestry, digest = self.ancestry, self.record.body.ancestry_digest
+        computed = Ancestry(ancestry.first_round).extend(ancestry.get_hashes(0, self.round))
+        return compute_digest(self.record.data) == self.record.hash and digest in (b"", computed.digest)
 
     def build_roster(self, change: SignedChange | None) -> Roster:
         """Return the roster after a next record with change. Raises ValueError if change is invalid."""
@@ -113,6 +165,7 @@ class Ledger:
             round=self.round + 1,
             parent_hash=self.record.hash,
             model=model,
+            ancestry_digest=self.ancestry.extend(self.record.hash).digest,
             roster_digest=roster.digest,
             settled_digest=self._settle(batches, rejections, roster).digest,
             hubs=tuple(hubs),
@@ -141,4 +194,9 @@ class Ledger:
         settled = self._settle(body.batches, body.rejections, roster)
         if settled.digest != body.settled_digest:
             raise ValueError(f"the record of round {body.round} commits to other settled keys")
-        return type(self)(commit, settled, roster, self.changes + self._list_entries(body.change))
+        ancestry = self.ancestry.extend(self.record.hash)
+        if not body.ancestry_digest and not self.record.body.ancestry_digest:
+            ancestry = Ancestry(body.round)  # A release with store version 1 or 2 proposed the record.
+        elif body.ancestry_digest != ancestry.digest:
+            raise ValueError(f"the record of round {body.round} commits to other ancestors")
+        return type(self)(commit, settled, roster, ancestry, self.changes + self._list_entries(body.change))

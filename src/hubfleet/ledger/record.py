@@ -136,6 +136,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     """The archive holders have confirmed every round below this number (rule S9)."""
     unarchived_rounds: tuple[RoundNumber, ...] = ()
     """The exceptions to archived_round_count: rounds below it that are not confirmed yet."""
+    ancestry_digest: bytes = b""
+    """Of the Ancestry up to the parent (rule S11). Empty in round 0, and in records of store versions 1 and 2."""
     change: SignedChange | None = None
     statistics_age: int = 0
     """The model's statistics are those of this many rounds earlier. See ledger/staleness.py."""

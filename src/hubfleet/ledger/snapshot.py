@@ -5,7 +5,7 @@ from typing import Self
 import msgspec
 
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
-from hubfleet.ledger.record import Commit, EncodedRecord
+from hubfleet.ledger.record import Commit, EncodedRecord, RoundNumber
 from hubfleet.ledger.settled import SettledKeys
 
 
@@ -27,3 +27,6 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
 
     commit: StoredCommit
     settled: SettledKeys
+    ancestry_first_round: RoundNumber = 0
+    ancestor_hashes: bytes = b""
+    """The end of the record's Ancestry: the hashes that the reader does not have from elsewhere."""

@@ -191,13 +191,13 @@ class Links:
             if now - channel.received_time > context.settings.failure_timeout:
                 channel.close()
             elif is_dialled and channel.peer_id in inbound and channel.peer_id < context.peer_id:
-                self._retire(channel)
+                self.retire(channel)
             elif now - channel.sent_time > 1.2 * context.heartbeat_interval:
                 channel.send_keepalive()
         for is_in_site, (_, target_count) in self._get_target_counts().items():
             dialled = self._list_dialled(is_in_site)
             for channel in dialled[: max(0, len(dialled) - target_count)]:
-                self._retire(channel)
+                self.retire(channel)
 
     def _start_dial(self, is_in_site: bool) -> bool:
         """Dial a random peer that is not yet a neighbour. Return False if none was found."""
@@ -267,7 +267,8 @@ class Links:
         for callback in self.up_callbacks:
             callback(channel)
 
-    def _retire(self, channel: Channel) -> None:
+    def retire(self, channel: Channel) -> None:
+        """End the link at both ends. Its connection still carries requests."""
         channel.send(Unlink())
         self._remove(channel)
 

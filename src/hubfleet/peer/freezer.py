@@ -1,8 +1,9 @@
 """A survivor's part in a recovery: it reports its store, freezes, and adopts only the recovery's lineage.
 
-A frozen peer is fenced and adopts no round of the old lineage, also after a restart. The new roster has only
-frozen and new peers, so none of its members can follow a lost majority that comes back. Such a majority
-halts too, once a member has shown it the signed recovery.
+A frozen peer is fenced and adopts no round of the old lineage, also after a restart. Either the frozen peers are
+a quorum, or the new roster has only frozen and new peers, so none of its members can follow a lost majority that
+comes back. Such a majority halts too, once a member has shown it the signed recovery. A member whose rounds the
+recovery has abandoned moves them aside, and catches up.
 """
 
 import asyncio
@@ -13,11 +14,14 @@ import msgspec
 from hubfleet.consensus.paxos import Vote
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.genesis import Checkpoint
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber
 from hubfleet.ledger.roster import Lineage
+from hubfleet.peer.branch_comparison import BranchComparison
 from hubfleet.peer.parts import Parts
 from hubfleet.peer.recovery_plan import FreezeOrder, StoreReport, build_recovered_ledger
+from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -34,12 +38,17 @@ class ReportStore(Message, frozen=True):
     """Answered with a StoreReport. With order, the peer freezes first."""
 
     order: FreezeOrder | None
+    round: RoundNumber
+    record_hash: Digest
+    """That of round, on the branch that the recovery continues."""
 
 
 class GetParent(Message, frozen=True):
     """Answered with the Checkpoint of the peer's ledger, after the record that it voted for if that is named."""
 
     voted_record_hash: Digest | None
+    known_round: RoundNumber
+    """The sender has the record hashes below this round."""
 
 
 class InstallRecovery(Message, frozen=True):
@@ -56,8 +65,10 @@ def _get_first_round(lineage: Lineage | None) -> int:
 
 
 class Freezer:
-    def __init__(self, parts: Parts) -> None:
+    def __init__(self, parts: Parts, comparison: BranchComparison) -> None:
         self._parts = parts
+        self._comparison = comparison
+        self._provisioned_round = parts.context.ledger.round
         self._context = context = parts.context
         self._state = parts.state
         self._permitted: Ledger | None = None
@@ -72,8 +83,10 @@ class Freezer:
 
     def _may_adopt(self, ledger: Ledger) -> bool:
         current, lineage = self._context.ledger, ledger.roster.lineage
+        if (held := self._parts.spread.held) and ledger.is_conflicting(held.round, held.record.hash):
+            return False  # After damage to the state file, only the stored rounds show this peer's branch.
         if (awaited_id := self._state.awaited_lineage_id) is not None:
-            return ledger is self._permitted or (lineage is not None and lineage.id == awaited_id)
+            return ledger is self._permitted or awaited_id in ledger.recoveries
         # Into another lineage, only from a round that the two have in common.
         return lineage == current.roster.lineage or current.round < _get_first_round(lineage)
 
@@ -82,10 +95,33 @@ class Freezer:
             self._state.awaited_lineage_id = lineage_id
             self._parts.recovery.set_fence(reason)
 
+    async def abandon_rounds(self, first_round: int, lineage_id: bytes) -> None:
+        """Leave the branch from first_round on for the signed recovery lineage_id. Raises RestartRequiredError.
+
+        A peer that this recovery did not freeze gets an ordinary fence: it may have voted in the new lineage
+        before it lost its disk and followed the old one.
+        """
+        state, context = self._state, self._context
+        if self._provisioned_round >= first_round:
+            self._halt(
+                f"this peer was enrolled after round {first_round - 1}, in a history that a recovery abandoned"
+            )
+            return
+        logger.warning("a recovery has abandoned this peer's rounds from %d on", first_round)
+        self._freeze(lineage_id, f"a recovery has abandoned this peer's rounds from {first_round} on")
+        if state.first_abandoned_round is None or first_round < state.first_abandoned_round:
+            state.first_abandoned_round = first_round
+        await state.save()
+        raise RestartRequiredError(f"the ledger of round {context.ledger.round} is abandoned")
+
+    def _halt(self, cause: str) -> None:
+        self._freeze(NO_LINEAGE_ID, f"{cause}; enrol the box again with `hubfleet members add`")
+        self._context.messenger.admission.close_unauthorized()
+
     def _end_freeze(self) -> None:
         """The peer has not acted in the new lineage, so no vote that it may have forgotten matters."""
         state, lineage, recovery = self._state, self._context.roster.lineage, self._parts.recovery
-        if lineage and lineage.id == state.awaited_lineage_id:
+        if lineage and state.awaited_lineage_id in self._context.ledger.recoveries:
             logger.warning("the fleet was recovered with round %d", lineage.first_round)
             state.awaited_lineage_id = None
             # Any other reason arose later: this may be a restored copy of the frozen store.
@@ -106,11 +142,15 @@ class Freezer:
         if order := request.order:
             if not order.is_signed(context.keyring):
                 raise RefusedError("the freeze order is not signed with this fleet's admin key")
-            if context.ledger.round <= order.last_round and state.awaited_lineage_id != NO_LINEAGE_ID:
+            if (
+                order.is_current(context.ledger, context.branches)
+                and state.awaited_lineage_id != NO_LINEAGE_ID
+            ):
                 self._freeze(order.lineage_id, FROZEN_REASON)
                 await self._save_state()
         if state.awaited_lineage_id == NO_LINEAGE_ID:
             raise RefusedError("an earlier recovery has removed this peer")
+        own_hash = await self._comparison.fetch_own_hash(request.round)
         ledger, held = context.ledger, self._parts.spread.held
         vote = await self._verify_vote()
         is_held = held and await store.verify_model(held.round, held.record.body.model.sha256)
@@ -124,6 +164,7 @@ class Freezer:
             lineage=ledger.roster.lineage,
             is_intact=state.fence is None and state.storage_error is None and not has_started,
             awaited_lineage_id=state.awaited_lineage_id,
+            is_on_other_branch=own_hash not in (None, request.record_hash),
             vote=vote,
             held_round=held.round if held and is_held else None,
             stored_rounds=tuple(stored_rounds),
@@ -148,7 +189,8 @@ class Freezer:
         raise RefusedError("this peer no longer has the record that it reported")
 
     async def _serve_parent(self, sender: int, request: GetParent, payload: Buffer) -> Reply:
-        return self._get_parent(request.voted_record_hash).to_checkpoint(), b""
+        parent = self._get_parent(request.voted_record_hash)
+        return Checkpoint(parent.to_snapshot(request.known_round), parent.changes), b""
 
     async def _serve_installation(self, sender: int, request: InstallRecovery, payload: Buffer) -> Reply:
         """The other survivors fetch the recovered ledger from this peer as they fetch any later round."""
@@ -196,9 +238,4 @@ class Freezer:
         # A later recovery may have started from a side that an earlier, abandoned one had removed.
         is_later = _get_first_round(change.lineage) > _get_first_round(context.roster.lineage)
         if change.lineage and is_later and context.peer_id in change.removed:
-            self._freeze(
-                NO_LINEAGE_ID,
-                f"the fleet was recovered without this peer in round {change.lineage.first_round}; "
-                "enrol the box again with `hubfleet members add`",
-            )
-            context.messenger.admission.close_unauthorized()
+            self._halt(f"the fleet was recovered without this peer in round {change.lineage.first_round}")

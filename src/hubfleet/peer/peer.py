@@ -18,7 +18,9 @@ from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, compute_weight, get_adjustment, parse_update_key
 from hubfleet.model.layout import Layout
+from hubfleet.peer.branch_comparison import BranchComparison
 from hubfleet.peer.changes import Changes
+from hubfleet.peer.fork_monitor import ForkMonitor
 from hubfleet.peer.freezer import Freezer
 from hubfleet.peer.parts import Parts
 from hubfleet.peer.recovery_plan import is_recovered
@@ -63,7 +65,9 @@ class Peer:
         self.parts = parts = Parts(context, self.layout, genesis.fleet_id)
         self.driver = RoundDriver(parts)
         self.changes = Changes(parts)
-        self.freezer = Freezer(parts)
+        comparison = BranchComparison(parts)
+        self.freezer = Freezer(parts, comparison)
+        self._fork_monitor = ForkMonitor(parts, comparison, self.freezer)
         self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.routes, parts.history)
         self.on_acknowledged: Callable[[str, float], None] = lambda update_id, submit_time: None
         self._is_started = False
@@ -74,7 +78,7 @@ class Peer:
         parts.site_wait.is_contributing = self._is_contributing_to
 
     async def run(self) -> None:
-        """Run until cancelled. Every other method may be called as soon as the peer is constructed."""
+        """Run until cancelled, or raise RestartRequiredError. The other methods may be called before this one."""
         self._context.tasks.spawn(self._start())
         try:
             await self._context.tasks.run()
@@ -116,6 +120,7 @@ class Peer:
         recovery = self.parts.recovery
         return (
             self._context.is_enrolled
+            and not self._context.is_stopped_by_fork
             and recovery.is_polled
             and (self.parts.follower.hears_quorum() or recovery.is_poll_recent())
         )
@@ -183,6 +188,7 @@ class Peer:
             denial_reason=context.messenger.admission.denial_reason,
             oldest_round=context.roster.pruned_round_count,
             free_disk_bytes=parts.archive.space.free_bytes,
+            fork=self._fork_monitor.get_view(),
             is_disk_low=parts.archive.space.state.is_low,
         )
 
@@ -297,6 +303,10 @@ class Peer:
         await self._wait_for_ledger()
         self._check_ownership(base_round)
         context = self._context
+        if context.is_stopped_by_fork:
+            raise UnavailableError(
+                "the history has forked, and this peer does not vote; see `hubfleet status`"
+            )
         if base_round == context.ledger.round + 1:
             # The client may have learnt of that round from a peer that heard of it first, which needs no poll.
             await context.ledger_changed.wait(context.heartbeat_interval)

@@ -1,4 +1,4 @@
-"""What the survivors of a lost majority report, and where a recovery continues the history. No I/O."""
+"""What the survivors of a lost majority or a fork report, and where a recovery continues the history. No I/O."""
 
 from collections.abc import Collection, Sequence
 from typing import Annotated
@@ -8,6 +8,7 @@ import msgspec
 from hubfleet.consensus.paxos import Vote
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.fork import Branches
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, ModelManifest, RoundNumber
 from hubfleet.ledger.roster import Lineage, PeerId, Roster
@@ -23,10 +24,17 @@ class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
     lineage_id: Annotated[bytes, msgspec.Meta(min_length=LINEAGE_ID_BYTES, max_length=LINEAGE_ID_BYTES)]
     last_round: RoundNumber
     """A peer that knows a later round ignores the order, so that it cannot be replayed."""
+    branch_hash: bytes = b""
+    """The chosen side of a fork. A peer that knows of it obeys in any round, and a recovery ends that knowledge."""
     signature: bytes = b""
 
+    def is_current(self, ledger: Ledger, branches: Branches) -> bool:
+        return ledger.round <= self.last_round or any(
+            item.record_hash == self.branch_hash for item in branches
+        )
+
     def encode_signed_fields(self) -> bytes:
-        return msgspec.msgpack.encode((self.lineage_id, self.last_round))
+        return msgspec.msgpack.encode((self.lineage_id, self.last_round, self.branch_hash))
 
     def is_signed(self, keyring: Keyring) -> bool:
         return keyring.verify_admin(FREEZE_PURPOSE, self.encode_signed_fields(), self.signature)
@@ -49,6 +57,21 @@ class StoreReport(msgspec.Struct, frozen=True):
     stored_rounds: tuple[RoundNumber, ...] = ()
     recent_rounds: tuple[RoundNumber, ...] = ()
     """Those of stored_rounds that are not archive copies."""
+    is_on_other_branch: bool = False
+
+
+class ForkPlan(msgspec.Struct, frozen=True):
+    """What a recovery abandons of a fork."""
+
+    first_round: RoundNumber
+    branch_hash: bytes
+    """Identifies the branch that continues."""
+    rejoining: list[PeerId]
+    """The survivors on other branches. They stay members."""
+    last_abandoned_round: RoundNumber | None
+    """The latest round of any of them."""
+    unreachable: list[PeerId]
+    """The peers that are known to be on other branches, and sent no report."""
 
 
 class RecoveryPlan(msgspec.Struct, frozen=True):
@@ -70,12 +93,13 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     """The saved rounds that no survivor holds."""
     unarchived_rounds: list[RoundNumber]
     """The saved rounds whose only surviving copies are not archive copies, and must not be deleted."""
+    fork: ForkPlan | None = None
 
 
 def is_recovered(commit: Commit, ledger: Ledger) -> bool:
     """Return whether a recovery in ledger adopted commit: as its own record, or as that record's parent."""
     return not commit.voters and any(
-        entry.round - commit.round in (0, 1) and entry.signed.decode().lineage for entry in ledger.changes
+        entry.round - commit.round in (0, 1) for entry in ledger.recoveries.values()
     )
 
 
@@ -86,26 +110,35 @@ def is_compatible(report: StoreReport, lineage: Lineage | None) -> bool:
     return lineage is not None and report.round < lineage.first_round
 
 
-def create_plan(reports: Sequence[StoreReport], roster: Roster, lineage_id: bytes | None) -> RecoveryPlan:
-    """Choose as phase 1 of Paxos does: the vote with the highest ballot may have been committed."""
+def create_plan(
+    all_reports: Sequence[StoreReport], roster: Roster, lineage_id: bytes | None, fork: ForkPlan | None
+) -> RecoveryPlan:
+    """Choose as phase 1 of Paxos does: the vote with the highest ballot may have been committed.
+
+    A peer on another branch of fork contributes only its copies of the rounds before the fork.
+    """
+    rejoining, common_count = (set(fork.rejoining), fork.first_round) if fork else (set(), 0)
+    reports = [report for report in all_reports if report.peer_id not in rejoining]
     committed_round = max(report.round for report in reports)
     latest = [report for report in reports if report.round == committed_round]
     source = max(
         latest, key=lambda report: (report.vote.ballot if report.vote else (), report.held_round or 0)
     )
     held_rounds = [report.held_round for report in reports if report.held_round is not None]
-    stored_rounds = {number for report in reports for number in report.stored_rounds}
-    archived_rounds = {
-        number for report in reports for number in set(report.stored_rounds).difference(report.recent_rounds)
-    }
+    stored_rounds, archived_rounds = set[int](), set[int]()
+    for report in all_reports:
+        is_rejoining = report.peer_id in rejoining
+        rounds = {number for number in report.stored_rounds if not is_rejoining or number < common_count}
+        stored_rounds |= rounds
+        archived_rounds |= rounds.difference(report.recent_rounds)
     retained_rounds = range(roster.pruned_round_count, committed_round + 1)
     return RecoveryPlan(
-        survivors=sorted(report.peer_id for report in reports),
+        survivors=sorted(report.peer_id for report in all_reports),
         intact=[report.peer_id for report in reports if report.is_intact],
         quorum_size=roster.quorum_size,
         unfrozen=[
             report.peer_id
-            for report in reports
+            for report in all_reports
             if lineage_id is None or report.awaited_lineage_id != lineage_id
         ],
         committed_round=committed_round,
@@ -116,6 +149,7 @@ def create_plan(reports: Sequence[StoreReport], roster: Roster, lineage_id: byte
         unarchived_rounds=sorted(
             number for number in stored_rounds - archived_rounds if number in retained_rounds
         ),
+        fork=fork,
     )
 
 

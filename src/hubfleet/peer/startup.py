@@ -7,6 +7,7 @@ from collections.abc import Callable
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.peer.parts import Parts
+from hubfleet.peer.rejoin import finish_abandonment
 
 logger = logging.getLogger(__name__)
 
@@ -14,8 +15,9 @@ logger = logging.getLogger(__name__)
 async def open_store(parts: Parts, read_initial_model: Callable[[], bytes]) -> None:
     """Return once the store is usable. While the disk fails, the status says why and this waits."""
     context, state = parts.context, parts.state
-    await parts.store.load()
     must_save = await state.load()
+    await finish_abandonment(parts)
+    await parts.store.load()
     if (damage := await _find_damage(parts)) and state.fence is None:
         state.set_fence(damage)
         must_save = True

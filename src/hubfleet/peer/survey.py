@@ -6,12 +6,22 @@ import logging
 import msgspec
 
 from hubfleet.errors import ConflictError, UnavailableError
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.fork import Branches, find_own_branch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.ledger.roster import PeerId
 from hubfleet.peer.freezer import GetParent, InstallRecovery, ReportStore
 from hubfleet.peer.parts import Parts
-from hubfleet.peer.recovery_plan import FreezeOrder, RecoveryPlan, StoreReport, create_plan, is_compatible
+from hubfleet.peer.recovery_plan import (
+    ForkPlan,
+    FreezeOrder,
+    RecoveryPlan,
+    StoreReport,
+    create_plan,
+    is_compatible,
+)
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, ResponseT
 
@@ -40,11 +50,22 @@ async def survey_fleet(parts: Parts, genesis: Genesis, order: FreezeOrder | None
     context = parts.context
     ledger, slots = context.ledger, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
+    branches = context.branches
+    own = find_own_branch(branches, ledger)
+    if branches and own is None:
+        raise ConflictError(
+            f"the history has forked in round {branches[0].first_round}, and this peer is on neither branch; "
+            "ask a peer whose history should continue"
+        )
+    request = ReportStore(
+        order, *((own.round, own.record_hash) if own else (ledger.round, ledger.record.hash))
+    )
+
     async def ask_for_report(peer_id: int) -> StoreReport | None:
         async with slots:
             for _ in range(REPORT_ATTEMPT_COUNT):
                 try:
-                    return (await context.messenger.call(peer_id, ReportStore(order), StoreReport))[0]
+                    return (await context.messenger.call(peer_id, request, StoreReport))[0]
                 except OSError as error:
                     logger.debug("peer %d sent no store report: %s", peer_id, error)
         return None
@@ -52,25 +73,59 @@ async def survey_fleet(parts: Parts, genesis: Genesis, order: FreezeOrder | None
     reports = list(filter(None, await run_concurrently(map(ask_for_report, ledger.roster.by_id))))
     if context.peer_id not in (report.peer_id for report in reports):
         raise ConflictError("this peer is not enrolled, or cannot save its state; ask another survivor")
-    reports = [
-        report
-        for report in reports
-        if is_compatible(report, ledger.roster.lineage) or report.roster_version > ledger.roster.version
-    ]
-    newest = max(reports, key=lambda report: report.roster_version)
+    rejoining = [report for report in reports if _is_on_other_branch(report, ledger)]
+    fork = _plan_fork(branches, ledger, reports, rejoining) if own else None
+    if rejoining and not fork:
+        raise ConflictError(
+            f"peer {ledger.roster.get_name(rejoining[0].peer_id)} is on another branch of the history; "
+            "run the command again once it has rejoined, or `hubfleet status` reports the fork"
+        )
+    on_branch = [report for report in reports if not _is_on_other_branch(report, ledger)]
+    newest = max(on_branch, key=lambda report: report.roster_version)
     if newest.roster_version > ledger.roster.version:
         raise ConflictError(
             f"peer {ledger.roster.get_name(newest.peer_id)} has a newer roster than this peer; ask it instead"
         )
-    plan = create_plan(reports, ledger.roster, order.lineage_id if order else None)
+    plan = create_plan(reports, ledger.roster, order.lineage_id if order else None, fork)
     if plan.model_round is None:
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
-    parent = await _call_survivor(parts, plan.source, GetParent(plan.voted_record_hash), Checkpoint)
-    commit = parent.snapshot.commit.to_commit()
+    received = await _call_survivor(
+        parts, plan.source, GetParent(plan.voted_record_hash, ledger.round), Checkpoint
+    )
+    try:
+        parent = ledger.skip_to(received.snapshot, received.changes[ledger.roster.version :])
+    except ValueError as error:
+        raise UnavailableError(f"peer {ledger.roster.get_name(plan.source)}: {error}") from None
+    commit = parent.commit
     if plan.model_round < commit.round:
-        holders = [report.peer_id for report in reports if report.held_round == plan.model_round]
+        holders = [report.peer_id for report in on_branch if report.held_round == plan.model_round]
         commit = await parts.history.fetch_commit(plan.model_round, holders)
-    return Survey(plan, msgspec.structs.replace(genesis, checkpoint=parent), commit.record.body.model)
+    return Survey(
+        plan, msgspec.structs.replace(genesis, checkpoint=parent.to_checkpoint()), commit.record.body.model
+    )
+
+
+def _is_on_other_branch(report: StoreReport, ledger: Ledger) -> bool:
+    is_newer = report.roster_version > ledger.roster.version
+    return (
+        report.is_on_other_branch
+        or ledger.is_conflicting(report.round, report.record_hash)
+        or not (is_newer or is_compatible(report, ledger.roster.lineage))
+    )
+
+
+def _plan_fork(
+    branches: Branches, ledger: Ledger, reports: list[StoreReport], rejoining: list[StoreReport]
+) -> ForkPlan:
+    others = [branch for branch in branches if not branch.contains(ledger)]
+    known_peers = {peer_id for branch in others for peer_id in list_bits(decode_bitmap(branch.peers))}
+    return ForkPlan(
+        first_round=min(branch.first_round for branch in branches),
+        branch_hash=next(branch.record_hash for branch in branches if branch.contains(ledger)),
+        rejoining=[report.peer_id for report in rejoining],
+        last_abandoned_round=max((report.round for report in rejoining), default=None),
+        unreachable=sorted(known_peers.difference(report.peer_id for report in reports)),
+    )
 
 
 async def install_recovery(parts: Parts, installation: Installation) -> int:

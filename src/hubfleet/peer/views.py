@@ -7,6 +7,25 @@ import msgspec
 from hubfleet.ledger.roster import Settings
 
 
+class BranchView(msgspec.Struct, frozen=True):
+    round: int
+    record_hash: str
+    """That of round, which identifies the branch."""
+    peers: list[str]
+    has_quorum: bool
+    is_own: bool
+
+
+class ForkView(msgspec.Struct, frozen=True):
+    round: int
+    """The first round that has more than one record."""
+    branches: list[BranchView]
+    is_stopped: bool
+    """This peer is not on the only branch with a quorum, so it does not vote."""
+    summary: str
+    """The round, the peers and the next step in one line."""
+
+
 class StatusView(msgspec.Struct, frozen=True):
     peer: str
     site: str
@@ -35,6 +54,8 @@ class StatusView(msgspec.Struct, frozen=True):
     """An operator has pruned the rounds below this one."""
     free_disk_bytes: int | None = None
     is_disk_low: bool = False
+    fork: ForkView | None = None
+    """Set on every peer that has heard of a fork, until a recovery (rule S11)."""
 
 
 class HubFrequency(msgspec.Struct, frozen=True):

@@ -7,6 +7,7 @@ from typing import TypeAlias
 import msgspec
 
 from hubfleet.errors import ConfigurationError, ConflictError
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Lineage
@@ -22,12 +23,15 @@ Signer: TypeAlias = Callable[[str, bytes], bytes]
 class RecoveryDraft:
     """The roster after a recovery from survey: its survivors, and rows as new members.
 
-    preview is the survey from before the freeze, which fences every survivor. Raises ConflictError if a
-    quorum is intact or survey lacks a survivor of preview, and ConfigurationError if the roster is invalid.
+    If a quorum survives a fork, freezing it ends every branch, so the members that are off stay enrolled.
+
+    preview is the survey from before the freeze, which fences every survivor. Raises ConflictError if a quorum
+    is intact and knows of no fork or survey lacks a survivor of preview, and ConfigurationError if the roster
+    is invalid.
     """
 
     def __init__(self, survey: Survey, rows: Sequence[InventoryRow], preview: Survey | None = None) -> None:
-        if len(survey.plan.intact) >= survey.plan.quorum_size:
+        if len(survey.plan.intact) >= survey.plan.quorum_size and survey.plan.fork is None:
             raise ConflictError(
                 f"{len(survey.plan.intact)} intact peers answer, and a quorum is {survey.plan.quorum_size}, so "
                 "the fleet needs no recovery; remove lost peers with `hubfleet members remove`"
@@ -37,8 +41,9 @@ class RecoveryDraft:
         self.edit = edit = RosterEdit(parent.roster)
         survivors = set(survey.plan.survivors)
         self._intact_count = len(survivors.intersection((preview or survey).plan.intact))
+        keeps_roster = survey.plan.fork is not None and parent.roster.is_quorum(make_bitmap(survivors))
         for member in parent.roster.members:
-            if member.id not in survivors:
+            if member.id not in survivors and not keeps_roster:
                 if preview and member.id in preview.plan.survivors:
                     raise ConflictError(
                         f"peer {member.name} answered the survey, but did not confirm the freeze"
@@ -46,8 +51,8 @@ class RecoveryDraft:
                 edit.remove_member(member.name)
         for row in rows:
             edit.add_member(row)
-        self.survivor_count = len(parent.roster.members) - len(edit.removed)
-        self.member_count = self.survivor_count + len(edit.added)
+        self.survivor_count = len(survivors.intersection(parent.roster.by_id))
+        self.member_count = len(parent.roster.members) - len(edit.removed) + len(edit.added)
         if self.member_count < MIN_QUORUM_SIZE:
             raise ConfigurationError(
                 f"{self.survivor_count} of {len(parent.roster.members)} members answer, and a fleet needs "
@@ -65,7 +70,8 @@ class RecoveryDraft:
         return len(roster.members) - self._intact_count < roster.quorum_size
 
     def create_freeze_order(self, sign: Signer) -> FreezeOrder:
-        order = FreezeOrder(secrets.token_bytes(LINEAGE_ID_BYTES), self.survey.plan.committed_round)
+        plan, lineage_id = self.survey.plan, secrets.token_bytes(LINEAGE_ID_BYTES)
+        order = FreezeOrder(lineage_id, plan.committed_round, plan.fork.branch_hash if plan.fork else b"")
         return msgspec.structs.replace(order, signature=sign(FREEZE_PURPOSE, order.encode_signed_fields()))
 
     def create_installation(

@@ -18,6 +18,7 @@ from hubfleet.api.routes import Routes
 from hubfleet.api.server import serve_api
 from hubfleet.errors import ConfigurationError
 from hubfleet.peer.peer import Peer
+from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.provisioning.key_store import open_keyring
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.runtime.tasks import run_concurrently
@@ -67,7 +68,12 @@ def run_peer(
         validate_trainer_spec(trainer_spec)
     settings = {**directory.config.trainer_settings, **(trainer_settings or {})}
     with directory.lock():
-        uvloop.run(run_until_signal(_serve_peer(directory, trainer_spec, settings, observer)))
+        while True:
+            try:
+                uvloop.run(run_until_signal(_serve_peer(directory, trainer_spec, settings, observer)))
+                break
+            except RestartRequiredError as error:
+                logger.warning("restarting: %s", error)
     logger.info("stopped")
 
 

@@ -19,6 +19,7 @@ MAX_CONNECTIONS_PER_PEER = 16
 MESSAGES_PER_SECOND = 5000
 MESSAGE_BURST_SIZE = 20_000
 MAX_PROOF_BYTES = 3 * 2**20
+MAX_BRANCH_BYTES = 2**14
 PROOF_TIMEOUT_SECONDS = 10.0
 DENIAL_SECONDS = 60.0
 """How long a Denied message is reported, and the least time between two log entries about one."""
@@ -41,6 +42,8 @@ class Denied(Message, frozen=True):
     key_generation: int
     proof: Annotated[bytes, msgspec.Meta(max_length=MAX_PROOF_BYTES)] = b""
     """Signed evidence for reason, which the receiver verifies."""
+    branch: Annotated[bytes, msgspec.Meta(max_length=MAX_BRANCH_BYTES)] = b""
+    """Identifies the record of the removal, so that the receiver can tell if it is on another branch."""
 
 
 class Admission:
@@ -53,6 +56,8 @@ class Admission:
         """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
         self.get_removal_proof: Callable[[int], bytes] = lambda peer_id: b""
         self.on_removal_proof: Callable[[bytes], None] = lambda proof: None
+        self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
+        self.on_removal_branch: Callable[[bytes], None] = lambda branch: None
         self.key_generation = 0
         """That of this peer's current certificate."""
         self.denied_connection_count = 0
@@ -108,7 +113,7 @@ class Admission:
             reason = "this peer was removed from the roster"
             if peer_id not in self._proof_receivers:
                 proof = self.get_removal_proof(peer_id)
-        channel.send(Denied(reason, key_generation, proof))
+        channel.send(Denied(reason, key_generation, proof, self.get_removal_branch(peer_id)))
         if proof:
             # Closing aborts what is unsent. Nothing else passes meanwhile, and the receiver closes first.
             channel.is_open = False
@@ -142,6 +147,8 @@ class Admission:
         channel.close()
         if message.proof:
             self.on_removal_proof(message.proof)
+        if message.branch:
+            self.on_removal_branch(message.branch)
 
     async def _ask_unknown_peer(self, channel: Channel, ask: Callable[[Channel], Awaitable[None]]) -> None:
         try:

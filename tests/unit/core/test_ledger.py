@@ -1,7 +1,9 @@
+import dataclasses
+
 import msgspec
 import pytest
 
-from hubfleet.ledger.ledger import Ledger, Snapshot
+from hubfleet.ledger.ledger import Snapshot
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest, Rejection
 from hubfleet.ledger.settled import SettledKeys
 from tests.unit.core.builders import (
@@ -92,8 +94,8 @@ def test_record_with_one_wrong_field_is_invalid(ledger, field, value, expected_m
 
 def test_snapshot_must_match_its_record(ledger):
     snapshot = msgspec.msgpack.decode(msgspec.msgpack.encode(ledger.to_snapshot()), type=Snapshot)
-    assert Ledger.from_snapshot(snapshot, ledger.roster) == ledger
+    assert ledger.skip_to(snapshot) == ledger
     with pytest.raises(ValueError, match="does not match"):
-        Ledger.from_snapshot(Snapshot(snapshot.commit, SettledKeys()), ledger.roster)
+        ledger.skip_to(msgspec.structs.replace(snapshot, settled=SettledKeys()))
     with pytest.raises(ValueError, match="does not match"):
-        Ledger.from_snapshot(snapshot, create_roster(6))
+        dataclasses.replace(ledger, roster=create_roster(6)).skip_to(snapshot)

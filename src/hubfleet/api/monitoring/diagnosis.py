@@ -24,7 +24,7 @@ CONDITION_LABELS = {
     Condition.LOW_DISK: "low disk space",
     Condition.TRAINER_ERROR: "trainer error",
 }
-_STALLED_PHASES = ("locked_out", "joining", "no_quorum", "too_few_voters")
+_STALLED_PHASES = ("locked_out", "joining", "forked", "no_quorum", "too_few_voters")
 
 
 def format_names(names: Sequence[str]) -> str:
@@ -108,7 +108,7 @@ def diagnose_fleet(observation: Observation) -> Health:
     heard_count = len(observation.heard) if observation.census else status.heard_peer_count
     counts = f"hears {heard_count:,} of {len(roster.members):,} peers, needs {roster.quorum_size:,}"
     phase, progress = _describe_progress(observation)
-    problems = _list_own_problems(status)
+    problems = ([status.fork.summary] if status.fork else []) + _list_own_problems(status)
     if phase not in ("locked_out", "joining"):
         problems += _list_fleet_problems(observation) + _list_limited_peers(observation)
     if status.state == "isolated" and phase not in (*_STALLED_PHASES, "no_coordinator", "polling"):
@@ -143,6 +143,8 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         return "locked_out", f"locked out: {reason}"
     if observation.status.membership == "joining":
         return "joining", "this peer waits for the roster change that adds it"
+    if observation.status.fork and observation.status.fork.is_stopped:
+        return "forked", "this peer is stopped by a fork"
     if census is None:
         return "no_coordinator", "no coordinator answers"
     if len(observation.heard) < roster.quorum_size:

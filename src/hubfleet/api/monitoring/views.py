@@ -10,6 +10,7 @@ Level: TypeAlias = Literal["healthy", "degraded", "stalled"]
 Phase: TypeAlias = Literal[
     "locked_out",
     "joining",
+    "forked",
     "no_quorum",
     "too_few_voters",
     "no_coordinator",

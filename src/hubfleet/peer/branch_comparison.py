@@ -1,0 +1,118 @@
+"""Finds the first round in which the records of two peers differ. Changes nothing."""
+
+from dataclasses import dataclass
+
+from hubfleet.distribution.ledger_transfer import GetRecordHash, fetch_record_hash
+from hubfleet.errors import PrunedError, UnavailableError
+from hubfleet.ledger.bitmap import encode_bitmap
+from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.fork import Branch
+from hubfleet.ledger.record import RoundNumber
+from hubfleet.peer.parts import Parts
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.transport.channel import Channel, Message, RefusedError
+from hubfleet.transport.messenger import Reply
+
+
+class GetBranch(Message, frozen=True):
+    """Answered with a BranchReport."""
+
+    first_round: RoundNumber
+
+
+class BranchReport(Message, frozen=True):
+    latest_round: RoundNumber
+    branch: Branch | None
+    """The peer's side of a fork in the requested round."""
+    recoveries: tuple[SignedChange, ...]
+    is_frozen: bool
+
+
+@dataclass(frozen=True)
+class Divergence:
+    own_branch: Branch
+    other_branch: Branch
+    other_lineage_ids: list[bytes]
+    """Of the other peer's recoveries, whose signatures are verified, the oldest first."""
+    is_other_frozen: bool
+
+
+class BranchComparison:
+    def __init__(self, parts: Parts) -> None:
+        self._parts = parts
+        self._context = context = parts.context
+        context.messenger.serve(GetRecordHash, self._serve_record_hash)
+        context.messenger.serve(GetBranch, self._serve_branch)
+
+    async def fetch_own_hash(self, round_number: int) -> bytes | None:
+        """Return the hash of this peer's record of round_number, or None if it cannot be known.
+
+        After damage to the state file, the stored rounds are ahead of the ledger.
+        """
+        ledger = self._context.ledger
+        if round_number > ledger.round:
+            commit = await self._parts.store.read_commit(round_number)
+            return commit.record.hash if commit else None
+        try:
+            return (
+                ledger.find_record_hash(round_number)
+                or (await self._parts.history.fetch_commit(round_number)).record.hash
+            )
+        except (PrunedError, UnavailableError):
+            return None
+
+    async def find_divergence(self, channel: Channel) -> Divergence | None:
+        """Return None if no round is known to differ. Raises OSError or ValueError."""
+        context, timeout = self._context, self._context.settings.request_timeout
+        lineage_id = context.ledger.lineage_id
+
+        async def is_different(round_number: int) -> bool:
+            own_hash = await self.fetch_own_hash(round_number)
+            return bool(own_hash) and await fetch_record_hash(context, channel, round_number) not in (
+                None,
+                own_hash,
+            )
+
+        earlier, _ = await channel.call(GetBranch(0), BranchReport, timeout)
+        equal_round, first_round = 0, min(earlier.latest_round, self._get_latest_round())
+        if not await is_different(first_round):
+            return None
+        # Links between two branches are dialled again and again, so the search starts at the known forks.
+        hints = [branch.first_round - offset for branch in context.branches for offset in (0, 1)]
+        while first_round - equal_round > 1:
+            inside = (number for number in hints if equal_round < number < first_round)
+            probe = next(inside, (equal_round + first_round) // 2)
+            equal_round, first_round = (
+                (equal_round, probe) if await is_different(probe) else (probe, first_round)
+            )
+        other, _ = await channel.call(GetBranch(first_round), BranchReport, timeout)
+        own = await self._build_report(first_round)
+        if not (own.branch and other.branch) or context.ledger.lineage_id != lineage_id:
+            return None
+        if own.branch.record_hash == other.branch.record_hash:
+            return None
+        for signed in other.recoveries:
+            context.verify_change(signed)
+        lineage_ids = [lineage.id for signed in other.recoveries if (lineage := signed.decode().lineage)]
+        return Divergence(own.branch, other.branch, lineage_ids, other.is_frozen)
+
+    def _get_latest_round(self) -> int:
+        return max(self._context.ledger.round, self._parts.spread.held_round)
+
+    async def _build_report(self, first_round: int) -> BranchReport:
+        """Raises RefusedError if the ledger is damaged, so that a flipped bit is not taken for a fork."""
+        context, ledger = self._context, self._context.ledger
+        if not ledger.is_intact():
+            raise RefusedError(f"the ledger of peer {context.peer_id} is damaged in memory")
+        branch = Branch.from_ledger(ledger, first_round, context.peer_id)
+        if branch is None and (record_hash := await self.fetch_own_hash(first_round)):
+            branch = Branch(first_round, first_round, record_hash, encode_bitmap(1 << context.peer_id))
+        recoveries = tuple(entry.signed for entry in ledger.recoveries.values())
+        is_frozen = self._parts.state.awaited_lineage_id is not None
+        return BranchReport(self._get_latest_round(), branch, recoveries, is_frozen)
+
+    async def _serve_branch(self, sender: int, request: GetBranch, payload: Buffer) -> Reply:
+        return await self._build_report(request.first_round), b""
+
+    async def _serve_record_hash(self, sender: int, request: GetRecordHash, payload: Buffer) -> Reply:
+        return (await self.fetch_own_hash(request.round),), b""

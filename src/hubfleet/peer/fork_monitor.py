@@ -1,0 +1,181 @@
+"""Acts on a neighbour whose records differ from this peer's, and tells the fleet of a fork (rule S11).
+
+The link is retired first, so that no poll, pulse or vote crosses it. If a signed recovery explains the
+difference, the peer on the abandoned branch rejoins. Otherwise both store the fork and gossip it.
+"""
+
+import logging
+from collections.abc import Iterable
+from typing import Annotated
+
+import msgspec
+
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.fork import MAX_BRANCH_COUNT, Branch, Branches, merge_branches
+from hubfleet.peer.branch_comparison import BranchComparison, Divergence
+from hubfleet.peer.freezer import Freezer
+from hubfleet.peer.parts import Parts
+from hubfleet.peer.views import BranchView, ForkView
+from hubfleet.runtime.tasks import Debouncer
+from hubfleet.transport.channel import Channel, Message
+
+logger = logging.getLogger(__name__)
+
+GOSSIP_DELAY_HEARTBEATS = 0.1
+MAX_LISTED_NAME_COUNT = 5
+
+
+class CompareBranches(Message, frozen=True):
+    """The sender has found that the records of the two peers differ. The receiver checks that for itself."""
+
+
+class KnownBranches(Message, frozen=True):
+    """Without branches, it asks for the receiver's."""
+
+    lineage_id: bytes
+    branches: Annotated[Branches, msgspec.Meta(max_length=MAX_BRANCH_COUNT)]
+
+
+class ForkMonitor:
+    def __init__(self, parts: Parts, comparison: BranchComparison, freezer: Freezer) -> None:
+        self._parts = parts
+        self._context = context = parts.context
+        self._comparison = comparison
+        self._freezer = freezer
+        self._compared_channels: set[Channel] = set()
+        self._gossip_timer = Debouncer(lambda: parts.links.broadcast(self._build_gossip()))
+        self._lineage_id = context.ledger.lineage_id
+        parts.records.on_conflict = lambda channel: self._start_comparison(channel, is_requested=False)
+        parts.links.up_callbacks.append(self._send_branches)
+        context.ledger_changed.subscribe(self._on_ledger_changed)
+        context.messenger.subscribe(CompareBranches, lambda channel, _: self._start_comparison(channel, True))
+        context.messenger.subscribe(KnownBranches, self._on_known_branches)
+        context.messenger.admission.get_removal_branch = self._encode_removal_branch
+        context.messenger.admission.on_removal_branch = self._on_removal_branch
+
+    def get_view(self) -> ForkView | None:
+        context = self._context
+        if not context.branches:
+            return None
+        views = [
+            BranchView(
+                branch.round,
+                branch.record_hash.hex(),
+                sorted(map(context.roster.get_name, list_bits(decode_bitmap(branch.peers)))),
+                branch.has_quorum,
+                branch.contains(context.ledger),
+            )
+            for branch in context.branches
+        ]
+        first_round = min(branch.first_round for branch in context.branches)
+        is_stopped = context.is_stopped_by_fork
+        return ForkView(first_round, views, is_stopped, _describe_fork(first_round, views, is_stopped))
+
+    def _start_comparison(self, channel: Channel, is_requested: bool) -> None:
+        if channel not in self._compared_channels:
+            self._compared_channels.add(channel)
+            self._parts.links.retire(channel)
+            self._context.tasks.spawn(self._compare_branches(channel, is_requested))
+
+    async def _compare_branches(self, channel: Channel, is_requested: bool) -> None:
+        try:
+            divergence = await self._comparison.find_divergence(channel)
+        except (OSError, ValueError) as error:
+            logger.debug("cannot compare records with peer %d: %s", channel.peer_id, error)
+            divergence = None
+        finally:
+            self._compared_channels.remove(channel)
+        if divergence and not is_requested:
+            channel.send(CompareBranches())
+        else:
+            channel.close()
+        if divergence:
+            await self._handle_divergence(divergence)
+
+    async def _handle_divergence(self, divergence: Divergence) -> None:
+        ledger, awaited_id = self._context.ledger, self._parts.state.awaited_lineage_id
+        own_ids, other_ids = [b"", *ledger.recoveries], [b"", *divergence.other_lineage_ids]
+        first_round = divergence.own_branch.first_round
+        if awaited_id is not None:
+            # A frozen peer's ledger can end in a record that only its recovery adopts, so it shows no fork.
+            if awaited_id in other_ids:
+                await self._freezer.abandon_rounds(first_round, awaited_id)
+        elif own_ids[-1] in other_ids[:-1]:
+            await self._freezer.abandon_rounds(first_round, other_ids[-1])
+        elif other_ids[-1] not in own_ids[:-1] and not divergence.is_other_frozen:
+            self._add_branches((divergence.own_branch, divergence.other_branch))
+
+    def _add_branches(self, branches: Iterable[Branch]) -> None:
+        context, known = self._context, self._context.branches
+        merged = merge_branches((*known, *branches), context.ledger, context.peer_id)
+        if merged != known:
+            context.branches = merged
+            if not known:
+                logger.error(
+                    "the history has forked in round %d; see `hubfleet status`", merged[0].first_round
+                )
+            self._parts.state.request_save()
+            self._parts.state.changed.notify()
+            self._gossip_timer.schedule(GOSSIP_DELAY_HEARTBEATS * context.heartbeat_interval)
+
+    def _build_gossip(self) -> KnownBranches:
+        return KnownBranches(self._context.ledger.lineage_id, self._context.branches)
+
+    def _send_branches(self, channel: Channel) -> None:
+        if self._context.branches:
+            channel.send(self._build_gossip())
+
+    def _on_known_branches(self, channel: Channel, message: KnownBranches) -> None:
+        """A recovery settles every fork of the lineage before it."""
+        if message.lineage_id == self._context.ledger.lineage_id:
+            self._add_branches(message.branches)
+            if not message.branches:
+                self._send_branches(channel)
+
+    def _on_ledger_changed(self) -> None:
+        if self._lineage_id != self._context.ledger.lineage_id:
+            self._lineage_id = self._context.ledger.lineage_id
+            self._gossip_timer.schedule(0.0)  # Gossip of this lineage was ignored until now.
+        self._add_branches(())
+
+    def _encode_removal_branch(self, peer_id: int) -> bytes:
+        """A removed peer is served nothing, so it is told which record removed it."""
+        context, ledger = self._context, self._context.ledger
+        last_round = next(
+            (item.last_round for item in ledger.roster.former_members if item.member.id == peer_id), 0
+        )
+        branch = Branch.from_ledger(ledger, last_round, context.peer_id) if last_round else None
+        if branch is None or self._parts.state.awaited_lineage_id is not None:
+            return b""
+        return msgspec.msgpack.encode(KnownBranches(ledger.lineage_id, (branch,)))
+
+    def _on_removal_branch(self, data: bytes) -> None:
+        """The removal was committed by a quorum of the other branch, so this peer's branch must stop."""
+        context, ledger = self._context, self._context.ledger
+        try:
+            message = msgspec.msgpack.decode(data, type=KnownBranches)
+        except (ValueError, msgspec.DecodeError) as error:
+            logger.debug("ignoring the invalid branch of a removal: %s", error)
+            return
+        if message.lineage_id != ledger.lineage_id or self._parts.state.awaited_lineage_id is not None:
+            return
+        for other in message.branches:
+            own = Branch.from_ledger(ledger, other.first_round, context.peer_id)
+            if own and ledger.is_conflicting(other.round, other.record_hash) and ledger.is_intact():
+                self._add_branches((own, msgspec.structs.replace(other, has_quorum=True)))
+
+
+def _describe_fork(first_round: int, branches: list[BranchView], is_stopped: bool) -> str:
+    sides = []
+    for branch in branches:
+        omitted_count = len(branch.peers) - MAX_LISTED_NAME_COUNT
+        names = ", ".join(branch.peers[:MAX_LISTED_NAME_COUNT])
+        names += f" and {omitted_count:,} more" if omitted_count > 0 else ""
+        sides.append(
+            f"record {branch.record_hash[:8]} on {names}{' (a quorum)' if branch.has_quorum else ''}"
+        )
+    return (
+        f"the history has forked in round {first_round}: {' against '.join(sides)}; "
+        f"{'this peer keeps its data and does not vote; ' if is_stopped else ''}"
+        "run `hubfleet recover` through a peer whose history should continue"
+    )

@@ -1,0 +1,55 @@
+"""Moves the files of rounds that a recovery has abandoned out of the store, without deleting them."""
+
+import asyncio
+import contextlib
+import re
+from functools import partial
+
+from hubfleet.aggregation.inbox import ORIGINAL_DIRECTORY
+from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
+from hubfleet.peer.parts import Parts
+from hubfleet.storage.disk import Disk
+from hubfleet.storage.durable import TEMPORARY_SUFFIX
+
+ABANDONED_DIRECTORY = "abandoned"
+_ROUND_PATTERNS = {
+    RECENT_DIRECTORY: re.compile(r"(\d+)[.-]"),
+    ARCHIVE_DIRECTORY: re.compile(r"(\d+)[.-]"),
+    ORIGINAL_DIRECTORY: re.compile(
+        r"\d+-(\d+)-"
+    ),  # An update is a delta against the model of its base round.
+}
+
+
+class RestartRequiredError(Exception):
+    """Ends Peer.run. The ledger of one Peer never goes back, so the caller must construct a new one."""
+
+
+async def finish_abandonment(parts: Parts) -> None:
+    """Move the files that the loaded state marks as abandoned, if any. Waits while the disk fails."""
+    context, state = parts.context, parts.state
+    while (first_round := state.first_abandoned_round) is not None:
+        try:
+            await context.disk.run(
+                partial(_move_files, context.disk, first_round, state.awaited_lineage_id or b"")
+            )
+            state.first_abandoned_round = None
+        except OSError as error:
+            state.report_error(error)
+            await asyncio.sleep(context.heartbeat_interval)
+
+
+def _move_files(disk: Disk, first_round: int, lineage_id: bytes) -> None:
+    """Move the records, models and updates of first_round and later. Blocks, and can be repeated after a crash."""
+    target = f"{ABANDONED_DIRECTORY}/{lineage_id.hex()}"
+    for directory, parent in ((ABANDONED_DIRECTORY, "."), (target, ABANDONED_DIRECTORY)):
+        disk.make_directory(directory)
+        disk.sync_directory(parent)
+    for directory, pattern in _ROUND_PATTERNS.items():
+        with contextlib.suppress(FileNotFoundError):
+            for name in disk.list_directory(directory):
+                match = pattern.match(name)
+                if match and int(match[1]) >= first_round and not name.endswith(TEMPORARY_SUFFIX):
+                    disk.rename(f"{directory}/{name}", f"{target}/{name}")
+            disk.sync_directory(target)
+            disk.sync_directory(directory)
