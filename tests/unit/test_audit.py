@@ -80,7 +80,7 @@ class FakeClient(AdminClient):
         self.is_reachable = True
         members = tuple(Member(index, name, "site", "unused:1") for index, name in enumerate(MEMBERS))
         self.ledger = SimpleNamespace(
-            roster=Roster(members, Settings(max_staleness=MAX_STALENESS)), changes=[]
+            roster=Roster(members, Settings(max_staleness=MAX_STALENESS)), changes=[], recoveries={}
         )
 
     def commit_change(self, round_number: int, **fields: object) -> None:
@@ -98,6 +98,7 @@ class FakeClient(AdminClient):
         return SimpleNamespace(
             membership="member",
             denial_reason=None,
+            fork=None,
             round=view.round,
             model_hash=view.model_hash,
         )

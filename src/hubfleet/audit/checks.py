@@ -1,7 +1,9 @@
 """Pure checks of what peers report. They restate the public rules, and share no logic with the protocol."""
 
 import math
-from collections.abc import Callable, Collection, Iterable, Iterator
+import re
+from array import array
+from collections.abc import Collection, Iterable, Iterator
 from typing import Literal, TypeAlias
 
 import msgspec
@@ -9,6 +11,7 @@ import msgspec
 from hubfleet.peer.views import RoundView
 
 MIN_COPY_COUNT = 3
+_UPDATE_ID_PATTERN = re.compile(r"(\d+)-(\d+)-[0-9a-f]+")  # The peer id, the base round and a digest.
 
 Promise: TypeAlias = Literal["P1", "P2", "P3", "P4", "P5"]
 
@@ -50,21 +53,16 @@ def check_agreement(claims: Iterable[RoundClaim]) -> Iterator[Violation]:
             yield Violation("P1", "agreement", f"round {round_number} has {field} {details}")
 
 
-def check_chain(rounds: Iterable[RoundView]) -> Iterator[Violation]:
+def check_chain(parent: RoundView, view: RoundView) -> Iterator[Violation]:
     """Each record names its parent, and a round without updates keeps the parent's model.
 
     A recovery goes back to an older model if no survivor holds the parent's.
     """
-    by_number = {view.round: view for view in rounds}
-    for view in by_number.values():
-        parent = by_number.get(view.round - 1)
-        if parent is None:
-            continue
-        if view.parent_hash != parent.record_hash:
-            message = f"round {view.round} has parent_hash {view.parent_hash}, expected {parent.record_hash}"
-            yield Violation("P1", "chain", message)
-        if not view.updates and not view.is_recovered and view.model_hash != parent.model_hash:
-            yield Violation("P3", "empty_round", f"round {view.round} has no update but changes the model")
+    if view.parent_hash != parent.record_hash:
+        message = f"round {view.round} has parent_hash {view.parent_hash}, expected {parent.record_hash}"
+        yield Violation("P1", "chain", message)
+    if not view.updates and not view.is_recovered and view.model_hash != parent.model_hash:
+        yield Violation("P3", "empty_round", f"round {view.round} has no update but changes the model")
 
 
 def check_voters(view: RoundView, members: Collection[str]) -> Iterator[Violation]:
@@ -104,31 +102,80 @@ def check_listed_weights(view: RoundView, max_staleness: int) -> Iterator[Violat
             yield Violation("P3", "weight", f"{subject} has weight {update.weight}, expected {expected}")
 
 
-def check_settled_once(rounds: Iterable[RoundView]) -> Iterator[Violation]:
-    """No (peer, base round) key is included twice, and no update id is settled twice."""
-    first_rounds: dict[str, int] = {}
-    for view in rounds:
-        subjects = [f"key ({update.peer}, {update.base_round})" for update in view.updates]
-        subjects += [f"update {update.update_id}" for update in view.updates]
-        subjects += [f"update {rejection.update_id}" for rejection in view.rejected]
-        for subject in subjects:
-            if subject in first_rounds:
-                message = f"{subject} is settled in round {first_rounds[subject]} and in round {view.round}"
-                yield Violation("P3", "settled_once", message)
-            first_rounds.setdefault(subject, view.round)
+class LedgerChecker:
+    """Runs every check that needs only the records, on one round after another in ascending order.
+
+    It keeps one record, and 8 bytes for each peer and base round of the staleness window.
+    """
+
+    def __init__(self, max_staleness: int) -> None:
+        """max_staleness applies unless a view states its own."""
+        self._max_staleness = max_staleness
+        self._parent: RoundView | None = None
+        self._oldest_base_round = 0
+        self._columns: dict[tuple[str, str], int] = {}
+        self._settling_rounds: dict[int | None, array[int]] = {}
+        """By base round and column, 1 + the round that settled the key. An id of another format has no base round."""
+
+    def check_round(self, view: RoundView, members: Collection[str]) -> list[Violation]:
+        parent, self._parent = self._parent, view
+        return [
+            *(check_chain(parent, view) if parent and parent.round == view.round - 1 else ()),
+            *self._check_settled_once(view),
+            *check_voters(view, members),
+            *check_listed_weights(view, self._max_staleness),
+        ]
+
+    def _check_settled_once(self, view: RoundView) -> Iterator[Violation]:
+        """No (peer, base round) key is included twice, no update id is settled twice, and none after its expiry."""
+        max_staleness = self._max_staleness if view.max_staleness is None else view.max_staleness
+        window_start = view.round - 1 - max_staleness
+        self._oldest_base_round = max(self._oldest_base_round, window_start)
+        self._settling_rounds = {
+            base_round: row
+            for base_round, row in self._settling_rounds.items()
+            if base_round is None or base_round >= self._oldest_base_round
+        }
+        for update in view.updates:
+            if update.base_round >= window_start:  # Otherwise check_listed_weights reports it.
+                subject = f"key ({update.peer}, {update.base_round})"
+                yield from self._settle_key(("name", update.peer), update.base_round, view.round, subject)
+                yield from self._settle_id(update.update_id, view.round)
+        for rejection in view.rejected:
+            yield from self._settle_id(rejection.update_id, view.round)
+
+    def _settle_id(self, update_id: str, round_number: int) -> Iterator[Violation]:
+        match = _UPDATE_ID_PATTERN.fullmatch(update_id)
+        owner, base_round = (match[1], int(match[2])) if match else (update_id, None)
+        return self._settle_key(("id", owner), base_round, round_number, f"update {update_id}")
+
+    def _settle_key(
+        self, owner: tuple[str, str], base_round: int | None, round_number: int, subject: str
+    ) -> Iterator[Violation]:
+        if base_round is not None and base_round < self._oldest_base_round:
+            yield Violation(
+                "P3", "staleness", f"{subject} is settled in round {round_number}, after its expiry"
+            )
+            return
+        column = self._columns.setdefault(owner, len(self._columns))
+        if (row := self._settling_rounds.get(base_round)) is None:
+            row = self._settling_rounds[base_round] = array("I")
+        if column >= len(row):
+            row.extend([0] * (len(self._columns) - len(row)))
+        if row[column]:
+            message = f"{subject} is settled in round {row[column] - 1} and in round {round_number}"
+            yield Violation("P3", "settled_once", message)
+        else:
+            row[column] = round_number + 1
 
 
 def check_ledger(
-    rounds: Collection[RoundView],
-    members: Collection[str] | Callable[[int], Collection[str]],
-    max_staleness: int,
+    rounds: Iterable[RoundView], members: Collection[str], max_staleness: int
 ) -> Iterator[Violation]:
-    """Run every check that needs only the records. A function as members returns the electorate of a round."""
-    yield from check_chain(rounds)
-    yield from check_settled_once(rounds)
-    for view in rounds:
-        yield from check_voters(view, members(view.round) if callable(members) else members)
-        yield from check_listed_weights(view, max_staleness)
+    """Run a LedgerChecker on rounds, which may be in any order."""
+    checker = LedgerChecker(max_staleness)
+    for view in sorted(rounds, key=lambda view: view.round):
+        yield from checker.check_round(view, members)
 
 
 def check_holders(round_number: int, holders: Collection[str]) -> Iterator[Violation]:

@@ -1,6 +1,7 @@
 """Fetches what a live fleet reports, and applies the checks to it. Sends only GET requests."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+import itertools
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 
@@ -9,23 +10,24 @@ import msgspec
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client import Client
 from hubfleet.audit.checks import (
+    LedgerChecker,
     RoundClaim,
     Violation,
     check_agreement,
     check_holders,
-    check_ledger,
 )
 from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.peer.views import RoundView
+from hubfleet.peer.views import ForkView, RoundView
 
 MAX_CONCURRENT_REQUESTS = 16
+MAX_VIOLATION_COUNT = 1000
 
 
 class AuditReport(msgspec.Struct):
     source_peer: str
-    """The peer with the highest round, from which the history was read."""
+    """The peer with the highest round, from which the history was read. Empty if a fork has stopped them all."""
     first_round: int
     last_round: int
     record_count: int
@@ -34,6 +36,12 @@ class AuditReport(msgspec.Struct):
     skipped_peers: dict[str, str]
     """Why each peer that could not be compared reported no round."""
     violations: list[Violation]
+    omitted_violation_count: int = 0
+
+    def add_violations(self, violations: Iterable[Violation]) -> None:
+        self.violations += violations
+        self.omitted_violation_count += len(self.violations[MAX_VIOLATION_COUNT:])
+        del self.violations[MAX_VIOLATION_COUNT:]
 
 
 def fetch_rounds(client: Client, round_numbers: Iterable[int]) -> tuple[list[RoundView], list[Violation]]:
@@ -68,12 +76,20 @@ def _report_fetch_error(subject: str, error: HubfleetError) -> Iterator[Violatio
 
 def fetch_claims(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[str, str]]:
     """Return what each peer's status and record say of its latest round, and why the others say nothing."""
+    return _ask_peers(clients)[:2]
+
+
+def _ask_peers(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[str, str], dict[str, ForkView]]:
+    """Return the result of fetch_claims, and the fork that each peer knows of."""
     claims: list[RoundClaim] = []
     skipped_peers: dict[str, str] = {}
+    forks: dict[str, ForkView] = {}
 
     def ask_peer(name: str) -> None:
         try:
             status = clients[name].get_status()
+            if status.fork:
+                forks[name] = status.fork
             if status.membership == "removed" or status.denial_reason:
                 raise UnavailableError("it is locked out of the fleet, and reaches no holder")
             if status.round is None or status.model_hash is None:
@@ -86,28 +102,29 @@ def fetch_claims(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[
 
     with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
         list(pool.map(ask_peer, clients))
-    return sorted(claims, key=lambda claim: claim.peer), skipped_peers
+    return sorted(claims, key=lambda claim: claim.peer), skipped_peers, forks
 
 
-def check_against_roster(rounds: Collection[RoundView], ledger: Ledger) -> Iterator[Violation]:
-    """Run check_ledger with what the roster log says of each round, instead of what the round's view says."""
+def _check_against_roster(checker: LedgerChecker, view: RoundView, ledger: Ledger) -> list[Violation]:
+    """Check view with what the roster log says of its round, instead of what the view says."""
     roster = ledger.roster
-    recovery_rounds = {entry.round for entry in ledger.changes if entry.signed.decode().lineage}
+    # A recovery adopts its own record, and may adopt that record's parent.
+    is_recovered = any(entry.round - view.round in (0, 1) for entry in ledger.recoveries.values())
+    view = msgspec.structs.replace(
+        view,
+        peer_count=None,
+        max_staleness=roster.get_epoch(view.round).max_staleness,
+        is_recovered=view.is_recovered and is_recovered,
+    )
+    return checker.check_round(view, set(map(roster.get_name, list_bits(roster.get_electorate(view.round)))))
 
-    def list_electorate(round_number: int) -> list[str]:
-        return list(map(roster.get_name, list_bits(roster.get_electorate(round_number))))
 
-    views = [
-        msgspec.structs.replace(
-            view,
-            peer_count=None,
-            max_staleness=roster.get_epoch(view.round).max_staleness,
-            # A recovery adopts its own record, and may adopt that record's parent.
-            is_recovered=view.is_recovered and not recovery_rounds.isdisjoint((view.round, view.round + 1)),
-        )
-        for view in rounds
-    ]
-    return check_ledger(views, list_electorate, roster.settings.max_staleness)
+def _report_forks(forks: Mapping[str, ForkView]) -> list[Violation]:
+    """Return one violation for each forked round, as the first peer that knows of it describes it."""
+    messages = {
+        fork.round: f"{name} reports: {fork.summary}" for name, fork in sorted(forks.items(), reverse=True)
+    }
+    return [Violation("P1", "fork", message) for message in messages.values()]
 
 
 def run_audit(
@@ -117,34 +134,52 @@ def run_audit(
 ) -> AuditReport:
     """Check the newest record_count records and model_count models (None: all unpruned), and compare the peers.
 
-    Raises UnavailableError if no peer reports a round.
+    Each record and model is fetched once and dropped after its checks, so memory does not grow with the history.
+    Raises UnavailableError if no peer reports a round or a fork.
     """
-    claims, skipped_peers = fetch_claims(clients)
-    if not claims:
+    claims, skipped_peers, forks = _ask_peers(clients)
+    report = AuditReport(
+        "", 0, 0, 0, 0, len(clients) - len(skipped_peers), skipped_peers, _report_forks(forks)
+    )
+    # A peer that a fork has stopped reaches too few holders to be the source.
+    sources = [claim for claim in claims if not (claim.peer in forks and forks[claim.peer].is_stopped)]
+    if sources:
+        source = max(sources, key=lambda claim: claim.round)
+        claims += _check_history(report, clients[source.peer], source, claims, record_count, model_count)
+    elif not forks:
         name, reason = min(skipped_peers.items())
         raise UnavailableError(f"no peer reports a round; {name}: {reason}")
-    source = max(claims, key=lambda claim: claim.round)
-    client = clients[source.peer]
+    report.add_violations(check_agreement(claims))
+    return report
+
+
+def _check_history(
+    report: AuditReport,
+    client: AdminClient,
+    source: RoundClaim,
+    claims: list[RoundClaim],
+    record_count: int | None,
+    model_count: int | None,
+) -> list[RoundClaim]:
+    """Add the checks of source's history to report, and return what source says of the rounds in claims."""
     ledger = client.get_ledger()  # After the claims, so that it has the roster of each of their rounds.
     first_round = ledger.roster.pruned_round_count
     if record_count is not None:
         first_round = max(first_round, source.round + 1 - record_count)
+    report.source_peer, report.first_round, report.last_round = source.peer, first_round, source.round
+    claimed_rounds, source_claims = {claim.round for claim in claims}, []
     # A peer that is behind the window is still compared, at its own round.
-    round_numbers = {claim.round for claim in claims}.union(range(first_round, source.round + 1))
-    rounds, violations = fetch_rounds(client, sorted(round_numbers))
-    claims += [RoundClaim(source.peer, view.round, view.model_hash, view.record_hash) for view in rounds]
-    violations += check_agreement(claims)
-    violations += check_against_roster(rounds, ledger)
-    model_views = rounds[::-1][:model_count]
-    for view in model_views:
-        violations += fetch_model(client, view)[1]
-    return AuditReport(
-        source_peer=source.peer,
-        first_round=first_round,
-        last_round=source.round,
-        record_count=len(rounds),
-        model_count=len(model_views),
-        compared_peer_count=len(clients) - len(skipped_peers),
-        skipped_peers=skipped_peers,
-        violations=violations,
-    )
+    earlier_rounds = sorted(number for number in claimed_rounds if number < first_round)
+    checker = LedgerChecker(ledger.roster.settings.max_staleness)
+    for round_number in itertools.chain(earlier_rounds, range(first_round, source.round + 1)):
+        views, violations = fetch_rounds(client, [round_number])
+        for view in views:
+            report.record_count += 1
+            violations += _check_against_roster(checker, view, ledger)
+            if round_number in claimed_rounds:
+                source_claims.append(RoundClaim(source.peer, view.round, view.model_hash, view.record_hash))
+            if model_count is None or round_number > source.round - model_count:
+                report.model_count += 1
+                violations += fetch_model(client, view)[1]
+        report.add_violations(violations)
+    return source_claims

@@ -35,7 +35,7 @@ def audit_fleet(
     ] = SILENCE_TIMEOUT_SECONDS,
     as_json: Annotated[bool, typer.Option("--json", help="Print the report as JSON.")] = False,
 ) -> None:
-    """Check the hash chain, models, quorums, updates and holders. Exits with 1 on a violation."""
+    """Check for forks, and the hash chain, models, quorums, updates and holders. Exits with 1 on a violation."""
     directories = _list_peer_directories(peer_directory or [], fleet_directory)
     request_timeout = max(timeout, REQUEST_TIMEOUT_SECONDS)
     clients = {
@@ -82,13 +82,15 @@ def _read_ca_certificate(directory: PeerDirectory) -> bytes:
 
 
 def _format_report(report: AuditReport) -> str:
+    source = f"Rounds {report.first_round} to {report.last_round}, read from {report.source_peer}."
     lines = [
-        f"Rounds {report.first_round} to {report.last_round}, read from {report.source_peer}. "
+        f"{source if report.source_peer else 'No rounds were read.'} "
         f"Records: {report.record_count}. Models: {report.model_count}. "
         f"Peers compared: {report.compared_peer_count}. Peers skipped: {len(report.skipped_peers)}."
     ]
     skipped_peers = sorted(report.skipped_peers.items())[:_MAX_LISTED_PEERS]
     lines += [f"Skipped {name}: {reason}" for name, reason in skipped_peers]
     lines += [f"{v.promise} {v.check}: {v.message}" for v in report.violations]
-    lines.append(f"Violations: {len(report.violations)}." if report.violations else "No violation.")
+    violation_count = len(report.violations) + report.omitted_violation_count
+    lines.append(f"Violations: {violation_count}." if violation_count else "No violation.")
     return "\n".join(lines)
