@@ -39,7 +39,7 @@ groups:
           summary: Old rounds lack their archive copies.
 
       - alert: HubfleetUpdateExpired
-        expr: sum by (job) (increase(hubfleet_rejected_updates_total{reason="expired"}[1h])) > 0
+        expr: sum by (job) (hubfleet_expired_updates) > 0
         labels: {severity: critical, promise: P3}
         annotations:
           summary: An acknowledged update expired before any round included it.

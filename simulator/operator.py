@@ -57,10 +57,12 @@ class Operator:
         settings: Settings | None = None,
         renewed: Iterable[Host] = (),
         pruned_round_count: int | None = None,
+        **accepted_loss: tuple[object, ...],
     ) -> SignedChange:
         """Sign a change of the latest roster, which via must have, and provision the added hosts.
 
-        The change revokes all keys of renewed but their current ones.
+        The change revokes all keys of renewed but their current ones. accepted_loss has the fields
+        abandoned_rounds and abandoned_update_owners of Change.
         """
         fleet, ledger = self._fleet, via.ledger
         assert ledger.roster.version == len(fleet.membership.versions) - 1
@@ -75,6 +77,7 @@ class Operator:
             settings=settings,
             key_generations={host.id: host.keyring.key_generation for host in renewed},
             pruned_round_count=pruned_round_count,
+            **accepted_loss,
         )
         checkpoint = msgspec.structs.replace(ledger.to_checkpoint(), joining=joining)
         genesis: Genesis = msgspec.structs.replace(fleet.genesis, checkpoint=checkpoint)

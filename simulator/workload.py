@@ -110,8 +110,6 @@ class Workload:
                 submission.sample_count,
                 vector.tobytes(),
                 {"loss": abs(submission.value)},
-                syncs_first=host.id % 2
-                == 0,  # Half of the hosts submit as the API does, and half as a trainer.
             )
         except UnavailableError:
             return False

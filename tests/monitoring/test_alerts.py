@@ -36,8 +36,7 @@ HEALTHY = {
     "hubfleet_max_staleness_rounds": 10,
     "hubfleet_held_update_staleness_rounds": 5,
     "hubfleet_certificate_renewal_due_timestamp_seconds": 31 * 86400,
-    'hubfleet_rejected_updates_total{reason="expired"}': 2,
-    'hubfleet_rejected_updates_total{reason="other"}': change_at(20, 0, 1),
+    "hubfleet_expired_updates": 0,
     'hubfleet_state{state="recovering"}': 0,
     'hubfleet_state{state="active"}': 1,
 } | {
@@ -66,11 +65,7 @@ CASES = {
         ["LatestRoundMissing", "NoCommit"],
     ),
     "unarchived": ({"hubfleet_unarchived_rounds": 1}, {}, ["RoundsUnarchived"]),
-    "expired": (
-        {'hubfleet_rejected_updates_total{reason="expired"}': change_at(20, 0, 1)},
-        {},
-        ["UpdateExpired"],
-    ),
+    "expired": ({"hubfleet_expired_updates": 1}, {}, ["UpdateExpired"]),
     "aging": ({"hubfleet_held_update_staleness_rounds": 6}, {}, ["UpdateAging"]),
     "rollback": ({"hubfleet_round": [*list_rounds()[:-1], 2]}, {}, ["RoundDecreased"]),
     "no catch-up": ({"hubfleet_round": list_rounds(2)}, {}, ["PeerBehind"]),

@@ -15,7 +15,7 @@ from hubfleet.distribution import ledger_transfer
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.hand_over import HandOverRounds
+from hubfleet.peer.hand_over import PreparationState, PrepareChange, Step
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.transport.channel import RefusedError
 from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store
@@ -45,6 +45,8 @@ def run_fleet(*site_sizes, spares=(), settings=SETTINGS, is_audited=True, seed=0
 
 
 def submit_change(simulation, via, skips_hand_over=False, **fields):
+    if skips_hand_over:
+        fields["abandoned_update_owners"] = tuple(host.id for host in fields["removed"])
     return simulation.operator.submit(via, simulation.operator.sign_change(via, **fields), skips_hand_over)
 
 
@@ -430,7 +432,9 @@ def test_peer_whose_own_removal_was_abandoned_accepts_the_hand_over_of_another()
         signed = simulation.operator.sign_change(via, removed=[staying])
         simulation.call_peer(
             via,
-            lambda peer: peer.parts.context.messenger.call(staying.id, HandOverRounds(signed), int),
+            lambda peer: peer.parts.context.messenger.call(
+                staying.id, PrepareChange(signed, Step.COPY_ROUNDS), PreparationState
+            ),
         )
         run_rounds(simulation, 1)
         start_time = simulation.now

@@ -86,7 +86,7 @@ class Courier:
         def on_delivered() -> None:
             if entry not in self._confirmed_times:
                 self.replicas[entry], self._confirmed_times[entry] = holder, get_time()
-                entry.is_unacknowledged = False
+                entry.is_unacknowledged, entry.other_holder = False, holder
                 self.changed.notify()
 
         await self._uploader.send_to_peer(entry, holder, on_delivered, Purpose.ORIGINAL)

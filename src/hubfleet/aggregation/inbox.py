@@ -2,6 +2,9 @@
 
 Originals are durable, in updates/. Everything else can be computed again from them, and lives in
 scratch/ without fsync.
+
+An original gets its final name only after its fsync has succeeded, and each start removes the files without
+one. After a failed fsync Linux marks the pages clean, so a second fsync succeeds without writing them.
 """
 
 import asyncio
@@ -18,9 +21,17 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, PlanBoard
-from hubfleet.runtime.buffers import Buffer, compute_block_digests
+from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
-from hubfleet.storage.durable import TEMPORARY_SUFFIX, CorruptionError, is_damage, seal_value, unseal_value
+from hubfleet.storage.durable import (
+    STORE_VERSION,
+    TEMPORARY_SUFFIX,
+    CorruptionError,
+    is_damage,
+    replace_file,
+    seal_value,
+    unseal_value,
+)
 from hubfleet.storage.spare_files import SpareFiles
 
 logger = logging.getLogger(__name__)
@@ -52,6 +63,8 @@ class Entry:
     is_unacknowledged: bool = False
     """The request that created this own update has timed out, and it has never had a second copy."""
     is_created: bool = False
+    other_holder: int | None = None
+    """The peer that last offered this vector, or confirmed a copy of it."""
     used_time: float = field(default_factory=get_time)
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
@@ -72,7 +85,11 @@ class Inbox:
         """report_error is told when a write fails, and probe_disk is called when one takes long."""
         self.geometry = Geometry(layout.vector_size)
         self.entries: dict[tuple[bytes, Purpose, range], Entry] = {}
+        self.closed_entries: dict[Entry, int] = {}
+        """The originals that have left the staleness window and may have expired, whose files stay until
+        release_closed. The value is the latest round after which each is known to have been open."""
         self.changed = Signal()
+        self._previous_ledger = context.ledger
         self._context = context
         self.layout = layout
         self._report_error = report_error
@@ -86,6 +103,10 @@ class Inbox:
 
     def list_complete(self, *purposes: Purpose) -> list[Entry]:
         return [entry for entry in self.entries.values() if entry.is_complete and entry.purpose in purposes]
+
+    def find_original(self, update_id: str) -> Entry | None:
+        entries = self.list_complete(Purpose.ORIGINAL)
+        return next((entry for entry in entries if entry.manifest.updates[0].id == update_id), None)
 
     def list_owners(self, base_round: int) -> tuple[int, ...]:
         """Return the peers whose original for base_round is held here, and may be acknowledged."""
@@ -134,6 +155,7 @@ class Inbox:
             disk.sync_directory(".")
             return disk.list_directory(ORIGINAL_DIRECTORY)
 
+        self._previous_ledger = self._context.ledger
         for name in await disk.run(prepare_directories):
             await self._load_original(f"{ORIGINAL_DIRECTORY}/{name}")
 
@@ -148,7 +170,6 @@ class Inbox:
                 _check_original(manifest, digests)
                 if path != _name_original(manifest):
                     raise CorruptionError("a power loss undid the renaming of a reused file")
-                disk.sync_file(path)  # A killed process may have left content that is not yet durable.
             except OSError as error:
                 if not is_damage(error):
                     raise
@@ -157,6 +178,8 @@ class Inbox:
                 )
                 disk.remove(path)
                 return None
+            if trailer[4 + DIGEST_SIZE] < STORE_VERSION:  # Earlier versions named a file before its fsync.
+                replace_file(disk, path, disk.read(path))
             return manifest, digests
 
         if original := await disk.run(read_original):
@@ -176,31 +199,27 @@ class Inbox:
         return entry
 
     async def write(
-        self,
-        entry: Entry,
-        blocks: range,
-        data: Buffer,
-        digests: Sequence[bytes] | None = None,
-        *,
-        syncs_first: bool = False,
+        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None = None
     ) -> None:
         """Add blocks to entry. Raises OSError. A cancelled caller does not interrupt the write.
 
-        The last blocks of an original return once it is durable. It can be summed and sent on meanwhile,
-        unless syncs_first is set.
+        The last blocks of an original return once it is durable. Another peer's can be summed and sent on
+        meanwhile. An own one cannot, since after a crash it would supersede the next one of its base round.
         """
-        task = self._context.tasks.spawn(self._write(entry, blocks, data, digests, syncs_first))
+        task = self._context.tasks.spawn(self._write(entry, blocks, data, digests))
         if error := await asyncio.shield(task):
             raise error
 
     async def _write(
-        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None, syncs_first: bool
+        self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None
     ) -> OSError | None:
         disk, geometry = self._context.disk, self.geometry
         is_original = entry.purpose == Purpose.ORIGINAL
 
         def sync_original() -> None:
             disk.sync_file(entry.path)
+            disk.rename(entry.path, path := _name_original(entry.manifest))
+            entry.path = path
             disk.sync_directory(ORIGINAL_DIRECTORY)
             entry.is_durable = True
 
@@ -216,9 +235,7 @@ class Inbox:
                 _check_original(entry.manifest, [entry.digests[index] for index in entry.blocks])
                 trailer = seal_value(entry.manifest)
                 disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
-                disk.rename(entry.path, path := _name_original(entry.manifest))
-                entry.path = path
-                if syncs_first:
+                if entry.manifest.updates[0].peer == self._context.peer_id:
                     sync_original()
 
         async with entry.lock:
@@ -264,7 +281,13 @@ class Inbox:
     def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
         geometry = self.geometry
         offset = geometry.get_offset(blocks) - geometry.get_offset(entry.blocks)
-        data = self._context.disk.read(entry.path, offset, geometry.get_size(blocks))
+        try:
+            data = self._context.disk.read(entry.path, offset, geometry.get_size(blocks))
+        except FileNotFoundError:
+            if entry.purpose != Purpose.ORIGINAL:
+                raise
+            # Another thread may have finished the fsync, and renamed the file.
+            data = self._context.disk.read(_name_original(entry.manifest), offset, geometry.get_size(blocks))
         if compute_block_digests(data, geometry.block_size) != [entry.digests[index] for index in blocks]:
             raise CorruptionError(f"{entry.path} is damaged")
         return data
@@ -296,8 +319,14 @@ class Inbox:
         for entry in entries:
             del self.entries[entry.key]
         if entries:
-            self._context.tasks.spawn(self._remove_files(entries))
+            obsolete = [entry for entry in entries if entry not in self.closed_entries]
+            self._context.tasks.spawn(self._remove_files(obsolete))
             self.changed.notify()
+
+    def release_closed(self, entries: Sequence[Entry]) -> None:
+        for entry in entries:
+            del self.closed_entries[entry]
+        self._context.tasks.spawn(self._remove_files(entries))
 
     async def _remove_files(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
@@ -340,6 +369,13 @@ class Inbox:
 
     def _on_ledger_changed(self) -> None:
         self._commit_time = get_time()
+        previous, ledger = self._previous_ledger, self._context.ledger
+        self._previous_ledger = ledger
+        for entry in self.list_complete(Purpose.ORIGINAL):
+            key = entry.manifest.updates[0].key
+            if entry.is_durable and key[1] < ledger.settled.oldest_base_round:
+                was_open = previous.lineage_id == ledger.lineage_id and previous.settled.is_open(key)
+                self.closed_entries[entry] = previous.round if was_open else 0
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
 
 

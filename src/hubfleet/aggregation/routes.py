@@ -1,5 +1,7 @@
 """Chooses the peers that a vector goes to next, and avoids those that have just failed."""
 
+from collections.abc import Collection
+
 from hubfleet.aggregation.lag import MAX_CARRIED_ROUND_COUNT
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.context import PeerContext
@@ -12,6 +14,7 @@ from hubfleet.runtime.tasks import get_time
 SUSPICION_TIMEOUT_FACTOR = 10  # In failure timeouts, for a peer whose failure took a timeout to notice.
 CARRIER_HUB_COUNT = 3
 CACHED_TREE_COUNT = 4
+STANDBY_COUNT = 8
 
 
 class Routes:
@@ -87,7 +90,31 @@ class Routes:
 
     def list_likely_holders(self, peer_id: int, base_round: int) -> list[int]:
         """Return where the second copy of peer_id's update usually is."""
-        site = self._context.roster.by_site.get(self._get_site(peer_id), [])
-        tree = SiteTree(list({peer_id, *site}), base_round, peer_id)
-        hubs = self._context.ledger.record.body.hubs
+        tree, hubs = self._build_owner_tree(peer_id, base_round), self._context.ledger.record.body.hubs
         return [*tree.list_holders(set()), *self.list_carriers(base_round, peer_id), *hubs]
+
+    def list_standby_groups(
+        self, peer_id: int, base_round: int, excluded: Collection[int] = ()
+    ) -> list[list[int]]:
+        """Return where any holder puts a further copy of peer_id's update, the preferred group first.
+
+        The groups are the owner's relays, the rest of its site, fast peers of other sites, and this peer's
+        neighbours. All but the last are the same on every peer, so that a search finds the copy.
+        """
+        roster, present = self._context.roster, self._context.ledger.record.present
+        tree, site = self._build_owner_tree(peer_id, base_round), self._get_site(peer_id)
+        relays = tree.list_holders(set())
+        local = [
+            item for item in tree.order if item != peer_id and item not in relays and item not in excluded
+        ]
+        local.sort(key=lambda item: not has_bit(present, item))
+        remote = shuffle_peers(
+            (member.id for member in roster.members if member.site != site and member.id not in excluded),
+            mix_seed(base_round, peer_id),
+        )
+        remote.sort(key=lambda item: (not has_bit(present, item), item not in roster.well_connected))
+        return [relays, local[:STANDBY_COUNT], remote[:STANDBY_COUNT], self._links.get_peer_ids()]
+
+    def _build_owner_tree(self, peer_id: int, base_round: int) -> SiteTree:
+        site = self._context.roster.by_site.get(self._get_site(peer_id), [])
+        return SiteTree(list({peer_id, *site}), base_round, peer_id)

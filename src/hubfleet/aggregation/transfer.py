@@ -281,6 +281,7 @@ class Transfers:
                 known.manifest = msgspec.structs.replace(known.manifest, signatures=manifest.signatures)
                 self._inbox.changed.notify()
         entry = self._inbox.open_entry(manifest, offer.purpose, blocks)
+        entry.other_holder = sender
         if entry.is_complete and await self._run_while_writable(self._inbox.is_stored(entry)):
             return OfferReply(True), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""

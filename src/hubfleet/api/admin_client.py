@@ -4,16 +4,21 @@ import msgspec
 
 from hubfleet.api.client import ResultT
 from hubfleet.api.probing_client import ProbingClient
+from hubfleet.api.schema import ExpiredUpdateList
 from hubfleet.errors import HubfleetError
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.peer.expiry_log import Expiry
 from hubfleet.peer.views import ChangeView, RosterView
 
 
 class AdminClient(ProbingClient):
     def get_members(self) -> RosterView:
         return self._get_json("/v1/members", RosterView)
+
+    def list_expired_updates(self) -> list[Expiry]:
+        return self._get_json("/v1/expired-updates", ExpiredUpdateList).updates
 
     def get_genesis(self) -> Genesis:
         """Return the fleet's genesis, with the peer's current ledger as its checkpoint."""

@@ -39,7 +39,7 @@ class PeerMetrics(Collector):
         )
         self.rejected_updates = Counter(
             "hubfleet_rejected_updates",
-            "Updates that this process acknowledged and the fleet then rejected.",
+            "Updates that expired on this disk, or that this process acknowledged and a round rejected.",
             ["reason"],
             registry=self.registry,
         )
@@ -64,6 +64,7 @@ class PeerMetrics(Collector):
             ("storage_failing", "1 if the last write failed.", status.storage_error is not None),
             ("trainer_failing", "1 if the trainer last failed.", self._get_trainer_error() is not None),
             ("held_updates", "Unsettled updates on this disk.", status.held_update_count),
+            ("expired_updates", "Held updates found expired in the last hour.", status.expired_update_count),
             ("enrolled_peers", "Peers in the roster.", status.peer_count),
             ("quorum_peers", "Peers needed to commit a round.", status.quorum_size),
             ("heard_peers", "Peers that recently answered the coordinator.", status.heard_peer_count),

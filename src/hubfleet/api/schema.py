@@ -5,6 +5,7 @@ from typing import Self
 import msgspec
 
 from hubfleet.errors import HubfleetError
+from hubfleet.peer.expiry_log import Expiry
 from hubfleet.peer.views import StatusView
 
 MAX_WAIT_SECONDS = 60.0
@@ -26,6 +27,10 @@ class HolderList(msgspec.Struct, frozen=True):
 
 class HeldUpdateList(msgspec.Struct, frozen=True):
     update_ids: list[str]
+
+
+class ExpiredUpdateList(msgspec.Struct, frozen=True):
+    updates: list[Expiry]
 
 
 class Acknowledgement(msgspec.Struct, frozen=True):

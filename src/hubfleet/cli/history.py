@@ -1,8 +1,10 @@
 """Commands that read the committed history through a peer: rounds, updates and export."""
 
+import hashlib
 import os
 import sys
 from collections.abc import Iterator
+from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, TypeAlias
@@ -14,11 +16,14 @@ from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client import Client
 from hubfleet.api.probing_client import ProbingClient
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, format_metrics, print_json, print_table
-from hubfleet.errors import ConfigurationError, NotFoundError, UnavailableError
+from hubfleet.errors import ConfigurationError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.ledger.record import parse_update_key
 from hubfleet.peer.views import IncludedUpdate, RoundView, UpdateView
+from hubfleet.provisioning.files import sync_path
 
 DEFAULT_ROUND_COUNT = 20
+ROUND_ATTRIBUTE = "user.hubfleet.round"
+"""The extended attribute by which a later export finds the round that an exported file has."""
 
 FirstRoundOption: TypeAlias = Annotated[
     int | None, typer.Option(min=0, help=f"[default: the last {DEFAULT_ROUND_COUNT} rounds]")
@@ -82,7 +87,7 @@ def list_updates(
     last_round: LastRoundOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """List the updates that rounds included or rejected, and the deferred ones that this peer holds."""
+    """List the updates that rounds included or rejected, the expired ones, and the deferred ones held here."""
     client = AdminClient.from_peer_directory(peer_directory)
     members = client.get_ledger().roster.all_by_id
     if peer is not None and all(member.name != peer for member in members.values()):
@@ -128,6 +133,9 @@ def export_model(
     output: Annotated[
         Path | None, typer.Option("--output", "-o", metavar="FILE", help="[default: round-ROUND.safetensors]")
     ] = None,
+    overwrite: Annotated[
+        bool, typer.Option("--overwrite", help="Replace FILE even if no round has its content.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Write a round's verified model as a safetensors file."""
@@ -136,19 +144,44 @@ def export_model(
     output = output or Path(f"round-{view.round}.safetensors")
     if (output.exists() and not output.is_file()) or not output.parent.is_dir():
         raise ConfigurationError(f"--output must be a regular file in an existing directory, got {output}")
+    if output.exists() and not overwrite:
+        _check_replaceable(client, output, view)
     partial_path = output.with_name(f".{output.name}.{os.getpid()}.partial")
     try:
         with partial_path.open("xb") as partial_file:
             partial_file.write(client.get_model_file(view.round, view.model_hash))
             partial_file.flush()
+            with suppress(OSError):  # Not every file system has extended attributes.
+                os.setxattr(partial_file.fileno(), ROUND_ATTRIBUTE, b"%d" % view.round)
             os.fsync(partial_file.fileno())
         partial_path.replace(output)
+        sync_path(output.parent)  # The operator may prune the round next.
     finally:
         partial_path.unlink(missing_ok=True)
     if as_json:
         print_json({"round": view.round, "model_hash": view.model_hash, "path": str(output)})
     else:
         print(f"Wrote round {view.round} to {output} (SHA-256 {view.model_hash})")
+
+
+def _check_replaceable(client: Client, path: Path, view: RoundView) -> None:
+    """Raise ConfigurationError unless path is empty, or has the model of a round that the fleet still stores."""
+    with path.open("rb") as file:
+        file_hash = hashlib.file_digest(file, "sha256").hexdigest()
+    if file_hash == view.model_hash or not path.stat().st_size:
+        return
+    latest_round = _get_latest_round(client)
+    rounds = list(range(latest_round, max(-1, latest_round - DEFAULT_ROUND_COUNT), -1))
+    with suppress(OSError, ValueError):
+        rounds.insert(0, int(os.getxattr(path, ROUND_ATTRIBUTE)))
+    for round_number in rounds:
+        with suppress(NotFoundError, PrunedError):
+            if client.get_round(round_number).model_hash == file_hash and client.get_holders(round_number):
+                return
+    raise ConfigurationError(
+        f"replacing {path} would lose its content (SHA-256 {file_hash}), which is not known to be a stored "
+        "round; choose another --output, or add --overwrite"
+    )
 
 
 def _get_latest_round(client: Client) -> int:
@@ -172,7 +205,7 @@ def _fetch_rounds(client: Client, first_round: int | None, last_round: int | Non
 
 
 def _fetch_updates(
-    client: Client, state: UpdateState | None, first_round: int | None, last_round: int | None
+    client: AdminClient, state: UpdateState | None, first_round: int | None, last_round: int | None
 ) -> Iterator[tuple[str, UpdateView, IncludedUpdate | None]]:
     """Yield the id, the state and the entry in its round, if any, of at least the updates in state."""
     if state != UpdateState.DEFERRED:
@@ -183,6 +216,19 @@ def _fetch_updates(
                 yield (
                     rejection.update_id,
                     UpdateView(view.round, "rejected", view.round, rejection.reason),
+                    None,
+                )
+    if state in (None, UpdateState.REJECTED):
+        expiries, roster = client.list_expired_updates(), client.get_ledger().roster
+        for expiry in expiries:
+            key = parse_update_key(expiry.update_id)
+            assert key is not None
+            # A holder may return long after the expiry, so only an explicit range of rounds leaves one out.
+            expiry_round = roster.get_last_round(key[1])
+            if (first_round or 0) <= expiry_round and (last_round is None or expiry_round <= last_round):
+                yield (
+                    expiry.update_id,
+                    UpdateView(expiry_round, "rejected", expiry_round, expiry.reason),
                     None,
                 )
     if state in (None, UpdateState.DEFERRED):

@@ -39,8 +39,16 @@ SecondsOption: TypeAlias = Annotated[float | None, typer.Option(metavar="SECONDS
 SkipOption: TypeAlias = Annotated[
     bool,
     typer.Option(
-        "--skip-hand-over", help="Do not wait for leaving peers to copy saved rounds that few others hold."
+        "--skip-hand-over", help="Treat the leaving peers as unreachable, and do not wait for them."
     ),
+]
+RoundLossOption: TypeAlias = Annotated[
+    str | None,
+    typer.Option(metavar="ROUNDS", help="Accept the loss of the rounds that a refusal named, as in 1-3,7."),
+]
+UpdateLossOption: TypeAlias = Annotated[
+    str | None,
+    typer.Option(metavar="NAMES", help="Accept the loss of the updates of the peers that a refusal named."),
 ]
 
 group = typer.Typer()
@@ -147,6 +155,8 @@ def remove_members(
     site: Annotated[list[str] | None, typer.Option(metavar="NAME", help="Every peer of this site.")] = None,
     inventory: InventoryOption = None,
     skips_hand_over: SkipOption = False,
+    accept_round_loss: RoundLossOption = None,
+    accept_update_loss: UpdateLossOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
@@ -158,6 +168,7 @@ def remove_members(
     listed += [name for site_name in site or () for name in operation.edit.list_site_names(site_name)]
     for name in (*(names or ()), *listed):
         operation.edit.remove_member(name)
+    operation.accept_loss(accept_round_loss, accept_update_loss)
     operation.commit(skips_hand_over=skips_hand_over)
 
 
@@ -182,6 +193,7 @@ def update_members(
     update_limits: Annotated[
         bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
     ] = None,
+    accept_update_loss: UpdateLossOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
@@ -215,6 +227,7 @@ def update_members(
     for row in rows:
         edit.update_member(row)
     edit.update_settings(**settings)
+    operation.accept_loss(None, accept_update_loss)
     operation.commit()
 
 
@@ -228,6 +241,8 @@ def replace_member(
     listen_address: AddressOption = None,
     output_directory: OutputOption = None,
     skips_hand_over: SkipOption = False,
+    accept_round_loss: RoundLossOption = None,
+    accept_update_loss: UpdateLossOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
@@ -238,4 +253,5 @@ def replace_member(
     operation.edit.add_member(
         InventoryRow(name, member.site, address or member.address, api_address, listen_address=listen_address)
     )
+    operation.accept_loss(accept_round_loss, accept_update_loss)
     operation.commit(output_directory, skips_hand_over)

@@ -1,7 +1,7 @@
 """Commits the edit of a members command, writes the directories of new peers, and prints the result."""
 
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Self
 
@@ -17,6 +17,7 @@ from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.round_ranges import parse_ranges
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.roster_edit import RosterEdit
@@ -30,12 +31,28 @@ class RosterOperation:
     edit: RosterEdit
     timeout: float
     as_json: bool
+    accepted_loss: dict[str, Any] = field(default_factory=dict)
+    """Fields of Change."""
 
     @classmethod
     def start(cls, peer_directory: Path, admin_directory: Path, timeout: float, as_json: bool) -> Self:
         client = AdminClient.from_peer_directory(peer_directory)
         admin, ledger = open_admin_directory(admin_directory, peer_directory), client.get_ledger()
         return cls(client, admin, ledger, RosterEdit(ledger.roster), timeout, as_json)
+
+    def accept_loss(self, rounds: str | None, owner_names: str | None) -> None:
+        """Take the values of --accept-round-loss and --accept-update-loss. Raises ConfigurationError."""
+        if rounds is not None:
+            try:
+                self.accepted_loss["abandoned_rounds"] = tuple(parse_ranges(rounds))
+            except ValueError as error:
+                raise ConfigurationError(f"--accept-round-loss: {error}") from None
+        if owner_names is not None:
+            names, members = set(owner_names.split(",")), self.ledger.roster.all_by_id.values()
+            if unknown_names := names - {member.name for member in members}:
+                raise ConfigurationError(f"--accept-update-loss: no peer is named {min(unknown_names)!r}")
+            owners = tuple(member.id for member in members if member.name in names)
+            self.accepted_loss["abandoned_update_owners"] = owners
 
     def commit(self, output_directory: Path | None = None, skips_hand_over: bool = False) -> None:
         edit = self.edit
@@ -44,6 +61,7 @@ class RosterOperation:
             self._print_result(None, [], [])
             return
         fields: dict[str, Any] = {"members": members, "removed": tuple(edit.removed), "settings": settings}
+        fields |= self.accepted_loss
         enrolment = None
         if edit.added:
             output_directory = output_directory or self.admin.path.resolve().parent / "peers"

@@ -32,6 +32,7 @@ class Condition(enum.IntEnum):
     TRAINER_ERROR = 2
     DEFERRED_UPDATE = 3
     LOW_DISK = 4
+    EXPIRED_UPDATE = 10
 
 
 Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]

@@ -122,6 +122,18 @@ class History:
         self.check_retained(round_number)  # It may have been pruned during the search.
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 
+    async def query_record_holder(
+        self, round_number: int, request: Message, response_type: type[ResponseT]
+    ) -> ResponseT:
+        """Return the first answer to a request that only a holder of the record accepts. Raises UnavailableError."""
+
+        async def ask_peer(peer_id: int) -> ResponseT:
+            return (await self.call(peer_id, request, response_type))[0]
+
+        if answers := await self._search(round_number, (), ask_peer, 1):
+            return answers[0]
+        raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
+
     async def fetch_model(self, commit: Commit, hints: Sequence[int] = (), is_repair: bool = False) -> Buffer:
         """Return the verified model of commit. Raises PrunedError or UnavailableError.
 

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeAlias
 
 import msgspec
 
@@ -24,6 +24,8 @@ MIN_VALID_ROUND_COUNT = 12
 MIN_ROUND_SECONDS = 0.05
 
 _Count = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
+RoundRange: TypeAlias = tuple[_Count, _Count]
+"""The first and the last round."""
 
 
 class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -40,6 +42,10 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     pruned_round_count: _Count | None = None
     lineage: Lineage | None = None
     """Set only by a recovery, which is adopted without votes. No coordinator proposes it."""
+    abandoned_rounds: tuple[RoundRange, ...] = ()
+    """The saved rounds that the operator accepts to lose through this change."""
+    abandoned_update_owners: tuple[PeerId, ...] = ()
+    """The peers whose unsettled updates the operator accepts to lose through this change."""
 
 
 class SignedChange(msgspec.Struct, frozen=True, array_like=True):

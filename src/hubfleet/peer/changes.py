@@ -9,11 +9,10 @@ from dataclasses import dataclass
 
 from hubfleet.consensus.messages import Pulse
 from hubfleet.consensus.paxos import Ballot
-from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Roster
-from hubfleet.peer.hand_over import HandOver
+from hubfleet.peer.hand_over import HAND_OVER_STEP, HandOver, HandOverService
 from hubfleet.peer.parts import Parts
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.peer.views import ChangeView
@@ -21,7 +20,6 @@ from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
 
 RETRY_HEARTBEATS = 0.5
-HAND_OVER_STEP = "the leaving peers to hand over their saved rounds"
 
 
 @dataclass
@@ -31,7 +29,6 @@ class _Attempt:
     offered_round: int = -1
     """The latest round whose coordinator may have accepted the change."""
     accepted_ballot: Ballot | None = None
-    hand_over_time: float = -math.inf
     expiry_time: float = -math.inf
     is_running: bool = False
     refusal: ChangeRefusedError | None = None
@@ -41,7 +38,7 @@ class Changes:
     def __init__(self, parts: Parts) -> None:
         self._parts = parts
         self._context = context = parts.context
-        self._hand_over = HandOver(parts)
+        self._hand_over_service = HandOverService(parts)
         self._attempts: dict[SignedChange, _Attempt] = {}
         self._changed = Signal(context.ledger_changed, parts.follower.pulsed)
         self._ended = Signal(context.ledger_changed)
@@ -95,14 +92,18 @@ class Changes:
         return entry.round
 
     async def _run_attempt(self, change: Change, attempt: _Attempt, skips_hand_over: bool) -> None:
+        hand_over, refusal = HandOver(self._parts, attempt.signed, skips_hand_over), None
         try:
-            await self._offer(change, attempt, skips_hand_over)
+            await self._offer(change, attempt, hand_over)
         except ChangeRefusedError as error:
-            attempt.refusal = error
-        attempt.is_running = False
+            refusal = error
+        ledger = self._context.ledger
+        if attempt.offered_round <= ledger.round and ledger.roster.version == change.base_version:
+            await hand_over.cancel()
+        attempt.refusal, attempt.is_running = refusal, False
         self._ended.notify()
 
-    async def _offer(self, change: Change, attempt: _Attempt, skips_hand_over: bool) -> None:
+    async def _offer(self, change: Change, attempt: _Attempt, hand_over: HandOver) -> None:
         context = self._context
         while not self._is_decided(change) and get_time() < attempt.expiry_time:
             pulse = self._find_pulse()
@@ -114,7 +115,7 @@ class Changes:
                         f"a coordinator with a quorum of {context.roster.quorum_size} peers"
                     )
                 else:
-                    await self._offer_once(pulse, roster, attempt, skips_hand_over)
+                    await self._offer_once(pulse, roster, attempt, hand_over)
             ballot = pulse and pulse.ballot
             await self._changed.wait_until(
                 lambda: (found := self._find_pulse()) and found.ballot != ballot,  # noqa: B023
@@ -135,21 +136,21 @@ class Changes:
         except ValueError as error:
             raise ChangeRefusedError(str(error)) from None
 
-    async def _offer_once(
-        self, pulse: Pulse, roster: Roster, attempt: _Attempt, skips_hand_over: bool
-    ) -> None:
-        context = self._context
-        leaving = list_bits(context.roster.bitmap & ~roster.bitmap)
-        is_handed_over = get_time() - attempt.hand_over_time < 2 * context.settings.failure_timeout
-        if leaving and not skips_hand_over and not is_handed_over:
+    async def _offer_once(self, pulse: Pulse, roster: Roster, attempt: _Attempt, hand_over: HandOver) -> None:
+        if hand_over.is_needed():
             if not await self._call_coordinator(pulse, roster, attempt, is_probe=True):
                 return
             if not attempt.waiting_for.startswith(HAND_OVER_STEP):
                 attempt.waiting_for = HAND_OVER_STEP
-            if round_count := await self._hand_over.request(attempt.signed, leaving):
-                attempt.waiting_for = f"{HAND_OVER_STEP}: {round_count} left"
+            try:
+                remaining = await hand_over.advance(roster)
+            except ChangeRefusedError:
+                if attempt.offered_round < pulse.round:
+                    raise
+                remaining = f"round {pulse.round}, whose coordinator may already have the change"
+            if remaining:
+                attempt.waiting_for = remaining
                 return
-            attempt.hand_over_time = get_time()
         if await self._call_coordinator(pulse, roster, attempt, is_probe=False):
             step = "close"
             if (latest := self._find_pulse()) and latest.candidate:

@@ -1,51 +1,178 @@
-"""Before peers are removed, has them copy any saved round that too few of the others hold (promise P2)."""
+"""Moves the data that a roster change would lose, and refuses the change if some cannot be moved (P2 and P3).
+
+The peer that takes the operator's command runs the steps: the archive copies the saved rounds, the affected peers
+report their updates, and last the leaving peers are drained, which stops them from acknowledging updates.
+"""
 
 import asyncio
+import enum
+import math
+from collections.abc import Collection
+from contextlib import suppress
 
+from hubfleet.aggregation.inbox import Purpose
+from hubfleet.errors import PrunedError, UnavailableError
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.errors import ChangeRefusedError
+from hubfleet.ledger.record import UpdateKey
+from hubfleet.ledger.roster import FormerMember, Roster
+from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_rounds, list_unverified_owners
 from hubfleet.peer.parts import Parts
+from hubfleet.peer.update_drain import OFFER_TIMEOUT_FACTOR
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
 MAX_CONCURRENT_REQUESTS = 128
+HAND_OVER_STEP = "the hand-over"
 
 
-class HandOverRounds(Message, frozen=True):
-    """Answered with the number of the receiver's rounds that too few staying peers have yet."""
+class Step(enum.IntEnum):
+    QUERY = 0
+    DRAIN = 1
+    CANCEL = 2
+    COPY_ROUNDS = 3
 
+
+class PrepareChange(Message, frozen=True):
     change: SignedChange
+    step: Step
+
+
+class PreparationState(Message, frozen=True):
+    pending_count: int
+    """The updates that are not handed over yet. 1 if the peer cannot tell yet."""
+    held_keys: tuple[UpdateKey, ...] = ()
+
+
+class HandOverService:
+    def __init__(self, parts: Parts) -> None:
+        self._parts = parts
+        parts.context.messenger.serve(PrepareChange, self._serve_request, slot_count=4)
+
+    async def _serve_request(self, sender: int, request: PrepareChange, payload: Buffer) -> Reply:
+        context, drain, lease_id = self._parts.context, self._parts.drain, (sender, request.change)
+        if request.step == Step.CANCEL:
+            drain.end_lease(lease_id)
+            return PreparationState(0), b""
+        try:
+            context.verify_change(request.change)
+            change = request.change.decode()
+        except ValueError as error:
+            raise RefusedError(str(error)) from error
+        pending_count = 0
+        if context.roster.version != change.base_version:
+            pending_count = 1  # Asked again until one of the two peers has caught up.
+        elif request.step == Step.COPY_ROUNDS:
+            try:
+                roster = context.ledger.build_roster(request.change)
+            except ValueError as error:
+                raise RefusedError(str(error)) from error
+            pending_count = len(await self._parts.archive.hand_over(roster))
+        elif request.step == Step.DRAIN:
+            pending_count = await drain.renew_lease(lease_id, frozenset(change.removed))
+        entries = self._parts.inbox.list_complete(Purpose.ORIGINAL)
+        return PreparationState(pending_count, tuple(item.manifest.updates[0].key for item in entries)), b""
 
 
 class HandOver:
-    def __init__(self, parts: Parts) -> None:
+    """The hand-over for one signed change."""
+
+    def __init__(self, parts: Parts, signed: SignedChange, skips_leaving_peers: bool) -> None:
+        """With skips_leaving_peers, they count as unreachable."""
         self._parts = parts
         self._context = parts.context
-        parts.context.messenger.serve(HandOverRounds, self._serve_request, slot_count=4)
+        self._signed = signed
+        self._change = signed.decode()
+        self._skipped = frozenset(self._change.removed if skips_leaving_peers else ())
+        self._drained: set[int] = set()
+        self._finish_time = -math.inf
 
-    async def request(self, signed: SignedChange, leaving: list[int]) -> int:
-        """Return the number of rounds still to copy. A peer that cannot be reached hands over nothing."""
-        slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+    def is_needed(self) -> bool:
+        """Return whether advance must return None before the change is offered."""
+        is_recent = (
+            get_time() - self._finish_time < OFFER_TIMEOUT_FACTOR * self._context.settings.failure_timeout
+        )
+        return not is_recent and bool(self._change.removed or self._get_expiring_base_rounds())
 
-        async def ask_peer(peer_id: int) -> int:
+    async def advance(self, roster: Roster) -> str | None:
+        """Return what remains to be done for the next roster, or None. Raises ChangeRefusedError."""
+        leaving, rounds = self._change.removed, Loss()
+        if leaving and not self._skipped:
+            states = await self._request_step(leaving, Step.COPY_ROUNDS)
+            if round_count := sum(state.pending_count for state in states.values()):
+                return f"{HAND_OVER_STEP} of saved rounds: {round_count} left"
+        queried = self._context.roster.by_id if self._get_expiring_base_rounds() else leaving
+        states = await self._request_step(queried, Step.QUERY)
+        await self._check_loss(rounds, states)
+        draining = [peer_id for peer_id in leaving if peer_id in states]
+        self._drained.update(draining)
+        states = {key: item for key, item in states.items() if key not in draining}
+        states |= await self._request_step(draining, Step.DRAIN)
+        await self._check_loss(rounds, states)
+        if pending := [peer_id for peer_id, state in states.items() if state.pending_count]:
+            return f"{HAND_OVER_STEP} of updates: {len(pending)} peers left, such as {roster.get_name(pending[0])}"
+        self._finish_time = get_time()
+        return None
+
+    async def cancel(self) -> None:
+        """Let the drained peers acknowledge updates again. No open round may have the change."""
+        drained, self._drained, self._finish_time = self._drained, set(), -math.inf
+        await self._request_step(sorted(drained), Step.CANCEL)
+
+    def _get_expiring_base_rounds(self) -> range:
+        settings = self._change.settings or self._context.settings
+        return get_expiring_base_rounds(self._context.ledger, settings.max_staleness)
+
+    async def _request_step(self, peer_ids: Collection[int], step: Step) -> dict[int, PreparationState]:
+        """Return the answers, without the peers that cannot be reached."""
+        slots, request = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS), PrepareChange(self._signed, step)
+
+        async def ask_peer(peer_id: int) -> PreparationState | None:
             try:
                 async with slots:
-                    return (await self._parts.history.call(peer_id, HandOverRounds(signed), int))[0]
+                    return (await self._parts.history.call(peer_id, request, PreparationState))[0]
             except BusyError:
-                return 1
+                return PreparationState(1)
             except OSError:  # A refusal, too, may be a detour's report that the peer is unreachable.
-                return 0
+                return None
 
-        return sum(await run_concurrently(map(ask_peer, leaving)))
+        peer_ids = [peer_id for peer_id in peer_ids if peer_id not in self._skipped]
+        states = await run_concurrently(map(ask_peer, peer_ids))
+        return {peer_id: state for peer_id, state in zip(peer_ids, states, strict=True) if state}
 
-    async def _serve_request(self, sender: int, request: HandOverRounds, payload: Buffer) -> Reply:
-        context = self._context
-        try:
-            context.verify_change(request.change)
-            if context.roster.version < request.change.decode().base_version:
-                return 1, b""  # Asked again once this peer has caught up.
-            roster = context.ledger.build_roster(request.change)
-        except ValueError as error:
-            raise RefusedError(str(error)) from error
-        return len(await self._parts.archive.hand_over(roster)), b""
+    async def _check_loss(self, rounds: Loss, states: dict[int, PreparationState]) -> None:
+        """Raise ChangeRefusedError unless the change accepts the loss of rounds, and that of updates by states."""
+        unreachable = {peer_id for peer_id in self._change.removed if peer_id not in states}
+        unreachable |= await self._find_former_partners(unreachable)
+        ledger, base_rounds = self._context.ledger, self._get_expiring_base_rounds()
+        owners = list_unverified_owners(ledger, unreachable, ledger.round + 1)
+        if base_rounds:
+            owners += list_unverified_owners(ledger, ledger.roster.by_id.keys() - states, base_rounds.stop)
+        held_keys = {key for state in states.values() for key in state.held_keys}
+        keys = [key for key in held_keys if key[1] in base_rounds and ledger.settled.is_open(key)]
+        loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners)
+        if refusal := explain_refusal(ledger, self._change, loss):
+            raise ChangeRefusedError(refusal)
+
+    async def _find_former_partners(self, unreachable: Collection[int]) -> set[int]:
+        """Return the removed peers that may have left the last copy of an update with one of unreachable."""
+        ledger = self._context.ledger
+        partners = set()
+        for former in ledger.roster.former_members:
+            if former.last_round > ledger.settled.oldest_base_round:
+                peer_ids = set(ledger.roster.by_site.get(former.member.site, ())).intersection(unreachable)
+                if peer_ids and await self._was_any_absent(peer_ids, former):
+                    partners.add(former.member.id)
+        return partners
+
+    async def _was_any_absent(self, peer_ids: Collection[int], former: FormerMember) -> bool:
+        """Return whether one of peer_ids may not have run since former's removal, and so made no new copy."""
+        ledger, present = self._context.ledger, 0
+        if former.last_round < ledger.round:
+            with suppress(PrunedError, UnavailableError):
+                present = (await self._parts.history.fetch_commit(former.last_round + 1)).record.present
+        electorate = ledger.roster.get_electorate(former.last_round)
+        return any(has_bit(electorate & ~present, peer_id) for peer_id in peer_ids)

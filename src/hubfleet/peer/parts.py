@@ -4,6 +4,8 @@ from hubfleet.aggregation.courier import Courier
 from hubfleet.aggregation.inbox import Inbox
 from hubfleet.aggregation.reduction import Reduction
 from hubfleet.aggregation.relay import Relay
+from hubfleet.aggregation.replica_locator import ReplicaLocator
+from hubfleet.aggregation.replica_repair import ReplicaRepair
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
@@ -23,6 +25,9 @@ from hubfleet.model.layout import Layout
 from hubfleet.overlay.elevator import Elevator
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import PlanBoard
+from hubfleet.peer.expiry_log import ExpiryLog
+from hubfleet.peer.update_drain import UpdateDrain
+from hubfleet.peer.update_outcomes import UpdateOutcomes
 
 
 class Parts:
@@ -73,6 +78,12 @@ class Parts:
             list_lagging_hubs=uploader.list_lagging_hubs,
             list_owners=inbox.list_owners,
         )
+
+        self.locator = ReplicaLocator(context, routes, inbox, self.history)
+        self.replica_repair = ReplicaRepair(context, routes, inbox, transfers, self.locator)
+        self.drain = UpdateDrain(context, inbox, self.history, self.locator, self.replica_repair)
+        self.outcomes = UpdateOutcomes(context, store, self.history)
+        self.expiry_log = ExpiryLog(context, inbox, self.history, self.outcomes)
 
         inbox.changed.subscribe(self.voter.report_expiring_updates)
 

@@ -68,7 +68,7 @@ class Peer:
         comparison = BranchComparison(parts)
         self.freezer = Freezer(parts, comparison)
         self._fork_monitor = ForkMonitor(parts, comparison, self.freezer)
-        self._updates = Updates(context, self.layout, parts.inbox, parts.courier, parts.routes, parts.history)
+        self._updates = Updates(parts)
         self.on_acknowledged: Callable[[str, float], None] = lambda update_id, submit_time: None
         self._is_started = False
         self._has_given_up_polling = False
@@ -92,6 +92,7 @@ class Peer:
         for part in (
             parts.spread, parts.inbox, parts.links, parts.elevator, parts.records, parts.archive,
             parts.follower, parts.recovery.poller, parts.voter, parts.courier, parts.relay, self.driver,
+            parts.replica_repair, parts.expiry_log,
         ):  # fmt: skip
             context.tasks.spawn(part.run())
         context.tasks.spawn(publish_latest_model(context, parts.spread, self._get_published, self._changed))
@@ -129,7 +130,7 @@ class Peer:
         parts, open_time = self.parts, self.parts.follower.open_time
         # A failover extends a round for resending updates, not for more training.
         is_late = open_time is not None and get_time() > open_time + self._context.settings.collect_timeout
-        is_skipping = is_late or self._skipped_round >= self._context.ledger.round
+        is_skipping = is_late or parts.drain.is_active or self._skipped_round >= self._context.ledger.round
         return parts.recovery.is_caught_up and not (is_skipping and not parts.courier.list_own())
 
     def _is_contributing_to(self, base_round: int) -> bool:
@@ -140,7 +141,7 @@ class Peer:
             return parts.courier.is_in_transit(pending[base_round])
         if base_round > self._context.ledger.round:
             return True
-        is_able = parts.recovery.is_polled and parts.state.storage_error is None
+        is_able = parts.recovery.is_polled and parts.state.storage_error is None and not parts.drain.is_active
         return is_able and not pending and self._skipped_round < base_round >= parts.spread.held_round
 
     def _get_names(self, peer_ids: Iterable[int]) -> list[str]:
@@ -189,6 +190,7 @@ class Peer:
             oldest_round=context.roster.pruned_round_count,
             free_disk_bytes=parts.archive.space.free_bytes,
             fork=self._fork_monitor.get_view(),
+            expired_update_count=parts.expiry_log.count_recent(),
             is_disk_low=parts.archive.space.state.is_low,
         )
 
@@ -287,13 +289,8 @@ class Peer:
         sample_count: int,
         vector: Buffer,
         metrics: Metrics | None = None,
-        *,
-        syncs_first: bool = True,
     ) -> str:
         """Return the update id once the update is acknowledged. vector is a delta in the layout's encoding.
-
-        Without syncs_first, the update travels while it is being synced here. After a power loss in that
-        moment, it can supersede a second update for base_round, so a caller that keeps ids must not choose that.
 
         Raises InvalidUpdateError, ConflictError or UnavailableError, or PrunedError if the records that would
         show whether the update was included are gone.
@@ -311,7 +308,7 @@ class Peer:
             # The client may have learnt of that round from a peer that heard of it first, which needs no poll.
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
-        update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {}, syncs_first)
+        update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
         self.on_acknowledged(update_id, submit_time)
         return update_id
 

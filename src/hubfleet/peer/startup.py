@@ -71,6 +71,8 @@ async def _prepare_files(parts: Parts, read_initial_model: Callable[[], bytes]) 
 
     await disk.run(prepare_directories)
     await parts.inbox.load()
+    await parts.drain.load()
+    await parts.expiry_log.load()
     manifest = ledger.record.body.model
     if ledger.round == 0 and not parts.store.has_model(0, manifest.sha256):
         model = await disk.run(read_initial_model)

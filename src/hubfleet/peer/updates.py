@@ -2,59 +2,31 @@
 
 import math
 
-from hubfleet.aggregation.courier import Courier
-from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.inbox import Entry, Purpose
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Metrics, Norms, compute_update_digest
-from hubfleet.aggregation.routes import Routes
-from hubfleet.context import PeerContext
-from hubfleet.distribution.history import History
-from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
-from hubfleet.ledger.record import MAX_SAMPLE_COUNT, Update, UpdateKey, parse_update_key
-from hubfleet.model.layout import Layout
+from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.ledger.record import MAX_SAMPLE_COUNT, Update, parse_update_key
+from hubfleet.peer.parts import Parts
 from hubfleet.peer.views import UpdateView
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
-from hubfleet.runtime.tasks import get_time, run_concurrently
-from hubfleet.transport.channel import Message
-from hubfleet.transport.messenger import Reply
+from hubfleet.runtime.tasks import get_time
 
 MAX_PENDING_COUNT = 8
 MAX_METRIC_NAME_LENGTH = 64
-MAX_SCAN_WIDTH = 16
 ACKNOWLEDGE_TIMEOUT_FACTOR = 3  # In request timeouts, plus the time to copy one update over the uplink.
 
 
-class FindCopies(Message, frozen=True):
-    """Answered with whether the update is on this peer's disk, and with the peer that it copied it to."""
-
-    update_id: str
-
-
 class Updates:
-    def __init__(
-        self,
-        context: PeerContext,
-        layout: Layout,
-        inbox: Inbox,
-        courier: Courier,
-        routes: Routes,
-        history: History,
-    ) -> None:
-        self._context = context
-        self._layout = layout
-        self._inbox = inbox
-        self._courier = courier
-        self._routes = routes
-        self._history = history
-        context.messenger.serve(FindCopies, self._serve_copies)
+    def __init__(self, parts: Parts) -> None:
+        self._context = parts.context
+        self._layout = parts.layout
+        self._inbox = parts.inbox
+        self._courier = parts.courier
+        self._locator = parts.locator
+        self._outcomes = parts.outcomes
+        self._drain = parts.drain
 
-    async def submit(
-        self,
-        base_round: int,
-        sample_count: int,
-        vector: Buffer,
-        metrics: Metrics,
-        syncs_first: bool,
-    ) -> str:
+    async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
         """base_round must not be above the ledger's round."""
         context, geometry = self._context, self._inbox.geometry
         _check_numbers(base_round, sample_count, metrics)
@@ -73,14 +45,14 @@ class Updates:
             )
             is_new = not entry.is_complete
             try:
-                await self._inbox.write(entry, entry.blocks, vector, digests, syncs_first=syncs_first)
+                await self._inbox.write(entry, entry.blocks, vector, digests)
             except OSError as error:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
             del vector
             if await self._wait_for_replica(entry, is_new):
                 return update.id
-        outcome = await self._find_outcome(update.id, update.key)
+        outcome = await self._outcomes.find_outcome(update.id, update.key)
         if outcome.reason == "superseded":
             raise ConflictError(f"another update for base round {base_round} is already settled")
         if outcome.reason == "expired":
@@ -92,6 +64,8 @@ class Updates:
         pending = {entry.manifest.base_round: entry.manifest.updates[0] for entry in self._courier.list_own()}
         if pending.get(update.base_round, update) != update:
             raise ConflictError(f"another update for base round {update.base_round} is already pending")
+        if update.base_round not in pending and self._drain.is_active:
+            raise UnavailableError("an operator is removing this peer, so it acknowledges no new update")
         if update.base_round not in pending and len(pending) >= MAX_PENDING_COUNT:
             raise UnavailableError(
                 f"{len(pending)} updates of this peer are still deferred, which is the limit; "
@@ -121,59 +95,12 @@ class Updates:
             raise NotFoundError("no update can have this id")
         if ledger.settled.is_open(key):
             holders = [
-                ledger.roster.get_name(peer_id) for peer_id in await self._find_holders(update_id, key)
+                ledger.roster.get_name(peer_id)
+                for peer_id in await self._locator.find_holders(update_id, key)
             ]
             if self._context.ledger.settled.is_open(key):
                 return UpdateView(self._context.ledger.round, "deferred", holders=holders)
-        return await self._find_outcome(update_id, key)
-
-    async def _find_outcome(self, update_id: str, key: UpdateKey) -> UpdateView:
-        """Scan the records of the staleness window for a key that is no longer open."""
-        as_of_round = self._context.ledger.round
-        oldest_round = self._context.roster.pruned_round_count
-        first_round, width = max(key[1] + 1, oldest_round), 1
-        stop_round = min(as_of_round, self._context.roster.get_last_round(key[1])) + 1
-        while first_round < stop_round:
-            rounds = range(first_round, min(first_round + width, stop_round))
-            for commit in await run_concurrently(map(self._history.fetch_commit, rounds)):
-                if outcome := commit.record.outcomes.get(key):
-                    update, reason = outcome
-                    reason = reason if update.id == update_id else "superseded"
-                    if reason:
-                        return UpdateView(as_of_round, "rejected", reason=reason)
-                    return UpdateView(as_of_round, "committed", round=commit.round)
-            first_round, width = rounds.stop, min(2 * width, MAX_SCAN_WIDTH)
-        if key[1] + 1 < oldest_round:
-            raise PrunedError(
-                f"the rounds that could have settled update {update_id} were pruned; "
-                f"the oldest round is {oldest_round}"
-            )
-        return UpdateView(as_of_round, "rejected", reason="expired")
-
-    async def _find_holders(self, update_id: str, key: UpdateKey) -> list[int]:
-        answers: dict[int, tuple[bool, int | None]] = {}
-
-        async def ask_peer(peer_id: int) -> None:
-            answers[peer_id] = False, None
-            try:
-                answer, _ = await self._history.call(peer_id, FindCopies(update_id), tuple[bool, int | None])
-            except OSError:
-                return
-            answers[peer_id] = answer
-            if answer[1] is not None and answer[1] not in answers and answer[1] in self._context.roster.by_id:
-                await ask_peer(answer[1])
-
-        await ask_peer(key[0])
-        if sum(has_copy for has_copy, _ in answers.values()) < 2:
-            peers = dict.fromkeys([self._context.peer_id, *self._routes.list_likely_holders(*key)])
-            await run_concurrently([ask_peer(peer_id) for peer_id in peers if peer_id not in answers])
-        return [peer_id for peer_id, (has_copy, _) in answers.items() if has_copy]
-
-    async def _serve_copies(self, sender: int, request: FindCopies, payload: Buffer) -> Reply:
-        for entry in self._inbox.list_complete(Purpose.ORIGINAL):
-            if entry.manifest.updates[0].id == request.update_id and await self._inbox.is_stored(entry):
-                return (True, self._courier.replicas.get(entry)), b""
-        return (False, None), b""
+        return await self._outcomes.find_outcome(update_id, key)
 
 
 def _check_numbers(base_round: int, sample_count: int, metrics: Metrics) -> None:

@@ -14,6 +14,14 @@ def write_file(path: Path, data: bytes, mode: int) -> None:
         file.write(data)
 
 
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def sync_file_system(directory: Path) -> None:
     """Make everything under directory durable, at less cost than an fsync for each file. Raises OSError.
 

@@ -1,12 +1,11 @@
 """The credentials in a peer's directory: checked at the start, and replaced crash-safely by a renewal."""
 
-import os
 from pathlib import Path
 
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from hubfleet.errors import ConfigurationError
-from hubfleet.provisioning.files import PUBLIC_MODE, SECRET_MODE, write_file
+from hubfleet.provisioning.files import PUBLIC_MODE, SECRET_MODE, sync_path, write_file
 from hubfleet.provisioning.peer_directory import PeerDirectory, restrict_secret_mode
 from hubfleet.transport.credentials import CertificateKeyring, Credentials
 
@@ -49,14 +48,6 @@ def _replace_file(path: Path, data: bytes, mode: int) -> None:
     temporary_path = path.with_name(f"{path.name}.tmp")
     temporary_path.unlink(missing_ok=True)
     write_file(temporary_path, data, mode)
-    _sync_path(temporary_path)
+    sync_path(temporary_path)
     temporary_path.rename(path)
-    _sync_path(path.parent)
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    sync_path(path.parent)

@@ -27,6 +27,7 @@ class UpdateTracker:
         """Each round that the peer reported, with the time."""
         self._round_arrived = asyncio.Event()
         peer.on_acknowledged = self._add_update
+        peer.parts.expiry_log.on_expired = metrics.rejected_updates.labels("expired").inc
 
     async def run(self) -> None:
         # Two tasks, since finding an outcome in a skipped round waits for other peers.
@@ -60,9 +61,12 @@ class UpdateTracker:
         except PrunedError:
             del self._submit_times[update_id]
             return
-        if update.round is None or update.state == "rejected":
+        if update.reason == "expired":  # The local copy may have been damaged, and dropped before it expired.
             del self._submit_times[update_id]
-            self._metrics.rejected_updates.labels("expired" if update.reason == "expired" else "other").inc()
+            self._peer.parts.expiry_log.report_expiry(update_id)
+        elif update.round is None or update.state == "rejected":
+            del self._submit_times[update_id]
+            self._metrics.rejected_updates.labels("other").inc()
             fields = {"event": "update_rejected", "update_id": update_id, "reason": update.reason}
             logger.warning("update %s is rejected: %s", update_id, update.reason, extra=fields)
         elif arrival_times := [time for number, time in self._arrivals if number >= update.round]:

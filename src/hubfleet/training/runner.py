@@ -85,7 +85,7 @@ class TrainingRunner:
                     self._on_submit(base_round)
                 await _retry_while_unavailable(
                     lambda: self._peer.submit_update(
-                        base_round, update.sample_count, update.vector, update.metrics, syncs_first=False
+                        base_round, update.sample_count, update.vector, update.metrics
                     )
                 )
         except TrainerError as error:

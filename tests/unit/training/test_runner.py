@@ -55,7 +55,7 @@ class FakePeer:
     async def get_model(self, round_number):
         return self.model
 
-    async def submit_update(self, base_round, sample_count, vector, metrics, *, syncs_first):
+    async def submit_update(self, base_round, sample_count, vector, metrics):
         self.layout.measure_norms(vector)
         self.attempts.append((sample_count, vector, metrics))
         if self.submit_errors:

@@ -177,6 +177,7 @@ class CensusExchange:
                 (Condition.FENCED, state.fence),
                 (Condition.STORAGE_ERROR, state.storage_error),
                 (Condition.LOW_DISK, self._parts.archive.space.state.is_low),
+                (Condition.EXPIRED_UPDATE, self._parts.expiry_log.count_recent()),
                 (Condition.TRAINER_ERROR, self._get_trainer_error()),
             )
             if cause

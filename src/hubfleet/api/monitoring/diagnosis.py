@@ -23,6 +23,7 @@ CONDITION_LABELS = {
     Condition.STORAGE_ERROR: "disk error",
     Condition.LOW_DISK: "low disk space",
     Condition.TRAINER_ERROR: "trainer error",
+    Condition.EXPIRED_UPDATE: "updates expired on",
 }
 _STALLED_PHASES = ("locked_out", "joining", "forked", "no_quorum", "too_few_voters")
 
@@ -181,6 +182,8 @@ def _list_own_problems(status: Status) -> list[str]:
         )
         if cause
     ]
+    if status.expired_update_count:
+        problems.append(f"{format_count(status.expired_update_count, 'update')} expired on this peer")
     return problems or (["this peer is recovering"] if status.state == "recovering" else [])
 
 

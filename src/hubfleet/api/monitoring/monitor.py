@@ -8,7 +8,8 @@ from hubfleet.api.monitoring.diagnosis import Observation, diagnose_fleet
 from hubfleet.api.monitoring.overview import build_overview
 from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.api.monitoring.views import Health, Overview
-from hubfleet.api.schema import Status
+from hubfleet.api.schema import ExpiredUpdateList, Status
+from hubfleet.consensus.messages import Condition
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time
 
@@ -32,6 +33,11 @@ class FleetMonitor:
         return build_overview(
             observation, self._round_log, (entry.manifest.updates[0].key for entry in entries)
         )
+
+    async def fetch_expired_updates(self) -> ExpiredUpdateList:
+        await self._peer.wait_for_start()
+        holders = (await self._observe_fleet()).peers_by_condition[Condition.EXPIRED_UPDATE]
+        return ExpiredUpdateList(await self._peer.parts.expiry_log.fetch_expiries(sorted(holders)))
 
     async def _observe_fleet(self) -> Observation:
         census, parts = await self._census_exchange.fetch_census(), self._peer.parts

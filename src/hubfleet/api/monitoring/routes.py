@@ -38,8 +38,12 @@ def list_monitoring_routes(monitor: FleetMonitor) -> list[web.RouteDef]:
         response.enable_compression()  # The page may be watched over a site's slow uplink.
         return response
 
+    async def list_expired_updates(request: web.Request) -> web.Response:
+        return create_json_response(await monitor.fetch_expired_updates())
+
     return [
         web.get("/v1/health", get_health),
+        web.get("/v1/expired-updates", list_expired_updates),
         web.get(OVERVIEW_PATH, get_overview),
         web.get(PAGE_PATH, _get_static_file),
         web.get(ASSET_PATH, _get_static_file),

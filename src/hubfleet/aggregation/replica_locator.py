@@ -1,0 +1,75 @@
+"""Finds the peers that hold a copy of an unsettled update."""
+
+from collections.abc import Iterable, Iterator
+
+from hubfleet.aggregation.inbox import Inbox
+from hubfleet.aggregation.routes import Routes
+from hubfleet.context import PeerContext
+from hubfleet.distribution.history import History
+from hubfleet.ledger.record import UpdateKey, parse_update_key
+from hubfleet.ledger.roster import PeerId
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.transport.channel import Message
+from hubfleet.transport.messenger import Reply
+
+REPLICA_COUNT = 2  # Promise P3.
+
+
+class GetReplicaState(Message, frozen=True):
+    update_id: str
+
+
+class ReplicaState(Message, frozen=True):
+    is_open: bool
+    """The update can still be included, according to the ledger of the answering peer."""
+    has_copy: bool = False
+    other_holder: PeerId | None = None
+    """The peer that the answering peer last knew to have another copy."""
+
+
+class ReplicaLocator:
+    def __init__(self, context: PeerContext, routes: Routes, inbox: Inbox, history: History) -> None:
+        self._context = context
+        self._routes = routes
+        self._inbox = inbox
+        self._history = history
+        context.messenger.serve(GetReplicaState, self._serve_state)
+
+    async def query_peers(self, peer_ids: Iterable[int], update_id: str) -> dict[int, ReplicaState]:
+        """Return the answers in the order of peer_ids, without the peers that cannot be reached."""
+
+        async def query_peer(peer_id: int) -> ReplicaState | None:
+            try:
+                return (await self._history.call(peer_id, GetReplicaState(update_id), ReplicaState))[0]
+            except OSError:
+                return None
+
+        peer_ids = list(dict.fromkeys(peer_ids))
+        states = await run_concurrently(map(query_peer, peer_ids))
+        return {peer_id: state for peer_id, state in zip(peer_ids, states, strict=True) if state}
+
+    async def find_holders(self, update_id: str, key: UpdateKey) -> list[int]:
+        """Return the peers that confirm a durable copy. The search ends once REPLICA_COUNT are known."""
+        queried: set[int] = set()
+        holders: list[int] = []
+        for candidates in self._iterate_candidate_groups(key):
+            while peer_ids := [item for item in candidates if item not in queried]:
+                queried.update(peer_ids)
+                states = await self.query_peers(peer_ids, update_id)
+                holders += [peer_id for peer_id, state in states.items() if state.has_copy]
+                candidates = [item.other_holder for item in states.values() if item.other_holder is not None]
+            if len(holders) >= REPLICA_COUNT:
+                break
+        return holders
+
+    def _iterate_candidate_groups(self, key: UpdateKey) -> Iterator[list[int]]:
+        yield [key[0]]
+        yield [self._context.peer_id, *self._routes.list_likely_holders(*key)]
+        yield [peer_id for group in self._routes.list_standby_groups(*key) for peer_id in group]
+
+    async def _serve_state(self, sender: int, request: GetReplicaState, payload: Buffer) -> Reply:
+        entry, key = self._inbox.find_original(request.update_id), parse_update_key(request.update_id)
+        if entry and await self._inbox.is_stored(entry):
+            return ReplicaState(True, True, entry.other_holder), b""
+        return ReplicaState(key is not None and self._context.ledger.settled.is_open(key)), b""

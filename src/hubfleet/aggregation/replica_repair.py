@@ -1,0 +1,88 @@
+"""Restores the second copy of another peer's update, once this peer is its only reachable holder (promise P3).
+
+An owner repeats its offer every heartbeat, so a holder sends nothing while the owner runs. When the offers stop,
+the holder queries the other copy once per failure timeout, and makes a new one only if no peer confirms one. All
+holders of an update try the same peers in the same order, so those that have lost each other meet there.
+"""
+
+import asyncio
+import logging
+from collections.abc import Collection
+
+from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.replica_locator import ReplicaLocator
+from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.transfer import Transfers
+from hubfleet.context import PeerContext
+from hubfleet.runtime.tasks import get_time
+
+logger = logging.getLogger(__name__)
+
+
+class ReplicaRepair:
+    def __init__(
+        self,
+        context: PeerContext,
+        routes: Routes,
+        inbox: Inbox,
+        transfers: Transfers,
+        locator: ReplicaLocator,
+    ) -> None:
+        self._context = context
+        self._routes = routes
+        self._inbox = inbox
+        self._transfers = transfers
+        self._locator = locator
+
+    async def run(self) -> None:
+        tasks: dict[Entry, asyncio.Task[None]] = {}
+        while True:
+            for entry in [item for item in tasks if not self._inbox.contains(item)]:
+                tasks.pop(entry).cancel()
+            for entry in self._inbox.list_complete(Purpose.ORIGINAL):
+                if entry not in tasks and entry.manifest.updates[0].peer != self._context.peer_id:
+                    tasks[entry] = self._context.tasks.spawn(self._monitor_entry(entry))
+            await self._inbox.changed.wait()
+
+    async def _monitor_entry(self, entry: Entry) -> None:
+        while True:
+            timeout = self._context.settings.failure_timeout
+            await asyncio.sleep(timeout / 2)
+            if get_time() - entry.used_time > timeout:
+                await self.ensure_other_copy(entry)
+                await asyncio.sleep(timeout / 2)
+
+    async def ensure_other_copy(
+        self, entry: Entry, excluded: Collection[int] = (), may_copy: bool = True
+    ) -> int | None:
+        """Return a peer outside excluded that has entry on disk, after copying it there if none had and may_copy.
+
+        Return None if no peer takes it now, or if another peer knows the update to be settled.
+        """
+        context, update = self._context, entry.manifest.updates[0]
+        known_holders = [update.peer] if entry.other_holder is None else [entry.other_holder, update.peer]
+        for group in (known_holders, *self._routes.list_standby_groups(*update.key, excluded)):
+            peer_ids = (item for item in group if item != context.peer_id and item not in excluded)
+            states = await self._locator.query_peers(peer_ids, update.id)
+            if not all(state.is_open for state in states.values()):
+                return None
+            holder = next((peer_id for peer_id, state in states.items() if state.has_copy), None)
+            if holder is None and may_copy and group is not known_holders:
+                # An owner does not relay its own update, so a copy there would add no path to the hubs.
+                holder = await self._copy_to_first(entry, [item for item in states if item != update.peer])
+            if holder is not None:
+                entry.other_holder = holder
+                return holder
+        return None
+
+    async def _copy_to_first(self, entry: Entry, peer_ids: list[int]) -> int | None:
+        update_id = entry.manifest.updates[0].id
+        for peer_id in peer_ids:
+            try:
+                await self._transfers.push_vector(entry, peer_id, Purpose.ORIGINAL)
+            except OSError as error:
+                logger.debug("peer %d does not take a copy of update %s: %s", peer_id, update_id, error)
+            else:
+                logger.info("copied update %s to %s", update_id, self._context.roster.get_name(peer_id))
+                return peer_id
+        return None

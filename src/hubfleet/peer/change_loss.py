@@ -1,0 +1,126 @@
+"""What a roster change would lose, and the refusal that names it. No I/O."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit
+from hubfleet.ledger.change import Change
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import UpdateKey
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE
+from hubfleet.ledger.round_ranges import build_ranges, contains_round, format_ranges, list_abandoned_ranges
+
+MAX_LISTED_COUNT = 10
+
+
+@dataclass(frozen=True)
+class Loss:
+    unavailable_rounds: Collection[int] = ()
+    """No peer that can be reached has an intact copy."""
+    unplaced_rounds: Collection[int] = ()
+    """Too few staying peers have the disk space."""
+    expiring_keys: Collection[UpdateKey] = ()
+    """Held updates that a lower max_staleness expires."""
+    unverified_owners: Collection[int] = ()
+    """Peers that may have an acknowledged update of which no answering peer has a copy."""
+
+
+def get_expiring_base_rounds(ledger: Ledger, max_staleness: int) -> range:
+    """Return the base rounds that expire with the next round only if it lowers the setting to max_staleness."""
+    next_round = ledger.round + 1
+    first_round = max(ledger.settled.oldest_base_round, next_round - ledger.roster.settings.max_staleness)
+    return range(first_round, next_round - max_staleness)
+
+
+def list_unverified_owners(ledger: Ledger, unreachable: Collection[int], base_round_limit: int) -> list[int]:
+    """Return the peers that may have an update below base_round_limit with both copies on unreachable.
+
+    The second copy is in the owner's site, unless no other peer there answers. An isolated pair acknowledges
+    updates without telling anyone, so the ledger can only rule out the peers that were not training.
+    """
+    roster = ledger.roster
+    started = {peer_id for peer_id in unreachable if has_bit(ledger.started, peer_id)}
+    owners = []
+    for peer_id in sorted(started):
+        site = roster.all_by_id[peer_id].site
+        is_alone = all(item in unreachable for item in roster.by_site.get(site, ()))
+        has_partner = any(is_alone or roster.all_by_id[item].site == site for item in started - {peer_id})
+        if has_partner and _may_have_update(ledger, peer_id, base_round_limit):
+            owners.append(peer_id)
+    return owners
+
+
+def _may_have_update(ledger: Ledger, peer_id: int, base_round_limit: int) -> bool:
+    settled = ledger.settled
+    base_rounds = [
+        base for base, bitmap in settled.bitmaps.items() if has_bit(decode_bitmap(bitmap), peer_id)
+    ]
+    if base_rounds:
+        return max(base_rounds) + 1 < base_round_limit
+    return settled.oldest_base_round == 0 or has_bit(ledger.record.present, peer_id)
+
+
+def explain_refusal(ledger: Ledger, change: Change, loss: Loss) -> str | None:
+    """Return None if change accepts loss, and else what would be lost and the options that accept it.
+
+    An accepted round that has no copy blocks no later change, so change may name only rounds of loss.
+    """
+    earlier_ranges = list_abandoned_ranges(ledger.changes)
+    unavailable = [number for number in loss.unavailable_rounds if not contains_round(earlier_ranges, number)]
+    rounds = [*unavailable, *loss.unplaced_rounds]
+    owners = {*loss.unverified_owners, *(peer_id for peer_id, _ in loss.expiring_keys)}
+    options = [f"--accept-round-loss {format_ranges(build_ranges(rounds))}"] if rounds else []
+    if owners:
+        options.append(f"--accept-update-loss {','.join(_list_names(ledger, owners))}")
+    is_accepted = all(contains_round(change.abandoned_rounds, number) for number in rounds)
+    if not (is_accepted and owners <= set(change.abandoned_update_owners)):
+        return (
+            f"the change would lose data: {'; '.join(_describe_loss(ledger, loss, unavailable))}. "
+            f"Nothing has changed. To accept this loss, repeat the command with {' '.join(options)}"
+        )
+    lost_ranges = build_ranges([*loss.unavailable_rounds, *loss.unplaced_rounds])
+    for first, last in change.abandoned_rounds:
+        if not any(start <= first and last <= stop for start, stop in lost_ranges):
+            advice = f"with {options[0]}" if rounds else "without that option"
+            return (
+                f"--accept-round-loss {format_ranges([(first, last)])} names a round that the change "
+                f"does not lose; repeat the command {advice}"
+            )
+    return None
+
+
+def _describe_loss(ledger: Ledger, loss: Loss, unavailable_rounds: Collection[int]) -> list[str]:
+    clauses = []
+    if unavailable_rounds:
+        clauses.append(
+            f"no peer that can be reached has an intact copy of {_format_rounds(unavailable_rounds)}, "
+            "so start the peers that are off"
+        )
+    if loss.unplaced_rounds:
+        clauses.append(
+            f"fewer than {MIN_QUORUM_SIZE} staying peers have the disk space for {_format_rounds(loss.unplaced_rounds)}"
+        )
+    if loss.expiring_keys:
+        keys = [
+            f"{ledger.roster.get_name(peer)} (base round {base})" for peer, base in sorted(loss.expiring_keys)
+        ]
+        clauses.append(f"the lower --max-staleness expires the deferred updates of {_format_list(keys)}")
+    if loss.unverified_owners:
+        clauses.append(
+            f"{_format_list(_list_names(ledger, loss.unverified_owners))} may have acknowledged updates "
+            "whose two copies are on peers that did not answer"
+        )
+    return clauses
+
+
+def _list_names(ledger: Ledger, peer_ids: Collection[int]) -> list[str]:
+    return sorted(set(map(ledger.roster.get_name, peer_ids)))
+
+
+def _format_rounds(rounds: Collection[int]) -> str:
+    return f"round{'s' * (len(rounds) > 1)} {format_ranges(build_ranges(rounds))}"
+
+
+def _format_list(items: Sequence[str]) -> str:
+    omitted_count = len(items) - MAX_LISTED_COUNT
+    return ", ".join(items[:MAX_LISTED_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")

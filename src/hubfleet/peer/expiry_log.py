@@ -1,0 +1,157 @@
+"""Reports each update that expired while this peer held a copy (promise P3).
+
+No record lists an expired update, so only its holders can know of it. The inbox keeps the file until the outcome
+is known and reported, and a restart in between repeats the report.
+"""
+
+import asyncio
+import logging
+import math
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from hubfleet.aggregation.inbox import Inbox
+from hubfleet.context import PeerContext
+from hubfleet.distribution.history import History
+from hubfleet.errors import PrunedError, UnavailableError
+from hubfleet.ledger.record import RoundNumber, Update
+from hubfleet.peer.update_outcomes import UpdateOutcomes
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
+from hubfleet.storage.durable import is_damage, replace_file, seal_value, unseal_value
+from hubfleet.transport.channel import Message
+from hubfleet.transport.messenger import Reply
+
+logger = logging.getLogger(__name__)
+
+EXPIRY_LOG_PATH = "expired"
+MAX_EXPIRY_COUNT = 1024
+RECENT_SECONDS = 3600.0
+"""How long the status shows an expiry."""
+RECENT_ROUND_COUNT = 12
+"""The same at the default round period. It applies at a start, since monotonic time does not survive one."""
+MAX_RETRY_HEARTBEATS = 150
+MAX_CONCURRENT_REQUESTS = 64
+
+
+class Expiry(msgspec.Struct, frozen=True):
+    update_id: str
+    reason: str
+    report_round: RoundNumber
+    """The holder's round when it learnt of the expiry."""
+
+
+class ListExpiries(Message, frozen=True):
+    """Answered with the receiver's log."""
+
+
+class ExpiryLog:
+    def __init__(
+        self, context: PeerContext, inbox: Inbox, history: History, outcomes: UpdateOutcomes
+    ) -> None:
+        self.on_expired: Callable[[], None] = lambda: None
+        self._context = context
+        self._inbox = inbox
+        self._history = history
+        self._outcomes = outcomes
+        self._expiries: dict[str, Expiry] = {}  # The oldest comes first.
+        self._report_times: dict[str, float] = {}
+        self._is_saved = True
+        self._changed = Signal(inbox.changed)
+        context.messenger.serve(ListExpiries, self._serve_list)
+
+    def count_recent(self) -> int:
+        return sum(time > get_time() - RECENT_SECONDS for time in self._report_times.values())
+
+    async def load(self) -> None:
+        """Call after the ledger is loaded. Raises OSError."""
+        disk = self._context.disk
+        try:
+            expiries = await disk.run(lambda: unseal_value(disk.read(EXPIRY_LOG_PATH), list[Expiry]))
+        except FileNotFoundError:
+            return
+        except OSError as error:
+            if not is_damage(error):
+                raise
+            logger.warning("the list of expired updates is damaged: %s", error)
+            return
+        for expiry in expiries:
+            is_recent = expiry.report_round + RECENT_ROUND_COUNT > self._context.ledger.round
+            self._expiries[expiry.update_id] = expiry
+            self._report_times[expiry.update_id] = get_time() if is_recent else -math.inf
+
+    def report_expiry(self, update_id: str, reason: str = "expired") -> None:
+        """A repeated update_id is ignored."""
+        if update_id in self._expiries:
+            return
+        fields = {"event": "update_rejected", "update_id": update_id, "reason": reason}
+        logger.warning("update %s is rejected: %s", update_id, reason, extra=fields)
+        self._expiries[update_id] = Expiry(update_id, reason, self._context.ledger.round)
+        self._report_times[update_id] = get_time()
+        if len(self._expiries) > MAX_EXPIRY_COUNT:
+            oldest_id = next(iter(self._expiries))
+            del self._expiries[oldest_id], self._report_times[oldest_id]
+        self._is_saved = False
+        self.on_expired()
+        self._changed.notify()
+
+    async def run(self) -> None:
+        inbox, retry_heartbeats = self._inbox, 1
+        while True:
+            await self._changed.wait_until(lambda: inbox.closed_entries or not self._is_saved)
+            resolved = [
+                entry
+                for entry, open_round in list(inbox.closed_entries.items())
+                if await self._resolve_update(entry.manifest.updates[0], open_round)
+            ]
+            await self._save()
+            inbox.release_closed(resolved)  # Also after a failed save, which may need their space.
+            if resolved:
+                retry_heartbeats = 1
+            else:
+                await asyncio.sleep(retry_heartbeats * self._context.heartbeat_interval)
+                is_done = self._is_saved and not inbox.closed_entries
+                retry_heartbeats = 1 if is_done else min(2 * retry_heartbeats, MAX_RETRY_HEARTBEATS)
+
+    async def _resolve_update(self, update: Update, open_round: int) -> bool:
+        """Report update if it expired. Return False if its outcome cannot be found now."""
+        try:
+            if (await self._outcomes.find_outcome(update.id, update.key, open_round)).reason == "expired":
+                self.report_expiry(update.id)
+        except PrunedError:
+            self.report_expiry(update.id, "expired, unless a round that is no longer stored settled it")
+        except UnavailableError as error:
+            logger.info("the outcome of update %s is not known yet: %s", update.id, error)
+            return False
+        return True
+
+    async def _save(self) -> None:
+        if self._is_saved:
+            return
+        disk, content = self._context.disk, seal_value(list(self._expiries.values()))
+        self._is_saved = True
+        try:
+            await disk.run(lambda: replace_file(disk, EXPIRY_LOG_PATH, content))
+        except OSError as error:
+            logger.warning("cannot save the list of expired updates: %s", error)
+            self._is_saved = False
+
+    async def fetch_expiries(self, peer_ids: Iterable[int]) -> list[Expiry]:
+        """Return the logs of this peer and of the reachable ones of peer_ids, with each update once."""
+        slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        expiries = dict(self._expiries)
+
+        async def fetch_log(peer_id: int) -> None:
+            try:
+                async with slots:
+                    log, _ = await self._history.call(peer_id, ListExpiries(), list[Expiry])
+            except OSError:
+                return
+            expiries.update((expiry.update_id, expiry) for expiry in log)
+
+        await run_concurrently(map(fetch_log, peer_ids))
+        return list(expiries.values())
+
+    async def _serve_list(self, sender: int, request: ListExpiries, payload: Buffer) -> Reply:
+        return list(self._expiries.values()), b""

@@ -1,0 +1,162 @@
+"""On a peer that is about to be removed: stops acknowledging updates, and copies the held ones to staying peers.
+
+The peer that takes the operator's command offers the change only within 2 failure timeouts of a finished drain.
+So the drain is a lease: without a renewal, it ends with the round that is open 4 failure timeouts later, since
+no later round can hold the change. A marker file carries it across a restart.
+"""
+
+import asyncio
+from collections.abc import Hashable
+from contextlib import suppress
+
+from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.replica_locator import ReplicaLocator
+from hubfleet.aggregation.replica_repair import ReplicaRepair
+from hubfleet.context import PeerContext
+from hubfleet.distribution.history import History
+from hubfleet.ledger.roster import PeerId
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.storage.durable import replace_file
+from hubfleet.transport.channel import Message
+from hubfleet.transport.messenger import Reply
+
+MARKER_PATH = "draining"
+OFFER_TIMEOUT_FACTOR = 2
+LEASE_TIMEOUT_FACTOR = 2 * OFFER_TIMEOUT_FACTOR
+RETRY_HEARTBEATS = 0.5
+
+
+class EnsureOtherCopy(Message, frozen=True):
+    """Answered with whether the receiver and a further peer outside excluded both have the update on disk."""
+
+    update_id: str
+    excluded: frozenset[PeerId]
+
+
+class _Lease:
+    def __init__(self, leaving: frozenset[int]) -> None:
+        self.leaving = leaving
+        self.renewal_time = get_time()
+        self.copy_tasks: dict[Entry, asyncio.Task[None]] = {}
+
+
+class UpdateDrain:
+    def __init__(
+        self,
+        context: PeerContext,
+        inbox: Inbox,
+        history: History,
+        locator: ReplicaLocator,
+        repair: ReplicaRepair,
+    ) -> None:
+        self.changed = Signal(context.ledger_changed)
+        self._context = context
+        self._inbox = inbox
+        self._history = history
+        self._locator = locator
+        self._repair = repair
+        self._leases: dict[Hashable, _Lease] = {}
+        self._has_marker = False
+        self._marker_lock = asyncio.Lock()
+        context.messenger.serve(EnsureOtherCopy, self._serve_copy_request)
+
+    @property
+    def is_active(self) -> bool:
+        return bool(self._leases)
+
+    async def load(self) -> None:
+        """Raises OSError."""
+        disk = self._context.disk
+        self._has_marker = MARKER_PATH in await disk.run(lambda: disk.list_directory("."))
+        if self._has_marker:
+            self._start_lease(MARKER_PATH, frozenset())
+
+    async def renew_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> int:
+        """Start or continue a drain, and return the number of held updates that lack two copies outside leaving."""
+        is_new = lease_id not in self._leases
+        lease = self._start_lease(lease_id, leaving) if is_new else self._leases[lease_id]
+        lease.renewal_time = get_time()
+        for entry in self._inbox.entries.values():
+            owner = entry.manifest.updates[0].peer
+            # An own update that is being written may still be acknowledged. A staying owner that sends a copy
+            # later has the other one, and such copies would keep arriving in every round.
+            is_held = entry.is_complete or owner == self._context.peer_id
+            is_needed = is_new or owner in leaving or owner not in self._context.roster.by_id
+            if entry.purpose == Purpose.ORIGINAL and is_held and is_needed and entry not in lease.copy_tasks:
+                copying = self._inbox.run_while_present(entry, self._hand_over_entry(entry, leaving))
+                lease.copy_tasks[entry] = self._context.tasks.spawn(copying)
+        await self._update_marker()
+        if lease.copy_tasks:  # The answer comes as soon as short copies are done.
+            await asyncio.wait(lease.copy_tasks.values(), timeout=self._context.heartbeat_interval)
+        return sum(not task.done() for task in lease.copy_tasks.values())
+
+    def end_lease(self, lease_id: Hashable) -> None:
+        """The caller knows that its change is not offered to any open round."""
+        if lease := self._leases.pop(lease_id, None):
+            for task in lease.copy_tasks.values():
+                task.cancel()
+            self._context.tasks.spawn(self._update_marker())
+            self.changed.notify()
+
+    def _start_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> _Lease:
+        self._leases[lease_id] = lease = _Lease(leaving)
+        self._context.tasks.spawn(self._expire_lease(lease_id, lease))
+        self.changed.notify()
+        return lease
+
+    async def _expire_lease(self, lease_id: Hashable, lease: _Lease) -> None:
+        context, version, renewal_time = self._context, self._context.roster.version, None
+
+        def is_void() -> bool:
+            return context.roster.version != version or self._leases.get(lease_id) is not lease
+
+        while renewal_time != lease.renewal_time and not is_void():
+            renewal_time = lease.renewal_time
+            end_time = renewal_time + LEASE_TIMEOUT_FACTOR * context.settings.failure_timeout
+            await self.changed.wait_until(is_void, end_time - get_time())
+            ledger = context.ledger
+            await self.changed.wait_until(lambda: is_void() or context.ledger is not ledger)  # noqa: B023
+        if self._leases.get(lease_id) is lease:
+            self.end_lease(lease_id)
+
+    async def _update_marker(self) -> None:
+        """A failure is ignored, since a peer must be removable when its disk fails."""
+        disk = self._context.disk
+        async with self._marker_lock:
+            if (is_active := self.is_active) != self._has_marker:
+                with suppress(OSError):
+                    await disk.run(
+                        lambda: (
+                            replace_file(disk, MARKER_PATH, b"") if is_active else disk.remove(MARKER_PATH)
+                        )
+                    )
+                    self._has_marker = is_active
+
+    async def _hand_over_entry(self, entry: Entry, leaving: frozenset[int]) -> None:
+        """Only the first copy crosses this site's uplink. Its holder makes the second."""
+        update = entry.manifest.updates[0]
+        await self._inbox.changed.wait_until(lambda: entry.is_complete)
+        while True:
+            is_left_to_owner = await self._is_left_to_owner(entry, leaving)
+            holder = await self._repair.ensure_other_copy(entry, leaving, may_copy=not is_left_to_owner)
+            if holder is not None:
+                with suppress(OSError):
+                    if (await self._history.call(holder, EnsureOtherCopy(update.id, leaving), bool))[0]:
+                        return
+            await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
+
+    async def _is_left_to_owner(self, entry: Entry, leaving: frozenset[int]) -> bool:
+        """Return whether another leaving peer owns entry and has it, and so sends it too."""
+        update = entry.manifest.updates[0]
+        if update.peer == self._context.peer_id or update.peer not in leaving:
+            return False
+        states = await self._locator.query_peers([update.peer], update.id)
+        return any(state.has_copy for state in states.values())
+
+    async def _serve_copy_request(self, sender: int, request: EnsureOtherCopy, payload: Buffer) -> Reply:
+        entry = self._inbox.find_original(request.update_id)
+        if entry is None:
+            return False, b""
+        copying = self._repair.ensure_other_copy(entry, request.excluded)
+        return await self._inbox.run_while_present(entry, copying) is not None, b""

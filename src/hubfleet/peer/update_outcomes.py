@@ -1,0 +1,116 @@
+"""Derives from the records what became of an update whose key is no longer open.
+
+An expired update is in no record, so every round of its staleness window must be ruled out. Each round's holder
+answers with the keys that the record settles: 500 bytes for 4,000 updates, against 100 KB for the record. These
+answers are cached, and only the record that settles the key is fetched.
+"""
+
+from typing import TypeAlias
+
+from hubfleet.context import PeerContext
+from hubfleet.distribution.history import History
+from hubfleet.distribution.round_store import RoundStore
+from hubfleet.errors import PrunedError, UnavailableError
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
+from hubfleet.ledger.record import EncodedRecord, RoundNumber, UpdateKey
+from hubfleet.ledger.round_ranges import contains_round, list_abandoned_ranges
+from hubfleet.peer.views import UpdateView
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.transport.messenger import Reply
+
+MAX_SCAN_WIDTH = 16
+CACHE_BYTES = 8 * 2**20
+_OBJECT_BYTES = 256  # An upper estimate of Python's overhead for one dictionary or item.
+
+KeyIndex: TypeAlias = dict[RoundNumber, bytes]
+"""For each base round, the bitmap of the peers whose update one record settles."""
+
+
+class GetKeyIndex(Message, frozen=True):
+    round: RoundNumber
+    lineage_id: bytes
+
+
+def build_key_index(record: EncodedRecord) -> KeyIndex:
+    peer_ids: dict[int, list[int]] = {}
+    for peer_id, base_round in record.outcomes:
+        peer_ids.setdefault(base_round, []).append(peer_id)
+    return {base_round: encode_bitmap(make_bitmap(items)) for base_round, items in peer_ids.items()}
+
+
+class UpdateOutcomes:
+    def __init__(self, context: PeerContext, store: RoundStore, history: History) -> None:
+        self._context = context
+        self._store = store
+        self._history = history
+        self._cache: dict[GetKeyIndex, KeyIndex] = {}  # The least recently used comes first.
+        self._cached_bytes = 0
+        context.messenger.serve(GetKeyIndex, self._serve_index)
+
+    async def find_outcome(self, update_id: str, key: UpdateKey, open_round: int = 0) -> UpdateView:
+        """open_round is a round after which key was known to be open. Raises PrunedError or UnavailableError."""
+        ledger = self._context.ledger
+        peer_id, base_round = key
+        start_round, oldest_round = max(base_round, open_round) + 1, ledger.roster.pruned_round_count
+        first_round, width, is_complete = max(start_round, oldest_round), 1, start_round >= oldest_round
+        stop_round = min(ledger.round, ledger.roster.get_last_round(base_round)) + 1
+        while first_round < stop_round:
+            rounds = range(first_round, min(first_round + width, stop_round))
+            indexes = await run_concurrently(map(self._fetch_index, rounds))
+            for round_number, index in zip(rounds, indexes, strict=True):
+                if index is None:
+                    is_complete = False
+                elif has_bit(decode_bitmap(index.get(base_round, b"")), peer_id):
+                    update, reason = (await self._history.fetch_commit(round_number)).record.outcomes[key]
+                    if reason := reason if update.id == update_id else "superseded":
+                        return UpdateView(ledger.round, "rejected", reason=reason)
+                    return UpdateView(ledger.round, "committed", round=round_number)
+            first_round, width = rounds.stop, min(2 * width, MAX_SCAN_WIDTH)
+        if not is_complete:
+            raise PrunedError(
+                f"the rounds that could have settled update {update_id} were pruned or abandoned; "
+                f"the oldest round is {oldest_round}"
+            )
+        return UpdateView(ledger.round, "rejected", reason="expired")
+
+    async def _fetch_index(self, round_number: int) -> KeyIndex | None:
+        """Return None for a round that no holder has, if an operator has accepted its loss."""
+        request = GetKeyIndex(round_number, self._history.lineage_id)
+        index = self._cache.get(request)
+        if index is None:
+            index = await self._read_index(round_number)
+        if index is None:
+            try:
+                index = await self._history.query_record_holder(round_number, request, KeyIndex)
+            except UnavailableError:
+                if contains_round(list_abandoned_ranges(self._context.ledger.changes), round_number):
+                    return None
+                raise
+        self._cache_index(request, index)
+        return index
+
+    def _cache_index(self, request: GetKeyIndex, index: KeyIndex) -> None:
+        if self._cache.pop(request, None) is None:
+            self._cached_bytes += _estimate_size(index)
+        self._cache[request] = index
+        while self._cached_bytes > CACHE_BYTES:
+            self._cached_bytes -= _estimate_size(self._cache.pop(next(iter(self._cache))))
+
+    async def _read_index(self, round_number: int) -> KeyIndex | None:
+        ledger = self._context.ledger
+        commit = (
+            ledger.commit if round_number == ledger.round else await self._store.read_commit(round_number)
+        )
+        return build_key_index(commit.record) if commit else None
+
+    async def _serve_index(self, sender: int, request: GetKeyIndex, payload: Buffer) -> Reply:
+        self._history.check_lineage(request.lineage_id)
+        if (index := await self._read_index(request.round)) is None:
+            raise RefusedError(f"the record of round {request.round} is not here")
+        return index, b""
+
+
+def _estimate_size(index: KeyIndex) -> int:
+    return _OBJECT_BYTES + sum(_OBJECT_BYTES + len(bitmap) for bitmap in index.values())

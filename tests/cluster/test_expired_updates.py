@@ -1,0 +1,86 @@
+"""An update that expires is reported by its holders, and its state is found without fetching the window."""
+
+import re
+
+from hubfleet.api.client import Client
+from testbed.fleet import Fleet
+from tests.cluster.admin_commands import parse_lines, run_through_peer
+from tests.cluster.workload import NO_COLLECT_TIMEOUT, WorkloadFactory, create_tensors, wait_until
+
+
+def read_metric(client: Client, name: str) -> float:
+    return float(re.search(rf"^hubfleet_{re.escape(name)} (\S+)$", client.get_metrics(), re.MULTILINE)[1])
+
+
+def list_rejections(fleet: Fleet, name: str) -> list[tuple[str, str]]:
+    rows = parse_lines(run_through_peer(fleet, name, "updates", "--state", "rejected", "--json"))
+    return [(row["update_id"], row["reason"]) for row in rows]
+
+
+def test_site_that_was_off_reports_its_expired_update_and_not_the_included_one(
+    create_workload: WorkloadFactory,
+) -> None:
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT, max_staleness=2)
+    fleet = workload.fleet
+    owner, holder, *others = fleet.names
+    # Both copies of the first update come back after a round has included it.
+    included_id = workload.submit_update(owner, 0)
+    path = fleet.stores[owner].path / "updates" / included_id
+    content = path.read_bytes()
+    workload.run_rounds()
+    fleet.stop(*others)
+    expired_id = workload.submit_update(owner, 1)
+    fleet.kill(owner, holder)
+    path.write_bytes(content)  # As if a power loss had undone the removal.
+    fleet.start(*others)
+    workload.wait_until_voting(*others)
+    workload.run_rounds(6)
+
+    fleet.start(owner, holder)
+
+    for name in (owner, holder):
+        wait_until(lambda: not fleet.stores[name].list_update_ids(), f"{name} has deleted it")  # noqa: B023
+        log = (fleet.directory / "logs" / f"{name}.log").read_text()
+        assert f"update {expired_id} is rejected: expired" in log and included_id not in log
+        assert read_metric(fleet.clients[name], 'rejected_updates_total{reason="expired"}') == 1
+    observer = fleet.clients[others[0]]
+    wait_until(
+        lambda: f"updates expired on: {owner}, {holder}" in observer.get_health().problems, "it is shown"
+    )
+    assert list_rejections(fleet, others[0]) == [(expired_id, "expired")]
+
+    fleet.kill(owner, holder)
+    fleet.start(owner)
+    workload.wait_until_voting(owner)
+    assert list_rejections(fleet, owner) == [(expired_id, "expired")]
+    assert read_metric(fleet.clients[owner], "expired_updates") == 1
+    assert "1 update expired on this peer" in run_through_peer(fleet, owner, "status").stdout
+
+
+def test_state_of_an_expired_update_costs_a_fraction_of_the_records_of_its_window(
+    create_workload: WorkloadFactory,
+) -> None:
+    window_size, metrics = 40, {f"{index:064}": 1.0 for index in range(64)}  # They make a record large.
+    workload = create_workload(
+        8, 8, collect_timeout=NO_COLLECT_TIMEOUT, max_staleness=window_size - 1, heartbeat_interval=1.0
+    )
+    fleet = workload.fleet
+    submitter, *others = fleet.names
+    for base_round in range(window_size + 4):
+        workload.wait_for_round(base_round, *fleet.names)
+        for name in others:
+            fleet.clients[name].skip_round(base_round)
+        fleet.clients[submitter].submit_update(
+            create_tensors(base_round), base_round=base_round, sample_count=1, metrics=metrics
+        )
+    workload.wait_for_round(window_size + 4, *fleet.names)
+    name = min(others, key=lambda item: len(list(fleet.stores[item].path.glob("*/*.record"))))
+    client, stored_count = fleet.clients[name], len(list(fleet.stores[name].path.glob("*/*.record")))
+    missing_bytes = (window_size - stored_count) * sum(map(len, metrics))
+    assert missing_bytes > 0
+
+    start_bytes = read_metric(client, "received_bytes_total")
+    for digest in ("0" * 32, "0" * 32, "1" * 32):
+        assert client.get_update_status(f"1-0-{digest}").reason == "expired"
+
+    assert read_metric(client, "received_bytes_total") - start_bytes < missing_bytes / 2
