@@ -52,3 +52,20 @@ An opt-in per site, the inventory's `batch_bits` column, with 32 as the default.
 upload dominates the round. The cost was not measurable here, but this is one small perceptron: a model with very
 different magnitudes inside a group of 128 weights loses the small ones. A site with one peer gains nothing,
 because what crosses its uplink is the exact durable copy.
+
+## Tied tensors and statistics
+On 5 real peers with 8 bits, the two copies of a tied tensor differed by 0.01 after one round. There were two causes:
+
+- Groups were counted from the start of each transferred piece, so the copies had different groups and scales. Groups now start at each
+  tensor, and the sender reads 512 bytes beyond a piece to get the scale of a group that crosses its edge.
+- A slice for a hub in the sender's own site was not quantized, so one copy could be exact and the other rounded. Now every slice of such a batch is rounded,
+  whoever sends it. Rounding twice changes nothing, so a carrier's slices equal the site's. The price is that the update of a site with one peer is rounded too.
+
+Copying one tensor over its twin at the coordinator was rejected: equal tensors, such as biases that start at zero, need not be tied.
+Sending the tensors that are equal in round 0 unrounded would cost a language model with tied embeddings much of the gain.
+
+Statistics travel exactly, since an error of 1/254 of a large variance makes a small one in its group negative. A first version left them out
+with boolean masks, and needed 167 to 252 ms of CPU to encode 20M values. Encoding everything and overwriting them needs 41 to 61 ms, against 26 to 42 ms
+with the old groups, and decoding 12 to 18 ms against 10 to 14 (three alternating runs on a loaded machine).
+
+A batch whose upload spans the commit of a change of its site's `batch_bits` can still be rounded in part.

@@ -140,9 +140,7 @@ def run_benchmark(arguments: argparse.Namespace) -> dict[str, Any]:
             aggregator = PlainAverage(task.initial_weights)
         else:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="resnet-")))
-            aggregator = PeerFleet(
-                task.initial_weights, stack, directory, arguments.settings, arguments.source
-            )
+            aggregator = PeerFleet(task.initial_weights, stack, directory, arguments.settings)
         for row in run_rounds(
             arguments, task, aggregator, stack.enter_context(ThreadPoolExecutor(arguments.threads))
         ):
@@ -162,6 +160,5 @@ if __name__ == "__main__":
     parser.add_argument(
         "--settings", type=json.loads, default={}, help="fields of the fleet's Settings, as JSON"
     )
-    parser.add_argument("--source", type=Path, help="the src directory of the checkout that the peers run")
     parser.set_defaults(late_boxes=LATE_BOXES)
     run_command(run_benchmark, parser.parse_args())

@@ -70,15 +70,12 @@ class PeerFleet:
         stack: ExitStack,
         directory: Path,
         settings_fields: Mapping[str, Any],
-        source_directory: Path | None,
     ) -> None:
-        """stack stops the peers. source_directory is the src directory of the checkout that they run."""
+        """stack stops the peers."""
         sites = [Site(name, len(step_counts)) for name, step_counts in STEP_COUNTS_BY_SITE.items()]
         network = stack.enter_context(closing(LoopbackNetwork(sites)))
         settings = Settings(**{"round_period": 0.0, "collect_timeout": 300.0, **settings_fields})
-        fleet = Fleet(
-            directory, sites, network, encode_weights(initial_weights), settings, None, source_directory
-        )
+        fleet = Fleet(directory, sites, network, encode_weights(initial_weights), settings)
         self._clients = stack.enter_context(closing(fleet)).clients
         self._pool = stack.enter_context(ThreadPoolExecutor(len(fleet.names)))
         fleet.start(*fleet.names)

@@ -9,10 +9,11 @@ which stay exact; one int8 per float32 value.
 """
 
 import functools
+from collections.abc import Iterator
 
 import numpy as np
 
-from hubfleet.model.arithmetic import allocate_buffer
+from hubfleet.model.arithmetic import BLOCK_LENGTH, allocate_buffer
 from hubfleet.model.header import Array, DType
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
@@ -40,10 +41,8 @@ def quantize(layout: Layout, offset: int, size: int, data_offset: int, data: Buf
         )
         scales[:] = np.maximum.reduceat(np.abs(values), bounds[:-1] - bounds[0])
         statistics[:] = narrow[encoding.statistic_indices]
-        ratios = np.where(scales > 0, scales, 1).repeat(encoding.group_lengths)
-        np.divide(narrow, ratios, out=ratios)
-        ratios *= _MAX_CODE
-        codes[:] = np.rint(ratios, out=ratios)
+        for block, block_scales in encoding.iterate_scales(np.where(scales > 0, scales, 1)):
+            codes[block] = np.rint(narrow[block] / block_scales * _MAX_CODE)
     return result
 
 
@@ -61,7 +60,8 @@ def dequantize(layout: Layout, offset: int, size: int, data: Buffer) -> Buffer:
     wide, narrow = layout.split_range(offset, result)
     wide[:], narrow[:] = encoded_wide, codes
     narrow /= _MAX_CODE
-    narrow *= scales.repeat(encoding.group_lengths)
+    for block, block_scales in encoding.iterate_scales(scales):
+        narrow[block] *= block_scales
     narrow[encoding.statistic_indices] = statistics
     return result
 
@@ -86,6 +86,14 @@ class _Encoding:
             (np.dtype("i1"), narrow_count),
         ]
         self.size = sum(dtype.itemsize * length for dtype, length in self._parts)
+
+    def iterate_scales(self, scales: Array) -> Iterator[tuple[slice, Array]]:
+        """Yield blocks of the range's float32 values that fit the L2 cache, with the scale of each value."""
+        start, step = 0, BLOCK_LENGTH // GROUP_LENGTH
+        for first in range(0, len(scales), step):
+            block_scales = scales[first : first + step].repeat(self.group_lengths[first : first + step])
+            yield slice(start, start + len(block_scales)), block_scales
+            start += len(block_scales)
 
     def split_parts(self, data: Buffer) -> list[Array]:
         arrays: list[Array] = []
