@@ -55,20 +55,31 @@ class DurabilityChecker(Checker):
                 and any(map(host.disk.files.find_inode, record_paths))
             ]
             if self.fleet.membership.is_pruned(round_number):
+                paths = model_paths if self._is_record_kept(round_number) else (*model_paths, *record_paths)
                 if hosts := [
-                    host
-                    for host in self.fleet.hosts
-                    if any(map(host.disk.files.find_inode, (*model_paths, *record_paths)))
+                    host for host in self.fleet.hosts if any(map(host.disk.files.find_inode, paths))
                 ]:
                     conditions.append(f"P2: the pruned round {round_number} still has files on {hosts}")
             elif round_number > 0 and len(holders) < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
                 conditions.append(f"P2: round {round_number} is stored only on {holders} (rule S9)")
         return conditions
 
+    def _is_record_kept(self, round_number: int) -> bool:
+        """Return whether round_number was inside the staleness window of the round that committed the latest prune."""
+        membership = self.fleet.membership
+        count = membership.versions[-1].pruned_round_count
+        prune_round = (
+            next(item for item in membership.versions if item.pruned_round_count == count).first_round - 1
+        )
+        return membership.get_last_round(round_number) >= prune_round
+
     def _check_removal(self, host: Host, path: str) -> None:
+        """A peer without working space may act on a signed prune that has not committed yet."""
+        versions = self.fleet.membership.list_possible_versions()
+        released_count = max(version.pruned_round_count for version in versions)
         round_number, model_hash = store.parse_model_path(path) or (0, "")
         report = self.history.reports.get(round_number)
-        if report and report.model_hash == model_hash and not self.fleet.membership.is_pruned(round_number):
+        if report and report.model_hash == model_hash and round_number >= released_count:
             self._check_copy_count(round_number, f"{host} removes {path}")
 
     def _iterate_hosts(self, round_number: int) -> Iterator[Host]:

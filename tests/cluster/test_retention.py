@@ -42,8 +42,8 @@ def test_prune_removes_rounds_everywhere_and_nothing_else(
     workload.run_rounds(7)
     views = workload.verify_history()
 
-    result = run_as_admin(fleet, first, "prune", "--keep", 3, "--yes")
-    assert result.returncode == 1 and "at least --keep 4" in result.stderr
+    result = run_as_admin(fleet, first, "prune", "--before", views[-1].round + 1, "--yes")
+    assert result.returncode == 1 and "the latest round cannot be pruned" in result.stderr
     options = "--before", 5, "--yes", "--admin-directory", copy_admin_with_other_key(fleet)
     result = run_through_peer(fleet, first, "prune", *options)
     assert result.returncode == 1 and "not signed with this fleet's admin key" in result.stderr

@@ -209,13 +209,14 @@ def test_round_outlives_its_archive_holders(create_workload: WorkloadFactory, is
         return [name for name in fleet.names if fleet.stores[name].has_model(view.round, view.model_hash)]
 
     wait_until(lambda: len(list_copies()) == ARCHIVE_COPY_COUNT, "only the archive holders have the round")
+    copy_count = ARCHIVE_COPY_COUNT if is_replaced else 3  # A holder that is off has a grace period.
     for holder in list_copies():
         fleet.kill(holder)
         fleet.stores[holder].wipe()
         if is_replaced:
             fleet.start(holder)
             workload.wait_until_voting(holder)
-        wait_until(lambda: len(list_copies()) >= ARCHIVE_COPY_COUNT, f"the copy of {holder} is repaired")
+        wait_until(lambda: len(list_copies()) >= copy_count, f"the copy of {holder} is repaired")
 
     client = fleet.clients[fleet.list_running()[0]]
     assert client.get_round(view.round).record_hash == view.record_hash

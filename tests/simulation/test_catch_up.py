@@ -120,13 +120,12 @@ def run_fleet_with_lost_round(site_size):
         simulation.wait_for_round(3, others)
         for host in site:
             host.start()
-            host.peer.parts.archive._copies.keep_round = decline_round
+            host.peer.parts.archive._copies._add_job = ignore_job
         yield simulation, site
 
 
-async def decline_round(round_number, source, must_verify):
+def ignore_job(round_number, job):
     """Keeps the archive's own repairs out of a measurement."""
-    return False
 
 
 def test_repair_yields_to_a_catch_up():

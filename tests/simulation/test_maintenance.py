@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from hubfleet.distribution.archive import Archive
+from hubfleet.distribution.archive_pruning import Pruner
 from hubfleet.distribution.history import History
 from hubfleet.errors import PrunedError
 from hubfleet.ledger.roster import Settings
@@ -40,7 +40,7 @@ def test_prune_passes_the_audit():
 
 
 def test_pruned_round_that_stays_on_a_disk_is_a_violation(monkeypatch):
-    monkeypatch.setattr(Archive, "_remove_pruned_rounds", lambda archive: asyncio.sleep(0))
+    monkeypatch.setattr(Pruner, "_remove_pruned_rounds", lambda pruner: asyncio.sleep(0))
     with pytest.raises(Violation, match=r"the pruned round \d still has files"):
         run_prune()
 

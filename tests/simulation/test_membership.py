@@ -15,7 +15,6 @@ from hubfleet.distribution import ledger_transfer
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.hand_over import PreparationState, PrepareChange, Step
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.transport.channel import RefusedError
 from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store
@@ -429,13 +428,8 @@ def test_hand_over_reaches_peers_that_returned_after_the_last_roll_call():
 def test_peer_whose_own_removal_was_abandoned_accepts_the_hand_over_of_another():
     with run_fleet(*[1] * 4, settings=PERIODIC) as simulation:
         via, staying, leaving, _ = simulation.hosts
-        signed = simulation.operator.sign_change(via, removed=[staying])
-        simulation.call_peer(
-            via,
-            lambda peer: peer.parts.context.messenger.call(
-                staying.id, PrepareChange(signed, Step.COPY_ROUNDS), PreparationState
-            ),
-        )
+        roster = via.ledger.build_roster(simulation.operator.sign_change(via, removed=[staying]))
+        simulation.call_peer(via, lambda peer: peer.parts.archive.start_hand_over().advance(roster))
         run_rounds(simulation, 1)
         start_time = simulation.now
         commit_change(simulation, via, removed=[leaving])

@@ -3,6 +3,7 @@
 import pytest
 
 from hubfleet.distribution import history
+from hubfleet.distribution.archive_holders import CopyState, KeepRounds
 from hubfleet.distribution.archive_progress import MAX_CONFIRMATION_LAG
 from hubfleet.distribution.archive_space import MIN_RESERVE_BYTES
 from hubfleet.ledger.roster import Settings
@@ -28,12 +29,12 @@ def test_unreachable_round_does_not_stop_deletion_and_is_archived_when_a_copy_re
     with Simulation(create_config(*[1] * 9)) as simulation:
         start_fleet(simulation, 3)
         for host in simulation.hosts:  # The archive cannot confirm round 4 before its copies are damaged.
-            host.peer.parts.archive._holders.is_first_holder = lambda number: number < 4
+            host.peer.parts.archive._is_first_holder = lambda number: number < 4
         simulation.wait_for_round(7, simulation.hosts)
         absent, *others = simulation.hosts
         absent.kill()
         for host in others:
-            del host.peer.parts.archive._holders.is_first_holder
+            del host.peer.parts.archive._is_first_holder
             for path in store.get_model_paths(4, simulation.history.reports[4].model_hash):
                 if inode := host.disk.files.find_inode(path):
                     host.corrupt_file(path, corrupt_data(inode.data))
@@ -84,10 +85,11 @@ def test_copy_that_was_confirmed_during_its_release_is_not_deleted(is_confirmed_
         start_fleet(simulation, 6)
         host, other = simulation.list_round_holders(1)[:2]
         copies = host.peer.parts.archive._copies
+        request = KeepRounds((1,), host.peer.parts.history.lineage_id, max_age=0.0)
 
         async def collect_confirmations():
             if is_confirmed_meanwhile:
-                assert await copies.keep_round(1, other.id, must_verify=True)
+                assert await copies._serve_keep_rounds(other.id, request, b"") == ([CopyState.KEPT], b"")
             return [1]
 
         async def release_round(peer):

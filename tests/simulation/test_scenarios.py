@@ -77,11 +77,14 @@ def test_round_survives_the_destruction_of_its_archive_holders_one_after_another
         simulation.run_until(lambda: len(simulation.list_round_holders(1)) == 5, 600, "round 1 to be pruned")
         holders = simulation.list_round_holders(1)
         assert len({host.site for host in holders}) == 5
+        copy_count = 5 if is_restarted else 3  # A holder that is off is replaced only after its grace period.
         for holder in holders:
             holder.wipe_disk()
             if is_restarted:
                 holder.start()
-            simulation.run_until(lambda: len(simulation.list_round_holders(1)) >= 5, 600, "the repair")
+            simulation.run_until(
+                lambda: len(simulation.list_round_holders(1)) >= copy_count, 600, "the repair"
+            )
         reader = simulation.list_other_hosts(holders)[0]
         model = simulation.call_peer(reader, lambda peer: peer.get_model(1))
         assert hashlib.sha256(model).hexdigest() == simulation.history.reports[1].model_hash

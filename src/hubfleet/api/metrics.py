@@ -117,4 +117,6 @@ class PeerMetrics(Collector):
             ("roster_version", "The number of committed roster changes.", roster.version),
             ("free_disk_bytes", "Free space for the data directory.", space.free_bytes),
             ("disk_low", "1 if free space is below the reserve.", space.state.is_low),
+            ("disk_full", "1 if the disk takes no further archive copy.", space.is_full),
+            ("seconds_until_disk_full", "At the archive's rate of growth.", space.get_forecast().seconds),
         ]

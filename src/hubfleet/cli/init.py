@@ -1,10 +1,12 @@
 """The init command: provision a fleet from an inventory."""
 
+import shutil
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from hubfleet.cli.disk_forecast import describe_archive_growth
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
@@ -66,6 +68,7 @@ def init_fleet(
         f"Link bound: {compute_link_bound(roster, len(model_data)):.2f} s per round "
         f"({len(model_data) / 1e6:.1f} MB model, {roster.hub_count} hubs)."
     )
+    typer.echo(describe_archive_growth(roster, len(model_data), shutil.disk_usage(output_directory).free))
     for warning in iterate_warnings(roster, len(model_data)):
         typer.echo(f"Warning: {warning}.")
     typer.echo(f"Copy {output_directory / 'peers'}/NAME to each box and start it with `hubfleet run`.")

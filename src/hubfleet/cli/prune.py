@@ -61,14 +61,10 @@ def prune_rounds(
 
 
 def choose_oldest_round(ledger: Ledger, before_round: int | None, keep_count: int | None) -> int:
-    """Return the oldest round after pruning. Raises ConfigurationError if it is inside the staleness window."""
+    """Return the oldest round after pruning. Raises ConfigurationError if that would remove the latest round."""
     oldest_round = ledger.round + 1 - keep_count if keep_count is not None else before_round or 0
-    # A trainer may still fetch the oldest base round, and the records after it decide its update's state.
-    limit = ledger.settled.oldest_base_round
-    if oldest_round > limit:
+    if oldest_round > ledger.round:
         raise ConfigurationError(
-            f"rounds {limit} to {ledger.round} are inside the staleness window and cannot be pruned: use at "
-            f"most --before {limit} or at least --keep {ledger.round + 1 - limit}, or first lower the window "
-            "with `hubfleet members update --max-staleness`"
+            f"the latest round cannot be pruned: --before must be at most {ledger.round}, not {oldest_round}"
         )
     return max(oldest_round, ledger.roster.pruned_round_count)

@@ -5,6 +5,7 @@ from pathlib import Path
 from hubfleet.api.monitoring.access import build_dashboard_url
 from hubfleet.api.probing_client import ProbingClient
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json, print_table
+from hubfleet.cli.disk_forecast import describe_disk
 from hubfleet.provisioning.peer_directory import PeerDirectory
 
 
@@ -29,6 +30,7 @@ def show_status(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOptio
             ("capped peers", " ".join(health.capped_peers) or None),
             ("clipped peers", " ".join(health.clipped_peers) or None),
             ("roster version", health.roster_version),
+            ("disk", describe_disk(health)),
         ]
     )
 

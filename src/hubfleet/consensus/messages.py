@@ -11,7 +11,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import MAX_SHARE
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 5
+FLAG_BIT_COUNT = 6
 
 
 class Flag(enum.IntEnum):
@@ -22,6 +22,7 @@ class Flag(enum.IntEnum):
     PROMISED = 4
     VOTED = 8
     STAGED = 16  # It has promised, and has the model of the pulse's staged record on its disk.
+    FULL = 32  # Its disk has space for a vote, but for no further archive copy (rule S9).
 
 
 class Condition(enum.IntEnum):
@@ -33,6 +34,7 @@ class Condition(enum.IntEnum):
     DEFERRED_UPDATE = 3
     LOW_DISK = 4
     EXPIRED_UPDATE = 10
+    FULL_DISK = 11
 
 
 Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]

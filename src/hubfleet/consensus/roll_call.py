@@ -4,8 +4,11 @@ from collections import deque
 from collections.abc import Callable
 
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
+from hubfleet.ledger.bitmap import make_bitmap
 
-_HEALTHY, _CONTRIBUTING, _PROMISED, _VOTED, _ = (int(flag) for flag in Flag)
+_HEALTHY, _CONTRIBUTING, _PROMISED, _VOTED, _FULL = map(
+    int, (Flag.HEALTHY, Flag.CONTRIBUTING, Flag.PROMISED, Flag.VOTED, Flag.FULL)
+)
 
 
 def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int, int]:
@@ -58,6 +61,8 @@ class FreshSet:
 class RollCall:
     def __init__(self, timeout: float) -> None:
         self.ever_heard = 0
+        self.full = 0
+        """Bitmap of the peers whose latest report has Flag.FULL."""
         self._heard = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._healthy = 0
@@ -71,6 +76,9 @@ class RollCall:
         self._promised.add(promised, now)
         self._healthy = self._healthy & ~heard | healthy
         self._contributing = self._contributing & ~heard | contributing
+        self.full = self.full & ~heard | make_bitmap(
+            item >> FLAG_BIT_COUNT for item in entries if item & _FULL
+        )
         return promised
 
     def get_heard(self, now: float) -> int:

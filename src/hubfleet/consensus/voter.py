@@ -175,6 +175,7 @@ class Voter:
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(pulse))
             | Flag.STAGED * (has_promised and self._has_staged(pulse))
+            | Flag.FULL * self._archive.space.is_full
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
         return Report(

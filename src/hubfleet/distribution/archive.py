@@ -6,116 +6,144 @@ there on, each holder checks on the others and repairs their losses. An archive 
 after five other holders have each verified their own, or once an operator has pruned the round.
 """
 
-import logging
-from collections.abc import Iterable
-from functools import partial
+import asyncio
+import bisect
+import math
+from collections.abc import Callable
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive_copies import ArchiveCopies
-from hubfleet.distribution.archive_holders import MAX_ROUNDS_PER_REQUEST, ArchiveHolders
+from hubfleet.distribution.archive_copies import MAX_RETRY_HEARTBEATS, ArchiveCopies
+from hubfleet.distribution.archive_hand_over import PAGE_ROUND_COUNT, ListRounds, RoundHandOver
+from hubfleet.distribution.archive_holders import (
+    MAX_ROUNDS_PER_REQUEST,
+    ArchiveHolders,
+    CopyState,
+    list_keepers,
+    split_rounds,
+)
 from hubfleet.distribution.archive_progress import is_archived
-from hubfleet.distribution.archive_space import ArchiveSpace
+from hubfleet.distribution.archive_pruning import Pruner
+from hubfleet.distribution.archive_space import ArchiveSpace, get_min_holder_count
 from hubfleet.distribution.history import History
-from hubfleet.distribution.placement import Placement
+from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.spread import ModelSpread
-from hubfleet.ledger.roster import Roster
-from hubfleet.runtime.tasks import Signal, run_concurrently
-
-logger = logging.getLogger(__name__)
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.overlay.links import Links
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
+from hubfleet.transport.messenger import Reply
 
 RECENT_ROUND_COUNT = 2  # Kept on every peer, for neighbours that are slightly behind.
 NEW_ROUND_WINDOW = 64
 REPAIR_HEARTBEATS = 4
-HAND_OVER_COPY_COUNT = 3  # Promise P2. The repair adds the other copies after the change.
+RELEASE_ROUND_COUNT = 16
+"""Surplus copies that one peer has the holders verify at a time."""
+MAX_SCRUB_CYCLE_SECONDS = 7 * 86400.0
 
 
 class Archive:
     def __init__(
         self,
         context: PeerContext,
+        links: Links,
         store: RoundStore,
         spread: ModelSpread,
         history: History,
         placement: Placement,
+        get_quorum_time: Callable[[], float],
     ) -> None:
         self.confirmed_rounds: dict[int, None] = {}
         """Rounds that all holders have confirmed to this peer, and that no record counts as archived yet."""
         self.confirmed_changed = Signal()
-        self.space = ArchiveSpace(context, store)
+        self.space = ArchiveSpace(context, store, placement)
+        self.pruner = Pruner(context, links, store, spread, self.space)
         self._context = context
         self._store = store
         self._spread = spread
         self._history = history
         self._placement = placement
-        self._holders = ArchiveHolders(context, history, placement)
-        self._copies = ArchiveCopies(context, store, spread, history, self.space)
+        self._holders = holders = ArchiveHolders(context, history, get_quorum_time)
+        self._copies = ArchiveCopies(
+            context, store, spread, history, self.space, self.pruner, holders.hears_quorum
+        )
+        self._surplus_rounds: list[int] = []
+        self._surplus_changed = Signal()
+        context.messenger.serve(ListRounds, self._serve_round_list)
         context.roster_changed.subscribe(self._discard_confirmations)
 
     async def run(self) -> None:
         await run_concurrently(
             [
-                self.space.run(),
+                self.space.run(self._spread.held_changed),
+                self.pruner.run(),
+                self._holders.run(),
+                self._copies.run(),
                 self._archive_new_rounds(),
                 self._repair_old_rounds(),
-                self._remove_pruned_rounds(),
-                self._copies.run(),
+                self._release_surplus_copies(),
+                self._scrub_copies(),
             ]
         )
 
-    async def hand_over(self, next_roster: Roster) -> list[int]:
-        """Ask the running holders under next_roster to copy this peer's rounds, and confirm no later round.
+    def start_hand_over(self) -> RoundHandOver:
+        """Begin to secure the rounds of peers that a change removes. Only later verifications count."""
+        return RoundHandOver(
+            self._context,
+            self._history,
+            self._holders,
+            self._placement,
+            self._spread.held_round,
+            self._is_left_to_holders,
+        )
 
-        Return the rounds that too few of them have yet. They fetch those meanwhile, so call this again.
-        """
-        placement, missing_rounds = Placement(next_roster), []
-        round_limit = self._copies.stop_confirming()
-        stored_rounds = [*self._store.archived_rounds, *self._list_unarchived_copies(round_limit)]
-        for rounds in self._split_retained_rounds(stored_rounds):
-            holders = {number: self._holders.select_successors(number, placement) for number in rounds}
-            counts = await self._holders.count_confirmations(holders, must_verify=False, is_pinned=True)
-            missing_rounds += [
-                number
-                for number in rounds
-                if counts[number] < min(HAND_OVER_COPY_COUNT, len(holders[number]) or 1)
-            ]
-        return missing_rounds
-
-    def _list_unarchived_copies(self, round_limit: int) -> list[int]:
-        """Return the rounds below round_limit that are whole in rounds/, and that no record counts as archived."""
-        store, body = self._store, self._context.ledger.record.body
+    async def _serve_round_list(self, sender: int, request: ListRounds, payload: Buffer) -> Reply:
+        self._history.check_lineage(request.lineage_id)
+        if request.is_leaving:
+            self._copies.stop_confirming()
+        stop_round = min(request.first_round + PAGE_ROUND_COUNT, self._context.ledger.round + 1)
         return [
             number
-            for number in store.recent_rounds
-            if number < round_limit
-            and not is_archived(body, number)
-            and number not in store.archived_rounds
-            and store.has_record(number)
-            and store.list_models(number)
-        ]
-
-    def _split_retained_rounds(self, rounds: Iterable[int]) -> list[list[int]]:
-        """Return the rounds that are not pruned, in groups that fit one request."""
-        retained = [number for number in rounds if not self._history.is_pruned(number)]
-        return [
-            retained[start : start + MAX_ROUNDS_PER_REQUEST]
-            for start in range(0, len(retained), MAX_ROUNDS_PER_REQUEST)
-        ]
+            for number in range(request.first_round, stop_round)
+            if self._copies.has_files(number)
+            and (number <= request.last_recent_round or number in self._store.archived_rounds)
+        ], b""
 
     def _discard_confirmations(self) -> None:
         """They may come from holders that the new roster has removed."""
         self.confirmed_rounds = {}
+
+    def _select_present_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
+        """Every present peer has a new round, so a substitute for an absent holder costs no transfer."""
+        present, is_down = self._context.ledger.record.present, self._holders.is_down
+        return self._placement.select_holders(
+            round_number, lambda item: has_bit(present, item) and not is_down(item) and is_able(item)
+        )
+
+    def _select_lasting_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
+        """An unreachable holder is replaced only after its grace period."""
+        is_lost = self._holders.is_lost
+        return self._placement.select_holders(round_number, lambda item: not is_lost(item) and is_able(item))
+
+    def _select_reachable_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
+        is_down = self._holders.is_down
+        holders = self._placement.select_holders(
+            round_number, lambda item: not is_down(item) and is_able(item)
+        )
+        return holders[:MIN_COPY_COUNT]
+
+    def _is_first_holder(self, round_number: int) -> bool:
+        """Disk space is left out, since peers learn of it at different times and must agree on this."""
+        return self._select_present_holders(round_number, lambda _: True)[:1] == [self._context.peer_id]
 
     def _list_unconfirmed_rounds(self) -> list[int]:
         record = self._context.ledger.record
         first_round = record.body.archived_round_count
         stop_round = min(self._spread.held_round + 1, first_round + NEW_ROUND_WINDOW)
         return [
-            round_number
-            for round_number in (*range(first_round, stop_round), *record.body.unarchived_rounds)
-            if record.present
-            and round_number not in self.confirmed_rounds
-            and not self._history.is_pruned(round_number)
+            number
+            for number in (*range(first_round, stop_round), *record.body.unarchived_rounds)
+            if record.present and number not in self.confirmed_rounds and not self.pruner.is_released(number)
         ]
 
     async def _archive_new_rounds(self) -> None:
@@ -125,19 +153,23 @@ class Archive:
             self.confirmed_rounds = {
                 number: None for number in self.confirmed_rounds if not is_archived(body, number)
             }
-            rounds = list(filter(self._holders.is_first_holder, self._list_unconfirmed_rounds()))
-            holders = {
-                round_number: self._holders.select_holders(round_number, must_be_present=True)
-                for round_number in rounds[:MAX_ROUNDS_PER_REQUEST]
-            }
-            if confirmed := await self._holders.collect_confirmations(holders, must_verify=True):
-                self.confirmed_rounds.update(dict.fromkeys(confirmed))
+            rounds = list(filter(self._is_first_holder, self._list_unconfirmed_rounds()))
+            results = await self._holders.request_copies(
+                rounds[:MAX_ROUNDS_PER_REQUEST],
+                self._select_present_holders,
+                verified_since=-math.inf,
+                is_urgent=True,
+            )
+            for number, states in results.items():
+                if len(list_keepers(states)) == len(states) >= get_min_holder_count(context.roster):
+                    self.confirmed_rounds[number] = None
+            if not self.confirmed_rounds.keys().isdisjoint(results):
                 self.confirmed_changed.notify()
             for round_number in list(filter(self._is_obsolete, self._store.recent_rounds)):
-                await self._copies.remove_round(round_number, self._is_obsolete)
+                await self.pruner.remove_round(round_number, self._is_obsolete)
             if spread.held_round == held_round:
                 await spread.held_changed.wait(
-                    context.heartbeat_interval * (1 if holders else REPAIR_HEARTBEATS)
+                    context.heartbeat_interval * (1 if rounds else REPAIR_HEARTBEATS)
                 )
 
     def _is_left_to_holders(self, round_number: int) -> bool:
@@ -152,46 +184,105 @@ class Archive:
             and not self._spread.is_being_served(round_number)
         )
 
-    def _get_pruned_limit(self) -> int:
-        """A peer that is behind keeps the round that it holds, since a start without it would fence it."""
-        return min(self._context.roster.pruned_round_count, self._spread.held_round)
+    def _get_repair_interval(self) -> float:
+        context = self._context
+        return max(REPAIR_HEARTBEATS * context.heartbeat_interval, context.settings.round_period / 2)
 
-    async def _remove_pruned_rounds(self) -> None:
-        store, limit = self._store, 0
-        changed = Signal(self._context.roster_changed, self._spread.held_changed)
-        while True:
-            await changed.wait_until(lambda: self._get_pruned_limit() > limit)  # noqa: B023
-            limit = self._get_pruned_limit()
-            rounds = [number for number in store.archived_rounds | store.recent_rounds if number < limit]
-            for round_number in rounds:
-                await self._copies.remove_round(round_number, self._history.is_pruned)
-            if rounds:
-                logger.info("deleted %d pruned rounds below round %d", len(rounds), limit)
+    def _list_own_rounds(self) -> list[int]:
+        """The holders of a round that stays unconfirmed may not know where to find it, so every peer offers it."""
+        store, body = self._store, self._context.ledger.record.body
+        unarchived_rounds = [
+            number
+            for number in body.unarchived_rounds
+            if self._copies.has_files(number) and number not in store.archived_rounds
+        ]
+        return [
+            item for item in (*store.archived_rounds, *unarchived_rounds) if not self.pruner.is_released(item)
+        ]
 
     async def _repair_old_rounds(self) -> None:
-        context, store = self._context, self._store
+        context = self._context
         while True:
-            interval = max(REPAIR_HEARTBEATS * context.heartbeat_interval, context.settings.round_period / 2)
             # Once a roster has removed a holder, its rounds have fewer copies until they are repaired.
-            await context.roster_changed.wait(interval * context.rng.uniform(0.5, 1))
-            await self._holders.probe_excluded_peers()
-            rounds = list(store.archived_rounds)
-            if rounds:
-                await self._copies.keep_round(context.rng.choice(rounds), context.peer_id, must_verify=True)
-            # The holders of a round that stays unconfirmed may not know where to find it.
-            rounds += self._list_unarchived_copies(context.ledger.record.body.archived_round_count)
-            for group in self._split_retained_rounds(rounds):
-                await self._repair_rounds(group)
+            await context.roster_changed.wait(self._get_repair_interval() * context.rng.uniform(0.5, 1))
+            if self._holders.hears_quorum():
+                await self._holders.probe_failing_peers()
+                if endangered_rounds := await self._check_holders():
+                    await self._repair_endangered_rounds(endangered_rounds)
 
-    async def _repair_rounds(self, rounds: list[int]) -> None:
-        holders = {number: self._holders.select_holders(number, must_be_present=False) for number in rounds}
-        surplus = {
-            round_number: holders[round_number]
-            for round_number in await self._holders.collect_confirmations(holders, must_verify=False)
-            if self._context.peer_id not in holders[round_number]
-            and len(holders[round_number]) == self._placement.copy_count
+    async def _check_holders(self) -> list[int]:
+        """Have the holders fetch what they lack. Return the rounds with fewer than MIN_COPY_COUNT reachable copies."""
+        endangered_rounds, surplus_rounds = [], []
+        for rounds in split_rounds(self._list_own_rounds()):
+            results = await self._holders.request_copies(
+                rounds, self._select_lasting_holders, skips_failing=True
+            )
+            for number, states in results.items():
+                own_copies = [self._context.peer_id] if self._copies.has_files(number) else []
+                if len({*list_keepers(states), *own_copies}) < MIN_COPY_COUNT:
+                    endangered_rounds.append(number)
+                elif self._is_surplus(number, states):
+                    surplus_rounds.append(number)
+        self._surplus_rounds = surplus_rounds
+        self._surplus_changed.notify()
+        return endangered_rounds
+
+    async def _repair_endangered_rounds(self, rounds: list[int]) -> None:
+        """Only MIN_COPY_COUNT copies are made, since the unreachable holders usually return."""
+        holders = self._holders
+        failing_peers = list(holders.failing_since)
+        while any(item in holders.failing_since and not holders.is_down(item) for item in failing_peers):
+            await asyncio.sleep(self._context.heartbeat_interval)
+        await holders.probe_failing_peers()
+        for group in split_rounds(rounds):
+            if holders.hears_quorum():
+                await holders.request_copies(
+                    group, self._select_reachable_holders, is_urgent=True, skips_failing=True
+                )
+
+    def _is_surplus(self, round_number: int, states: dict[int, CopyState]) -> bool:
+        return (
+            self._context.peer_id not in states
+            and len(list_keepers(states)) == self._placement.copy_count
             and self._is_left_to_holders(round_number)
-        }
-        await self._copies.release_rounds(
-            surplus, partial(self._holders.collect_confirmations, surplus, must_verify=True)
         )
+
+    async def _release_surplus_copies(self) -> None:
+        while True:
+            await self._surplus_changed.wait_until(lambda: self._surplus_rounds)
+            rounds = self._surplus_rounds[:RELEASE_ROUND_COUNT]
+            del self._surplus_rounds[:RELEASE_ROUND_COUNT]
+            start_time = get_time()
+            while (
+                rounds and get_time() < start_time + MAX_RETRY_HEARTBEATS * self._context.heartbeat_interval
+            ):
+                rounds = await self._release_verified_copies(rounds, start_time)
+
+    async def _release_verified_copies(self, rounds: list[int], verified_since: float) -> list[int]:
+        """Delete the rounds that all holders have verified, and return those that some are still verifying."""
+        results: dict[int, dict[int, CopyState]] = {}
+        rounds = list(filter(self._store.has_record, rounds))
+
+        async def collect_confirmations() -> list[int]:
+            results.update(
+                await self._holders.request_copies(
+                    rounds, self._select_lasting_holders, verified_since=verified_since, skips_failing=True
+                )
+            )
+            return [number for number, states in results.items() if self._is_surplus(number, states)]
+
+        await self._copies.release_rounds(rounds, collect_confirmations)
+        return [number for number, states in results.items() if CopyState.PENDING in states.values()]
+
+    async def _scrub_copies(self) -> None:
+        """Verify every copy in turn. The first one is random, so that frequent restarts starve no round."""
+        last_round: int | None = None
+        while True:
+            interval = self._get_repair_interval()
+            await asyncio.sleep(interval)
+            rounds = sorted(self._store.archived_rounds)
+            for _ in range(math.ceil(len(rounds) * min(1.0, interval / MAX_SCRUB_CYCLE_SECONDS))):
+                if last_round is None:
+                    last_round = self._context.rng.choice(rounds)
+                last_round = rounds[bisect.bisect_right(rounds, last_round) % len(rounds)]
+                self._copies.scrub_round(last_round)

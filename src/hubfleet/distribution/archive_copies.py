@@ -1,25 +1,26 @@
-"""This peer's archive copies: it confirms them to others, fetches missing ones, and deletes them."""
+"""This peer's archive copies: it confirms them to others, verifies them, fetches missing ones, and deletes them."""
 
-import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Collection
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive_holders import MAX_ROUNDS_PER_REQUEST, KeepRounds, KeptRounds
+from hubfleet.distribution.archive_holders import CopyState, KeepRounds
+from hubfleet.distribution.archive_pruning import Pruner
+from hubfleet.distribution.archive_queue import Job, PacedQueue
 from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.distribution.history import History
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.spread import ModelSpread
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal, get_time
-from hubfleet.transport.channel import RefusedError
+from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.transport.messenger import Reply
 
 logger = logging.getLogger(__name__)
 
 MAX_RETRY_HEARTBEATS = 150
+WRITE_RETRY_TIMEOUT_FACTOR = 4  # In failure timeouts.
 HAND_OVER_ROUND_COUNT = 4
 """A hand-over that is not repeated counts as abandoned after the time of this many rounds."""
 
@@ -32,69 +33,53 @@ class ArchiveCopies:
         spread: ModelSpread,
         history: History,
         space: ArchiveSpace,
+        pruner: Pruner,
+        hears_quorum: Callable[[], bool],
     ) -> None:
         self._context = context
         self._store = store
         self._spread = spread
         self._history = history
         self._space = space
-        self._missing: dict[int, int] = {}  # Rounds to fetch, and a peer that may have each.
-        self._missing_changed = Signal()
+        self._pruner = pruner
+        self._hears_quorum = hears_quorum
+        self._checks = PacedQueue(context, self._check_round)
+        self._fetches = PacedQueue(context, self._fetch_round)
+        self._changed = Signal(spread.held_changed)
         self._failed_fetches: dict[int, dict[int, tuple[float, float]]] = {}
-        """For each round and source that did not deliver it, the time of the next attempt and its delay."""
+        """For each round and source that did not deliver it, the time of the failure and the delay of a retry."""
         self._released: set[int] = set()
         self._pinned: set[int] = set()
-        self._lag_limit: int | None = None
-        self._hand_over_limit = 0
         self._hand_over_end_time = -math.inf
         self._write_failure_time = -math.inf
-        self._lock = asyncio.Lock()  # Orders this peer's confirmations and deletions.
         context.messenger.serve(KeepRounds, self._serve_keep_rounds)
         context.roster_changed.subscribe(self._on_roster_changed)
+
+    async def run(self) -> None:
+        await run_concurrently([self._checks.run(self._changed), self._fetches.run(self._changed)])
 
     def _on_roster_changed(self) -> None:
         self._hand_over_end_time = -math.inf
         self._pinned.clear()
         self._released.clear()  # The confirmations may come from holders that are removed now.
 
-    def stop_confirming(self) -> int:
-        """Confirm no round from the returned number on, since this peer is about to leave the roster."""
+    def stop_confirming(self) -> None:
+        """Take no further copy and confirm no verification, since this peer is about to leave the roster."""
         settings = self._context.settings
-        if get_time() > self._hand_over_end_time:
-            self._hand_over_limit = self._spread.held_round + 1
         round_seconds = settings.round_period + settings.collect_timeout + settings.failure_timeout
         self._hand_over_end_time = get_time() + HAND_OVER_ROUND_COUNT * round_seconds
-        return self._hand_over_limit
 
-    def _get_round_limit(self) -> int | None:
-        """A lagging peer skips rounds and has no bandwidth to fetch them, so they would stay unconfirmed."""
-        if not self._spread.is_lagging:
-            self._lag_limit = None
-        elif self._lag_limit is None:
-            self._lag_limit = max(self._store.archived_rounds, default=-1) + 1
-        limits = self._lag_limit, self._space.state.round_limit
-        return min((limit for limit in limits if limit is not None), default=None)
+    def has_files(self, round_number: int) -> bool:
+        """Return whether the record is here, in rounds/ or archive/, and a model unless it is pruned."""
+        has_model = self._history.is_pruned(round_number) or bool(self._store.list_models(round_number))
+        return has_model and self._store.has_record(round_number)
 
-    def _select_rounds(self, request: KeepRounds) -> tuple[list[int], int | None]:
-        """Return those of the requested rounds that this peer agrees to hold, and its round limit.
+    def has_copy(self, round_number: int) -> bool:
+        return self._store.is_archived(round_number) and self.has_files(round_number)
 
-        A pinned request is for a change that keeps this peer. If that commits, this peer's removal does not.
-        """
-        limit = self._get_round_limit()
-        if get_time() <= self._hand_over_end_time and not request.is_pinned:
-            limit = self._hand_over_limit
-        elif limit is None or request.known_round_limit == limit:
-            return list(request.rounds), limit
-        return [number for number in request.rounds if number < limit], limit
-
-    async def remove_round(self, round_number: int, is_removable: Callable[[int], bool]) -> None:
-        """Delete a round if is_removable holds for it once no confirmation is in progress."""
-        async with self._lock:
-            if is_removable(round_number):
-                try:
-                    await self._store.remove_round(round_number)
-                except OSError as error:
-                    logger.warning("cannot remove round %d: %s", round_number, error)
+    def scrub_round(self, round_number: int) -> None:
+        """Queue a verification of the copy, and a fetch if it is damaged."""
+        self._add_job(round_number, Job(self._context.peer_id, False, get_time(), get_time()))
 
     async def release_rounds(
         self, rounds: Collection[int], collect_confirmations: Callable[[], Awaitable[list[int]]]
@@ -106,84 +91,121 @@ class ArchiveCopies:
         """
         self._released = set(rounds) - self._pinned
         for round_number in await collect_confirmations():
-            await self.remove_round(round_number, lambda number: number in self._released)
+            await self._pruner.remove_round(round_number, lambda number: number in self._released)
 
     async def _serve_keep_rounds(self, sender: int, request: KeepRounds, payload: Buffer) -> Reply:
-        context = self._context
         self._history.check_lineage(request.lineage_id)
         if request.is_pinned:
             self._pinned.update(request.rounds)
             self._released.difference_update(request.rounds)
-        if request.must_verify and request.rounds and max(request.rounds) > self._spread.held_round:
-            # The usual case for a new round: it is about to arrive through the spread.
-            await self._spread.held_changed.wait_until(
-                lambda: self._spread.held_round >= max(request.rounds), context.heartbeat_interval
-            )
-        rounds, round_limit = self._select_rounds(request)
-        kept = {number for number in rounds if await self.keep_round(number, sender, request.must_verify)}
-        has_failed_recently = get_time() - self._write_failure_time < 4 * context.settings.failure_timeout
-        if has_failed_recently and (len(kept) < len(request.rounds) or not request.rounds):
-            raise RefusedError("this peer cannot write to its archive")
-        return KeptRounds(kept, round_limit), b""
-
-    async def keep_round(self, round_number: int, source: int, must_verify: bool) -> bool:
-        """Return whether the round is in the archive here. If it is not, have it fetched from source."""
-        if self._history.is_pruned(round_number):
-            return False
-        if self._store.is_archived(round_number) and not must_verify:
-            return True
-        async with self._lock:
-            self._released.discard(round_number)
-            if commit := await self._history.verify_round(round_number):
-                try:
-                    if not self._store.is_archived(round_number):
-                        await self._store.move_to_archive(commit)
-                except OSError:
-                    self._write_failure_time = get_time()
-                    return False
-                return True
-        retry_time, _ = self._failed_fetches.get(round_number, {}).get(source, (-math.inf, 0.0))
-        has_room = len(self._missing) < MAX_ROUNDS_PER_REQUEST
-        if round_number <= self._spread.held_round and has_room and retry_time <= get_time():
-            self._missing[round_number] = source
-            self._missing_changed.notify()
-        return False
-
-    async def run(self) -> None:
-        """Fetch one round at a time, so that repair after a large loss cannot swamp a link."""
+        start_time = get_time()
+        verified_since = start_time - (math.inf if request.max_age is None else request.max_age)
+        deadline = start_time + (0.0 if request.max_age is None else self._context.heartbeat_interval)
+        jobs = {
+            number: Job(request.sources.get(number, sender), request.is_urgent, verified_since, start_time)
+            for number in request.rounds
+        }
+        queued_rounds: set[int] = set()
         while True:
-            await self._missing_changed.wait_until(lambda: self._missing)
-            round_number, source = next(iter(self._missing.items()))
-            try:
-                await self._fetch_round(round_number, source)
-                self._failed_fetches.pop(round_number, None)
-            except PrunedError:
-                self._failed_fetches.pop(round_number, None)
-            except UnavailableError as error:
-                logger.info("cannot archive round %d yet: %s", round_number, error)
-                self._delay_fetch(round_number, source)
-            except OSError as error:
-                logger.warning("cannot write round %d to the archive: %s", round_number, error)
-                self._write_failure_time = get_time()
-                await asyncio.sleep(self._context.heartbeat_interval)
-            del self._missing[round_number]
+            states = []
+            for number in request.rounds:
+                states.append(
+                    self._find_objection(number, request) or self._get_state(number, request, jobs[number])
+                )
+                # A round above the held one is about to arrive through the spread.
+                is_due = number <= self._spread.held_round and number not in queued_rounds
+                if is_due and states[-1] in (CopyState.PENDING, CopyState.NO_SOURCE):
+                    queued_rounds.add(number)
+                    self._add_job(number, jobs[number])
+            if CopyState.PENDING not in states or get_time() >= deadline:
+                return states, b""
+            await self._changed.wait(deadline - get_time())
 
-    async def _fetch_round(self, round_number: int, source: int) -> None:
-        commit = await self._history.fetch_commit(round_number, [source])
-        model = await self._history.fetch_model(commit, [source], is_repair=True)
-        async with self._lock:
-            self._history.check_retained(round_number)
-            await self._store.save_commit(commit)
-            await self._store.save_model(round_number, commit.record.body.model.sha256, model)
-            await self._store.move_to_archive(commit)
-        if round_number < self._spread.held_round:
-            # A prune that committed during the writes has not listed this round for deletion.
-            await self.remove_round(round_number, self._history.is_pruned)
+    def _find_objection(self, round_number: int, request: KeepRounds) -> CopyState | None:
+        now, limit = get_time(), self._space.state.round_limit
+        is_new = round_number not in self._store.archived_rounds
+        # A pinned request is for a change that keeps this peer. If that commits, this peer's removal does not.
+        is_leaving = now <= self._hand_over_end_time and not request.is_pinned
+        retry_seconds = WRITE_RETRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
+        if (
+            (is_leaving and (is_new or request.max_age is not None))
+            or (is_new and self._space.is_full)
+            or (now - self._write_failure_time < retry_seconds and not self.has_copy(round_number))
+        ):
+            return CopyState.REFUSED
+        # A lagging peer skips rounds and has no bandwidth to fetch them, so they would stay unconfirmed.
+        is_unwilling = (is_new and self._spread.is_lagging) or (limit is not None and round_number >= limit)
+        return CopyState.DECLINED if is_unwilling and not (request.is_required or request.is_pinned) else None
+
+    def _get_state(self, round_number: int, request: KeepRounds, job: Job) -> CopyState:
+        if self.has_copy(round_number):
+            if request.max_age is None:
+                return CopyState.KEPT
+            if self._history.is_verified(round_number, job.verified_since):
+                self._released.discard(round_number)
+                return CopyState.KEPT
+        elif self._find_failure(round_number, job):
+            return CopyState.NO_SOURCE
+        return CopyState.PENDING
+
+    def _find_failure(self, round_number: int, job: Job) -> tuple[float, float] | None:
+        failure = self._failed_fetches.get(round_number, {}).get(job.source)
+        return failure if failure and failure[0] >= job.verified_since else None
+
+    def _add_job(self, round_number: int, job: Job) -> None:
+        failure_time, delay = self._find_failure(round_number, job) or (-math.inf, 0.0)
+        if get_time() >= failure_time + delay and not self._pruner.is_released(round_number):
+            queue = self._fetches if round_number in self._fetches.jobs else self._checks
+            queue.add_job(round_number, job)
+
+    async def _check_round(self, round_number: int, job: Job) -> None:
+        history, store = self._history, self._store
+        async with self._pruner.lock:
+            if self._pruner.is_released(round_number):
+                return
+            needs_model = not history.is_pruned(round_number)
+            commit = await history.verify_round(round_number, job.verified_since, needs_model)
+            if commit and not store.is_archived(round_number):
+                try:
+                    await store.move_to_archive(commit)
+                except OSError as error:
+                    self._report_write_failure(round_number, error)
+        if commit is None:
+            self._fetches.add_job(round_number, job)
+
+    async def _fetch_round(self, round_number: int, job: Job) -> None:
+        history, store, space = self._history, self._store, self._space
+        await space.measure_space()
+        if not self._hears_quorum() or (space.is_full and round_number not in store.archived_rounds):
+            return
+        try:
+            commit, model = await history.fetch_record(round_number, [job.source]), None
+            if not history.is_pruned(round_number):
+                model = await history.fetch_model(commit, [job.source], is_repair=True)
+            async with self._pruner.lock:  # A prune that commits from here on finds the files.
+                if not self._pruner.is_released(round_number):
+                    await store.save_commit(commit)
+                    if model is not None and not history.is_pruned(round_number):
+                        await store.save_model(round_number, commit.record.body.model.sha256, model)
+                    await store.move_to_archive(commit)
+                    self._checks.add_job(round_number, job)
+        except PrunedError:
+            pass
+        except UnavailableError as error:
+            logger.info("cannot archive round %d yet: %s", round_number, error)
+            self._delay_fetch(round_number, job.source)
+            return
+        except OSError as error:
+            self._report_write_failure(round_number, error)
+        self._failed_fetches.pop(round_number, None)
+
+    def _report_write_failure(self, round_number: int, error: OSError) -> None:
+        logger.warning("cannot write round %d to the archive: %s", round_number, error)
+        self._write_failure_time = get_time()
 
     def _delay_fetch(self, round_number: int, source: int) -> None:
         """Back off, since each search for a lost round asks the whole fleet."""
         failures = self._failed_fetches.setdefault(round_number, {})
         heartbeat_interval = self._context.heartbeat_interval
         _, delay = failures.get(source, (0.0, heartbeat_interval / 4))
-        delay = min(2 * delay, MAX_RETRY_HEARTBEATS * heartbeat_interval)
-        failures[source] = get_time() + delay, delay
+        failures[source] = get_time(), min(2 * delay, MAX_RETRY_HEARTBEATS * heartbeat_interval)

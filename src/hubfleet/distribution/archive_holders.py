@@ -1,134 +1,188 @@
-"""Chooses the holders of rounds, and asks them to confirm their copies (rule S9)."""
+"""Asks the holders of rounds to keep their copies, and tracks the outages of those that fail (rule S9)."""
 
-from typing import Annotated
+import asyncio
+import enum
+from collections.abc import Callable, Collection, Mapping
+from typing import Annotated, TypeAlias
 
 import msgspec
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
-from hubfleet.distribution.placement import Placement
-from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import RoundNumber
+from hubfleet.ledger.roster import PeerId, Settings
 from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.channel import Message
 
 MAX_ROUNDS_PER_REQUEST = 1024
+MAX_GRACE_SECONDS = 6 * 3600.0
+GRACE_ROUND_COUNT = 45
+"""In rounds of round_period + collect_timeout, which is MAX_GRACE_SECONDS at the defaults."""
+
+
+class CopyState(enum.IntEnum):
+    KEPT = 0
+    PENDING = 1  # The copy is being verified or fetched.
+    NO_SOURCE = 2  # The latest fetch found no intact copy.
+    DECLINED = 3  # The disk is low or the peer lags, so it takes the copy only with is_required.
+    REFUSED = 4  # The disk is full or fails, or the peer is leaving the roster.
+    UNREACHABLE = 5  # Set by the requester.
 
 
 class KeepRounds(Message, frozen=True):
-    """Asks a peer to be an archive holder. Answered with KeptRounds."""
+    """Asks a peer to be an archive holder. Answered with a CopyState for each round.
+
+    The receiver queues whatever it must hash or fetch, so the sender repeats the request for the result.
+    """
 
     rounds: Annotated[tuple[RoundNumber, ...], msgspec.Meta(max_length=MAX_ROUNDS_PER_REQUEST)]
-    must_verify: bool
-    known_round_limit: RoundNumber | None
-    """A round at or above this limit is requested although the disk is low, since no other peer has space."""
     lineage_id: bytes
-    is_pinned: bool
+    max_age: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """KEPT needs a verification that began within this many seconds. The answer then waits up to one heartbeat."""
+    is_required: bool = False
+    """No other peer is willing to hold the rounds."""
+    is_urgent: bool = False
+    """The work precedes all other work of the archive, and has no pauses."""
+    is_pinned: bool = False
     """Keep the copies until the roster changes, also if it names other holders now."""
+    sources: dict[RoundNumber, PeerId] = msgspec.field(default_factory=dict)
+    """A peer that has the round. The default is the sender."""
 
 
-class KeptRounds(Message, frozen=True):
-    rounds: set[RoundNumber]
-    round_limit: RoundNumber | None
-    """Set while the disk is low or the peer is leaving: the rounds from this number on should have other holders."""
+HolderSelector: TypeAlias = Callable[[int, Callable[[int], bool]], list[int]]
+"""Returns the holders of a round among the peers for which the predicate holds."""
+
+
+def compute_grace_period(settings: Settings) -> float:
+    """Return how long a holder may be unreachable before its whole archive is copied to substitutes."""
+    round_seconds = max(settings.round_period + settings.collect_timeout, settings.heartbeat_interval)
+    return min(MAX_GRACE_SECONDS, GRACE_ROUND_COUNT * round_seconds)
+
+
+def split_rounds(rounds: list[int]) -> list[list[int]]:
+    """Return groups that fit one request."""
+    starts = range(0, len(rounds), MAX_ROUNDS_PER_REQUEST)
+    return [rounds[start : start + MAX_ROUNDS_PER_REQUEST] for start in starts]
+
+
+def list_keepers(states: Mapping[int, CopyState]) -> list[int]:
+    return [peer_id for peer_id, state in states.items() if state == CopyState.KEPT]
 
 
 class ArchiveHolders:
-    def __init__(self, context: PeerContext, history: History, placement: Placement) -> None:
+    def __init__(self, context: PeerContext, history: History, get_quorum_time: Callable[[], float]) -> None:
+        """get_quorum_time returns when this peer last heard a quorum."""
+        self.failing_since: dict[int, float] = {}
         self._context = context
         self._history = history
-        self._placement = placement
-        self._failing_since: dict[int, float] = {}
-        self._round_limits: dict[int, int] = {}
+        self._get_quorum_time = get_quorum_time
 
-    def is_first_holder(self, round_number: int) -> bool:
-        """Disk space is left out, since peers learn of it at different times and must agree on this."""
-        return self._placement.select_holders(round_number, self._is_present)[:1] == [self._context.peer_id]
+    def hears_quorum(self) -> bool:
+        return get_time() - self._get_quorum_time() < 2 * self._context.settings.failure_timeout
 
-    def select_holders(
-        self, round_number: int, must_be_present: bool, placement: Placement | None = None
-    ) -> list[int]:
-        """With must_be_present, only peers that answered the latest roll call qualify.
+    def is_down(self, peer_id: int) -> bool:
+        """Return whether peer_id has failed, and a quorum was heard afterwards, so that this peer is not cut off.
 
-        placement defaults to that of the current roster.
+        A coordinator that is cut off claims a quorum for up to failure_timeout.
         """
-        return (placement or self._placement).select_holders_with_space(
-            round_number,
-            self._is_present if must_be_present else lambda peer_id: not self._is_lost(peer_id),
-            lambda peer_id: round_number < self._round_limits.get(peer_id, round_number + 1),
-        )
+        return self._has_failed_for(peer_id, self._context.settings.failure_timeout)
 
-    def select_successors(self, round_number: int, placement: Placement) -> list[int]:
-        """Return the holders under placement, and a substitute for each one that is failing now.
+    def is_lost(self, peer_id: int) -> bool:
+        return self._has_failed_for(peer_id, compute_grace_period(self._context.settings))
 
-        A hand-over cannot wait out the grace period after which a failing holder is replaced.
+    def _has_failed_for(self, peer_id: int, seconds: float) -> bool:
+        start_time = self.failing_since.get(peer_id)
+        return start_time is not None and self._get_quorum_time() - start_time > seconds
+
+    async def run(self) -> None:
+        """Discard the failures while no quorum is heard, since they may be those of this peer's own link."""
+        while True:
+            await asyncio.sleep(self._context.settings.failure_timeout)
+            enrolled = self._context.roster.by_id if self.hears_quorum() else {}
+            self.failing_since = {item: time for item, time in self.failing_since.items() if item in enrolled}
+
+    async def probe_failing_peers(self) -> None:
+        request = KeepRounds((), self._history.lineage_id)
+        await run_concurrently([self._send_request(peer_id, request) for peer_id in self.failing_since])
+
+    async def request_copies(
+        self,
+        rounds: Collection[int],
+        select_holders: HolderSelector,
+        *,
+        verified_since: float | None = None,
+        is_urgent: bool = False,
+        is_pinned: bool = False,
+        sources: Mapping[int, int] | None = None,
+        skips_failing: bool = False,
+    ) -> dict[int, dict[int, CopyState]]:
+        """Ask the holders of at most MAX_ROUNDS_PER_REQUEST rounds, and return the state of each holder's copy.
+
+        A holder that declines or refuses is replaced by the next one. One that declines is asked again if too
+        few are willing. With skips_failing, the peers in failing_since count as unreachable without a request.
         """
-        answering = placement.select_holders(
-            round_number, lambda peer_id: self._is_present(peer_id) and peer_id not in self._failing_since
-        )
-        if len(answering) < placement.copy_count:  # Peers may have returned since the latest roll call.
-            answering += placement.select_holders(
-                round_number, lambda peer_id: peer_id not in self._failing_since
-            )
-        return list(dict.fromkeys(self.select_holders(round_number, True, placement) + answering))
+        states: dict[int, dict[int, CopyState]] = {number: {} for number in rounds}
+        decliners: dict[int, set[int]] = {number: set() for number in rounds}
+        holders: dict[int, list[int]] = {}
 
-    def _is_present(self, peer_id: int) -> bool:
-        return has_bit(self._context.ledger.record.present, peer_id) and not self._is_lost(peer_id)
+        async def ask_peer(peer_id: int, is_required: bool, numbers: list[int]) -> None:
+            answer = [CopyState.UNREACHABLE] * len(numbers)
+            if not (skips_failing and peer_id in self.failing_since):
+                request = KeepRounds(
+                    tuple(numbers),
+                    self._history.lineage_id,
+                    None if verified_since is None else get_time() - verified_since,
+                    is_required,
+                    is_urgent,
+                    is_pinned,
+                    {number: sources[number] for number in numbers} if sources else {},
+                )
+                answer = await self._send_request(peer_id, request) or answer
+            for number, state in zip(numbers, answer, strict=True):
+                if state == CopyState.DECLINED and not is_required:
+                    decliners[number].add(peer_id)
+                else:
+                    states[number][peer_id] = state
+                if state in (CopyState.DECLINED, CopyState.REFUSED):
+                    holders.pop(number, None)
 
-    def _is_lost(self, peer_id: int) -> bool:
-        """A holder is replaced only after it has failed for longer than a reboot takes."""
-        settings = self._context.settings
-        grace_period = max(settings.failure_timeout, 2 * settings.round_period)
-        return peer_id in self._failing_since and get_time() - self._failing_since[peer_id] > grace_period
-
-    async def probe_excluded_peers(self) -> None:
-        """Ask again the peers that were lost or low on disk, if they have answered the latest roll call."""
-        present = self._context.ledger.record.present
-        peer_ids = dict.fromkeys([*filter(self._is_lost, self._failing_since), *self._round_limits])
-        await run_concurrently(
-            self._ask_to_keep(peer_id, [], must_verify=False)
-            for peer_id in peer_ids
-            if has_bit(present, peer_id)
-        )
-
-    async def collect_confirmations(self, holders: dict[int, list[int]], must_verify: bool) -> list[int]:
-        """Ask the holders of each round to keep it, and return the rounds that all of theirs confirm."""
-        counts = await self.count_confirmations(holders, must_verify)
-        minimum = min(self._placement.copy_count, self._context.roster.quorum_size)
-        return [number for number, peers in holders.items() if counts[number] == len(peers) >= minimum]
-
-    async def count_confirmations(
-        self, holders: dict[int, list[int]], must_verify: bool, is_pinned: bool = False
-    ) -> dict[int, int]:
-        """Ask the holders of each round to keep it, and return how many of them confirm it."""
-        requests: dict[int, list[int]] = {}
-        for round_number, peers in holders.items():
-            for peer_id in peers:
-                requests.setdefault(peer_id, []).append(round_number)
-        answers = await run_concurrently(
-            self._ask_to_keep(*request, must_verify, is_pinned) for request in requests.items()
-        )
-        # A holder may have been removed from the roster since it answered.
-        kept, by_id = dict(zip(requests, answers, strict=True)), self._context.roster.by_id
+        while unplaced_rounds := [number for number in rounds if number not in holders]:
+            requests: dict[tuple[int, bool], list[int]] = {}
+            for number in unplaced_rounds:
+                holders[number] = _select_willing(number, select_holders, states[number], decliners[number])
+                for peer_id in holders[number]:
+                    if peer_id not in states[number]:
+                        requests.setdefault((peer_id, peer_id in decliners[number]), []).append(number)
+            await run_concurrently(ask_peer(*key, numbers) for key, numbers in requests.items())
+        enrolled = self._context.roster.by_id  # A holder may have been removed since it answered.
         return {
-            number: sum(number in kept[peer_id] and peer_id in by_id for peer_id in peers)
-            for number, peers in holders.items()
+            number: {
+                peer_id: states[number][peer_id] if peer_id in enrolled else CopyState.UNREACHABLE
+                for peer_id in holders[number]
+            }
+            for number in rounds
         }
 
-    async def _ask_to_keep(
-        self, peer_id: int, rounds: list[int], must_verify: bool, is_pinned: bool = False
-    ) -> set[int]:
-        request = KeepRounds(
-            tuple(rounds), must_verify, self._round_limits.get(peer_id), self._history.lineage_id, is_pinned
-        )
+    async def _send_request(self, peer_id: int, request: KeepRounds) -> list[CopyState] | None:
         try:
-            answer, _ = await self._history.call(peer_id, request, KeptRounds)
+            states, _ = await self._history.call(peer_id, request, list[CopyState])
         except OSError:
-            self._failing_since.setdefault(peer_id, get_time())
-            return set()
-        self._failing_since.pop(peer_id, None)
-        if answer.round_limit is None:
-            self._round_limits.pop(peer_id, None)
-        else:
-            self._round_limits[peer_id] = answer.round_limit
-        return answer.rounds
+            self.failing_since.setdefault(peer_id, get_time())
+            return None
+        self.failing_since.pop(peer_id, None)
+        return states if len(states) == len(request.rounds) else None
+
+
+def _select_willing(
+    round_number: int, select_holders: HolderSelector, states: dict[int, CopyState], decliners: set[int]
+) -> list[int]:
+    """Return holders that have not refused, and as few of decliners as possible."""
+
+    def is_able(peer_id: int) -> bool:
+        return states.get(peer_id) != CopyState.REFUSED
+
+    able = select_holders(round_number, is_able)
+    if not decliners:
+        return able
+    willing = select_holders(round_number, lambda peer_id: is_able(peer_id) and peer_id not in decliners)
+    return list(dict.fromkeys(willing + able))[: len(able)]

@@ -20,13 +20,13 @@ def is_archived(record: Record, round_number: int) -> bool:
 
 def compute_progress(ledger: Ledger, confirmed_rounds: Collection[int]) -> tuple[int, list[int]]:
     """Return archived_round_count and unarchived_rounds for the record after ledger."""
-    body, pruned_round_count = ledger.record.body, ledger.roster.pruned_round_count
+    body, oldest_round = ledger.record.body, ledger.roster.oldest_record_round
     unarchived_rounds = [
         number
         for number in body.unarchived_rounds
-        if number >= pruned_round_count and number not in confirmed_rounds
+        if number >= oldest_round and number not in confirmed_rounds
     ]
-    round_count = max(body.archived_round_count, pruned_round_count)
+    round_count = max(body.archived_round_count, oldest_round)
     while round_count in confirmed_rounds or (
         round_count <= ledger.round - MAX_CONFIRMATION_LAG and len(unarchived_rounds) < MAX_UNARCHIVED_COUNT
     ):

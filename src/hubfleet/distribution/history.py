@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import copy
+import math
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from itertools import chain, islice
 from typing import TypeVar
@@ -28,6 +30,8 @@ ResultT = TypeVar("ResultT")
 SEARCH_TIMEOUT_FACTOR = 4  # A search ends after this many request timeouts.
 SEARCH_WIDTH = 8
 VERIFY_SLOT_COUNT = 16
+MIN_HASH_BYTES_PER_SECOND = 10e6
+"""Of a disk that has several verifications queued."""
 REPAIR_BACKOFF_FACTOR = 3
 """A repair pauses, on average, for this multiple of the time that its chunk spent behind other traffic."""
 CACHE_BYTES = 2**20
@@ -50,6 +54,7 @@ class History:
         self._placement = placement
         self._cache: dict[int, Commit] = {}  # The least recently used comes first.
         self._cached_bytes = 0
+        self._verification_lock = asyncio.Lock()
         context.messenger.serve(GetCommit, self._serve_commit)
         context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
 
@@ -73,6 +78,10 @@ class History:
                 f"the oldest round is {self._context.roster.pruned_round_count}"
             )
 
+    def _check_record_retained(self, round_number: int) -> None:
+        if round_number < self._context.roster.oldest_record_round:
+            self.check_retained(round_number)
+
     async def call(
         self, peer_id: int, request: Message, response_type: type[ResponseT], extra_timeout: float = 0.0
     ) -> tuple[ResponseT, Buffer]:
@@ -93,6 +102,11 @@ class History:
     async def fetch_commit(self, round_number: int, hints: Sequence[int] = ()) -> Commit:
         """Return a round that is known to be committed. Raises PrunedError or UnavailableError."""
         self.check_retained(round_number)
+        return await self.fetch_record(round_number, hints)
+
+    async def fetch_record(self, round_number: int, hints: Sequence[int] = ()) -> Commit:
+        """Like fetch_commit, and also for a pruned round from roster.oldest_record_round on."""
+        self._check_record_retained(round_number)
         if round_number == self._context.ledger.round:
             return self._context.ledger.commit
         commit = (
@@ -119,7 +133,7 @@ class History:
 
         if commits := await self._search(round_number, hints, ask_for_commit, 1):
             return commits[0]
-        self.check_retained(round_number)  # It may have been pruned during the search.
+        self._check_record_retained(round_number)  # It may have been pruned during the search.
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 
     async def query_record_holder(
@@ -213,18 +227,38 @@ class History:
 
         async def ask_to_verify(peer_id: int) -> int | None:
             # No other peer can answer for a holder whose reply is retransmitted on a congested link.
-            extra_timeout = self._context.settings.request_timeout
+            hash_seconds = self._context.ledger.record.body.model.size / MIN_HASH_BYTES_PER_SECOND
+            extra_timeout = self._context.settings.request_timeout + hash_seconds
             is_verified, _ = await self.call(peer_id, VerifyRound(round_number), bool, extra_timeout)
             return peer_id if is_verified else None
 
         return await self._search(round_number, (), ask_to_verify, self._placement.copy_count)
 
-    async def verify_round(self, round_number: int) -> Commit | None:
-        """Return the commit if its record and model on this disk are intact."""
-        commit = await self._store.read_commit(round_number, use_cache=False)
-        if commit and await self._store.verify_model(round_number, commit.record.body.model.sha256):
-            return commit
-        return None
+    def is_verified(self, round_number: int, verified_since: float) -> bool:
+        """Return whether a verification that began at or after verified_since has found the round intact."""
+        start_time = self._store.verification_times.get(round_number)
+        return start_time is not None and start_time >= verified_since
+
+    async def verify_round(
+        self, round_number: int, verified_since: float = math.inf, needs_model: bool = True
+    ) -> Commit | None:
+        """Return the commit if its record and, with needs_model, its model on this disk are intact.
+
+        One model is hashed at a time. A hash that began after this call, or after verified_since, is not repeated.
+        """
+        store, verified_since = self._store, min(verified_since, get_time())
+        if not store.has_record(round_number):
+            return None
+        async with self._verification_lock:
+            start_time = get_time()
+            if (commit := await store.read_commit(round_number, use_cache=False)) is None:
+                return None
+            sha256 = commit.record.body.model.sha256
+            if not self.is_verified(round_number, verified_since):
+                if needs_model and not await store.verify_model(round_number, sha256):
+                    return None
+                store.verification_times[round_number] = start_time
+            return commit if not needs_model or store.has_model(round_number, sha256) else None
 
     def _select_present_holders(self, round_number: int) -> list[int]:
         present = self._context.ledger.record.present
@@ -232,11 +266,13 @@ class History:
 
     def _iterate_peers(self, round_number: int, hints: Sequence[int]) -> Iterator[int]:
         """Yield each peer once, the likely holders first."""
-        present, placement = self._context.ledger.record.present, self._placement
+        present = self._context.ledger.record.present
+        placement = copy.copy(self._placement)  # The roster may change during the search.
         seen: set[int] = set()
         for peer_id in chain(
             hints,
             self._select_present_holders(round_number),
+            (item for item in placement.iterate_former_holders(round_number) if has_bit(present, item)),
             [self._context.peer_id, *self._links.get_peer_ids()],
             (peer_id for peer_id in placement.iterate_peers(round_number) if has_bit(present, peer_id)),
             placement.iterate_peers(round_number),

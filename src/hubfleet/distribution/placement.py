@@ -1,33 +1,73 @@
 """Which peers keep a saved round (rule S9). No I/O."""
 
 import bisect
-from collections.abc import Callable, Iterator
-from itertools import chain, islice
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain, islice, product
 
 from hubfleet.ledger.ranking import mix_seed
 from hubfleet.ledger.roster import Roster
 
 ARCHIVE_COPY_COUNT = 5
-MAX_CANDIDATE_COUNT = 32
-"""How far along the ring a copy moves for lack of disk space."""
+MIN_COPY_COUNT = 3  # Promise P2.
+MAX_LOAD_FACTOR = 3
+"""No peer holds more than this multiple of the mean number of rounds."""
+MAX_ENTRY_COUNT = 12
+"""Ring entries that one peer serves. The mean is ARCHIVE_COPY_COUNT, so this is 2.4 times the mean: rounds are
+hashed to entries, and the variance of that hash needs the margin to MAX_LOAD_FACTOR."""
+MAX_CANDIDATE_COUNT = 64
+"""Substitutes for unavailable holders come from this many peers after the round's ring entry."""
 _RING_SEED = mix_seed(0, 0)
 
 
-def compute_bucket(key: int, bucket_count: int) -> int:
-    """Jump consistent hashing: uniform, and a new bucket takes its share without moving any other key."""
-    bucket = next_bucket = 0
-    while next_bucket < bucket_count:
-        bucket, key = next_bucket, mix_seed(key, 1)
-        next_bucket = ((bucket + 1) << 64) // (key + 1)
-    return bucket
+def list_buckets(key: int, bucket_count: int) -> list[int]:
+    """Jump consistent hashing. Return the bucket of key last, after those that it had with fewer buckets."""
+    buckets, bucket = [], 0
+    while bucket < bucket_count:
+        buckets.append(bucket)
+        key = mix_seed(key, 1)
+        bucket = ((bucket + 1) << 64) // (key + 1)
+    return buckets
+
+
+def assign_holders(sites: Sequence[str]) -> list[list[int]]:
+    """Return the ring indices of the holders for each entry of a ring whose peers are in sites.
+
+    An entry takes the nearest peers of further sites, and then the nearest others, but no peer that already
+    serves MAX_ENTRY_COUNT entries. Every entry gets its k-th site before any entry gets site k + 1, and a peer
+    serves the nearest entries, so that a roster change has only local effects.
+    """
+    size = len(sites)
+    max_entry_count = size if size <= MAX_LOAD_FACTOR * ARCHIVE_COPY_COUNT else MAX_ENTRY_COUNT
+    table, entry_counts = [[entry] for entry in range(size)], [1] * size
+    open_counts = Counter(sites)  # Peers below max_entry_count, for each site that has any.
+    for needs_new_site, _ in product((True, False), range(1, ARCHIVE_COPY_COUNT)):
+        waiting = {
+            entry: {sites[index] for index in holders} if needs_new_site else set()
+            for entry, holders in enumerate(table)
+            if len(holders) < min(ARCHIVE_COPY_COUNT, size)
+        }  # The sites that each entry cannot use.
+        for distance in range(1, size):
+            for entry, excluded_sites in list(waiting.items()):
+                index = (entry + distance) % size
+                is_eligible = sites[index] not in excluded_sites and index not in table[entry]
+                if is_eligible and entry_counts[index] < max_entry_count:
+                    table[entry].append(index)
+                    entry_counts[index] += 1
+                    if entry_counts[index] == max_entry_count:
+                        open_counts -= Counter([sites[index]])
+                    del waiting[entry]
+                elif open_counts.keys() <= excluded_sites:
+                    del waiting[entry]
+    return table
 
 
 class Placement:
-    """A ring of the enrolled peers, entered at a different point for each round.
+    """A ring of the enrolled peers, which each round enters at a uniformly hashed peer.
 
-    A peer therefore shares all of its rounds with the same few ring neighbours, and checking on them is cheap.
-    A position on the ring depends only on the peer's id, so a roster change moves only the copies of the
-    peers that it adds or removes.
+    A peer therefore shares all of its rounds with a few ring neighbours, and checking on them is cheap. A position
+    on the ring depends only on the peer's id, so a roster change moves only the copies around the peers that it
+    adds or removes.
     """
 
     def __init__(self, roster: Roster) -> None:
@@ -37,44 +77,73 @@ class Placement:
         self.copy_count = min(ARCHIVE_COPY_COUNT, len(roster.members))
         self._roster = roster
         self._first_ring = sorted(range(roster.list_epochs()[0].id_count), key=_get_position)
-        self._ring = sorted(roster.by_id, key=_get_position)
+        self._ring = ring = sorted(roster.by_id, key=_get_position)
+        table = assign_holders([roster.by_id[peer_id].site for peer_id in ring])
+        self._holders = {ring[row[0]]: [ring[index] for index in row] for row in table}
+        self._entry_counts = Counter(chain.from_iterable(self._holders.values()))
+
+    def get_share(self, peer_id: int) -> float:
+        """Return the expected fraction of all rounds that peer_id holds."""
+        return self._entry_counts[peer_id] / len(self._ring)
 
     def iterate_peers(self, round_number: int) -> Iterator[int]:
-        """Yield every peer, the preferred holders of round_number first."""
-        ring, first_id = self._ring, compute_bucket(round_number, self._roster.id_count)
-        if first_id < len(self._first_ring):  # As in store version 1, so that its copies stay where they are.
-            first_id = self._first_ring[mix_seed(0, round_number) % len(self._first_ring)]
-        start = bisect.bisect_left(ring, _get_position(first_id), key=_get_position)
-        return (ring[index] for index in chain(range(start, len(ring)), range(start)))
+        """Yield every peer in ring order, from the entry of round_number."""
+        return self._iterate_from(self._get_entry_id(round_number))
 
     def select_holders(self, round_number: int, is_available: Callable[[int], bool]) -> list[int]:
-        """Return the first available peers, in as many different sites as possible."""
-        return self._select_peers(filter(is_available, self.iterate_peers(round_number)))
-
-    def select_holders_with_space(
-        self, round_number: int, is_available: Callable[[int], bool], has_space: Callable[[int], bool]
-    ) -> list[int]:
-        """Pass over the holders without space, unless too few peers nearby have any."""
-        holders = self.select_holders(round_number, is_available)
-        if all(map(has_space, holders)):
+        """Return the available holders of round_number, and then a substitute for each of the others."""
+        entry_id = self._get_entry_id(round_number)
+        holders = list(filter(is_available, self._holders[entry_id]))
+        if len(holders) == self.copy_count:
             return holders
-        nearby = islice(filter(is_available, self.iterate_peers(round_number)), MAX_CANDIDATE_COUNT)
-        preferred = self._select_peers(filter(has_space, dict.fromkeys([*nearby, *holders])))
-        return list(dict.fromkeys(preferred + holders))[: self.copy_count]
+        nearby = list(filter(is_available, islice(self._iterate_from(entry_id), MAX_CANDIDATE_COUNT)))
+        unloaded = [peer_id for peer_id in nearby if not self._is_fully_loaded(peer_id)]
+        in_new_sites = self._iterate_site_firsts(chain(holders, unloaded))
+        return list(dict.fromkeys(chain(holders, in_new_sites, unloaded, nearby)))[: self.copy_count]
 
-    def _select_peers(self, candidates: Iterator[int]) -> list[int]:
-        site_count = min(self.copy_count, len(self._roster.by_site))
-        firsts: dict[str, int] = {}
-        repeats: list[int] = []
-        for peer_id in candidates:
-            site = self._roster.by_id[peer_id].site
-            if site not in firsts:
-                firsts[site] = peer_id
-            elif len(repeats) < self.copy_count:
-                repeats.append(peer_id)
-            if len(firsts) >= site_count and len(firsts) + len(repeats) >= self.copy_count:
-                break
-        return [*firsts.values(), *repeats][: self.copy_count]
+    def iterate_former_holders(self, round_number: int) -> Iterator[int]:
+        """Yield the likely holders under earlier rosters, and under store versions 1 and 2, which had no load limit."""
+        for entry_ids in self._iterate_entry_ids(round_number):
+            for entry_id in reversed(entry_ids):
+                yield from islice(self._iterate_site_firsts(self._iterate_from(entry_id)), self.copy_count)
+                yield from islice(self._iterate_from(entry_id), self.copy_count)
+
+    def _is_fully_loaded(self, peer_id: int) -> bool:
+        is_limited = len(self._ring) > MAX_LOAD_FACTOR * ARCHIVE_COPY_COUNT
+        return is_limited and self._entry_counts[peer_id] >= MAX_ENTRY_COUNT
+
+    def _get_entry_id(self, round_number: int) -> int:
+        *_, entry_ids = self._iterate_entry_ids(round_number)
+        return entry_ids[-1]
+
+    def _iterate_entry_ids(self, round_number: int) -> Iterator[list[int]]:
+        """Hash round_number to an id, again while that id is removed. Each list ends with the id of its hash."""
+        key, first_ring = round_number, self._first_ring
+        while True:
+            # The ids of the first roster are hashed as in store version 1, so that its copies stay where they are.
+            entry_ids = [first_ring[mix_seed(0, key) % len(first_ring)]]
+            entry_ids += [
+                item for item in list_buckets(key, self._roster.id_count) if item >= len(first_ring)
+            ]
+            yield entry_ids
+            if entry_ids[-1] in self._roster.by_id:
+                return
+            key = mix_seed(key, 2)
+
+    def _iterate_from(self, peer_id: int) -> Iterator[int]:
+        start = bisect.bisect_left(self._ring, _get_position(peer_id), key=_get_position)
+        return (self._ring[index] for index in _iterate_ring(start, len(self._ring)))
+
+    def _iterate_site_firsts(self, peer_ids: Iterator[int]) -> Iterator[int]:
+        sites: set[str] = set()
+        for peer_id in peer_ids:
+            if (site := self._roster.by_id[peer_id].site) not in sites:
+                sites.add(site)
+                yield peer_id
+
+
+def _iterate_ring(start: int, size: int) -> Iterator[int]:
+    return chain(range(start, size), range(start))
 
 
 def _get_position(peer_id: int) -> int:

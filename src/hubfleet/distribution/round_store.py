@@ -50,6 +50,8 @@ class RoundStore:
         self.recent_rounds: dict[int, None] = {}
         """The rounds with any file in rounds/."""
         self.archived_rounds: dict[int, None] = {}
+        self.verification_times: dict[int, float] = {}
+        """For each round, when the latest verification that found it intact began. A loss ends it."""
         self.pinned_round: int | None = None
         """The round whose commit stays in the cache, however many rounds commit during its download."""
         self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
@@ -107,12 +109,8 @@ class RoundStore:
         return list(self._models.get(round_number, ()))
 
     def is_archived(self, round_number: int) -> bool:
-        return (
-            round_number in self.archived_rounds
-            and round_number not in self.recent_rounds
-            and round_number in self._records
-            and bool(self._models.get(round_number))
-        )
+        """Return whether the round has files in archive/, and none in rounds/."""
+        return round_number in self.archived_rounds and round_number not in self.recent_rounds
 
     def list_complete_rounds(self) -> list[int]:
         """Return the rounds that have a record and some model, newest first."""
@@ -159,6 +157,7 @@ class RoundStore:
             if round_number in self._records:
                 logger.warning("the record of round %d is damaged: %s", round_number, error)
                 self._records.discard(round_number)
+                self.verification_times.pop(round_number, None)
             return None
         return commit
 
@@ -203,6 +202,7 @@ class RoundStore:
             if self.has_model(round_number, sha256):
                 logger.warning("the model of round %d is damaged: %s", round_number, error)
                 self._models[round_number].remove(sha256)
+                self.verification_times.pop(round_number, None)
                 self._damaged_models.setdefault(round_number, []).append(sha256)
                 self.on_model_lost(round_number, sha256)
                 self.changed.notify()
@@ -250,37 +250,41 @@ class RoundStore:
         await self._write(self._model_lock, write_file, add_to_index)
 
     async def move_to_archive(self, commit: Commit) -> None:
-        """Make the stored round an archive copy, and remove the candidates that lost."""
+        """Make the record and, if it is here, the model an archive copy, and remove the candidates that lost."""
         sha256 = commit.record.body.model.sha256
+        hashes = [sha256] if self.has_model(commit.round, sha256) else []
         others = self.list_models(commit.round) + self._damaged_models.pop(commit.round, [])
-        losers = [other for other in others if other != sha256]
+        losers = [other for other in others if other not in hashes]
 
         def move_files() -> None:
-            for name in (_name_record(commit.round), _name_model(commit.round, sha256)):
+            for name in (_name_record(commit.round), *(_name_model(commit.round, item) for item in hashes)):
                 try:
                     self._disk.rename(f"{RECENT_DIRECTORY}/{name}", f"{ARCHIVE_DIRECTORY}/{name}")
                 except FileNotFoundError:
                     self._disk.get_identity(f"{ARCHIVE_DIRECTORY}/{name}")  # Raises unless already moved.
             for other in losers:
-                self._disk.remove(f"{RECENT_DIRECTORY}/{_name_model(commit.round, other)}")
+                for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
+                    self._disk.remove(f"{directory}/{_name_model(commit.round, other)}")
             self._disk.sync_directory(ARCHIVE_DIRECTORY)
             self._disk.sync_directory(RECENT_DIRECTORY)
 
         def update_index() -> None:
             self.recent_rounds.pop(commit.round, None)
             self.archived_rounds[commit.round] = None
-            self._models[commit.round] = [sha256]
+            self._models[commit.round] = [item for item in hashes if self.has_model(commit.round, item)]
 
         await self._write(self._model_lock, move_files, update_index)
 
-    async def remove_round(self, round_number: int) -> None:
+    async def remove_round(self, round_number: int, keeps_record: bool = False) -> None:
         hashes = self._models.pop(round_number, []) + self._damaged_models.pop(round_number, [])
         names = [_name_model(round_number, sha256) for sha256 in hashes]
-        names.append(_name_record(round_number))
-        self._records.discard(round_number)
         directories = [RECENT_DIRECTORY] + [ARCHIVE_DIRECTORY] * (round_number in self.archived_rounds)
-        self.recent_rounds.pop(round_number, None)
-        self.archived_rounds.pop(round_number, None)
+        self.verification_times.pop(round_number, None)
+        if not keeps_record:
+            names.append(_name_record(round_number))
+            self._records.discard(round_number)
+            self.recent_rounds.pop(round_number, None)
+            self.archived_rounds.pop(round_number, None)
 
         def remove_files() -> None:
             for directory, name in itertools.product(directories, names):

@@ -112,6 +112,7 @@ class _Draft:
         self._epochs = list(roster.list_epochs())
         self._key_generations = dict(roster.key_generations)
         self._pruned_round_count = roster.pruned_round_count
+        self._kept_record_count = roster.kept_record_count
         self._lineage = roster.lineage
 
     def apply(self, change: Change, round_number: int) -> None:
@@ -144,9 +145,16 @@ class _Draft:
                     f"not {count}"
                 )
             self._pruned_round_count = count
+            self._kept_record_count = max(0, count - self._get_oldest_base_round(round_number))
         self._lineage = change.lineage or self._lineage
         self._settings = change.settings or self._settings
         self._epochs.append(Epoch(round_number + 1, id_count, self._settings.max_staleness))
+
+    def _get_oldest_base_round(self, round_number: int) -> int:
+        """Return the lowest base round that round_number can include. A larger max_staleness revives none."""
+        last_rounds = [epoch.first_round - 1 for epoch in self._epochs[1:]] + [round_number]
+        pairs = zip(self._epochs, last_rounds, strict=True)
+        return max(0, *(last_round - 1 - epoch.max_staleness for epoch, last_round in pairs))
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:
@@ -162,4 +170,5 @@ class _Draft:
             key_generations=dict(sorted(self._key_generations.items())),
             pruned_round_count=self._pruned_round_count,
             lineage=self._lineage,
+            kept_record_count=self._kept_record_count,
         )

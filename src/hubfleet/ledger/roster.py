@@ -117,6 +117,12 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     pruned_round_count: int = 0
     """The operator has released every round below this number for deletion."""
     lineage: Lineage | None = None
+    kept_record_count: int = 0
+    """The newest pruned rounds, which were inside the staleness window, lose only their models (promise P3)."""
+
+    @property
+    def oldest_record_round(self) -> int:
+        return self.pruned_round_count - self.kept_record_count
 
     @cached_property
     def by_id(self) -> dict[int, Member]:

@@ -61,6 +61,7 @@ class Changes:
         if change.lineage:
             raise ChangeRefusedError("only a recovery can set the lineage")
         if not self._is_decided(change):
+            self._parts.archive.pruner.announce_change(signed)
             attempt = self._attempts.setdefault(signed, _Attempt(signed))
             attempt.expiry_time = get_time() + timeout + context.settings.request_timeout
             if not attempt.is_running and not attempt.refusal:

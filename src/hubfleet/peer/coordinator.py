@@ -9,6 +9,7 @@ from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Notice, Pulse, Rep
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.distribution.archive_progress import compute_progress
+from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.peer.collection import Collection, RoundContent
@@ -237,9 +238,15 @@ class Coordinator:
             self._proposal, self._progress_time = vote.record_hash, get_time()
         elif collection.content:
             self._propose(collection.content)
-        else:
+        elif collection.plan_id or self._change_deadline < math.inf or not self._is_archive_full():
             collection.limit_deadline(self._change_deadline)
             collection.advance()
+
+    def _is_archive_full(self) -> bool:
+        """Rule S9: a round that cannot be archived would take the disk space that a prune's commit needs."""
+        healthy = self._roll_call.get_healthy(get_time()) & self._ledger.roster.bitmap
+        full = healthy & self._roll_call.full
+        return is_archive_full(self._ledger.roster, healthy.bit_count(), full.bit_count())
 
     def _propose(self, content: RoundContent) -> None:
         """Propose the round's record, after staging it if it changes the membership (rule S1)."""

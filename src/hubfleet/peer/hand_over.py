@@ -33,7 +33,6 @@ class Step(enum.IntEnum):
     QUERY = 0
     DRAIN = 1
     CANCEL = 2
-    COPY_ROUNDS = 3
 
 
 class PrepareChange(Message, frozen=True):
@@ -65,12 +64,6 @@ class HandOverService:
         pending_count = 0
         if context.roster.version != change.base_version:
             pending_count = 1  # Asked again until one of the two peers has caught up.
-        elif request.step == Step.COPY_ROUNDS:
-            try:
-                roster = context.ledger.build_roster(request.change)
-            except ValueError as error:
-                raise RefusedError(str(error)) from error
-            pending_count = len(await self._parts.archive.hand_over(roster))
         elif request.step == Step.DRAIN:
             pending_count = await drain.renew_lease(lease_id, frozenset(change.removed))
         entries = self._parts.inbox.list_complete(Purpose.ORIGINAL)
@@ -87,6 +80,7 @@ class HandOver:
         self._signed = signed
         self._change = signed.decode()
         self._skipped = frozenset(self._change.removed if skips_leaving_peers else ())
+        self._rounds = parts.archive.start_hand_over()
         self._drained: set[int] = set()
         self._finish_time = -math.inf
 
@@ -101,8 +95,7 @@ class HandOver:
         """Return what remains to be done for the next roster, or None. Raises ChangeRefusedError."""
         leaving, rounds = self._change.removed, Loss()
         if leaving and not self._skipped:
-            states = await self._request_step(leaving, Step.COPY_ROUNDS)
-            if round_count := sum(state.pending_count for state in states.values()):
+            if round_count := (await self._rounds.advance(roster)).pending_count:
                 return f"{HAND_OVER_STEP} of saved rounds: {round_count} left"
         queried = self._context.roster.by_id if self._get_expiring_base_rounds() else leaving
         states = await self._request_step(queried, Step.QUERY)
@@ -173,6 +166,6 @@ class HandOver:
         ledger, present = self._context.ledger, 0
         if former.last_round < ledger.round:
             with suppress(PrunedError, UnavailableError):
-                present = (await self._parts.history.fetch_commit(former.last_round + 1)).record.present
+                present = (await self._parts.history.fetch_record(former.last_round + 1)).record.present
         electorate = ledger.roster.get_electorate(former.last_round)
         return any(has_bit(electorate & ~present, peer_id) for peer_id in peer_ids)

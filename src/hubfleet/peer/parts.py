@@ -61,9 +61,12 @@ class Parts:
         placement = Placement(context.roster)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
         self.history = History(context, links, store, spread, placement)
-        self.archive = archive = Archive(context, store, spread, self.history, placement)
+        self.archive = archive = Archive(
+            context, links, store, spread, self.history, placement, lambda: self.follower.quorum_time
+        )
 
-        self.follower = follower = Follower(context, links, records)
+        follower = Follower(context, links, records)
+        self.follower: Follower = follower
         self.recovery = recovery = Recovery(context, links, state, spread)
         self.voter = Voter(
             context,

@@ -166,6 +166,7 @@ class Peer:
             "hub": context.peer_id in hubs,
             "relay": parts.relay.is_relaying,
         }
+        forecast = parts.archive.space.get_forecast()
         return StatusView(
             peer=context.member.name,
             site=context.member.site,
@@ -192,6 +193,9 @@ class Peer:
             fork=self._fork_monitor.get_view(),
             expired_update_count=parts.expiry_log.count_recent(),
             is_disk_low=parts.archive.space.state.is_low,
+            is_disk_full=parts.archive.space.is_full,
+            rounds_until_disk_full=forecast.round_count,
+            seconds_until_disk_full=forecast.seconds,
         )
 
     def get_overlay(self) -> OverlayView:

@@ -53,7 +53,7 @@ class UpdateOutcomes:
         """open_round is a round after which key was known to be open. Raises PrunedError or UnavailableError."""
         ledger = self._context.ledger
         peer_id, base_round = key
-        start_round, oldest_round = max(base_round, open_round) + 1, ledger.roster.pruned_round_count
+        start_round, oldest_round = max(base_round, open_round) + 1, ledger.roster.oldest_record_round
         first_round, width, is_complete = max(start_round, oldest_round), 1, start_round >= oldest_round
         stop_round = min(ledger.round, ledger.roster.get_last_round(base_round)) + 1
         while first_round < stop_round:
@@ -63,7 +63,7 @@ class UpdateOutcomes:
                 if index is None:
                     is_complete = False
                 elif has_bit(decode_bitmap(index.get(base_round, b"")), peer_id):
-                    update, reason = (await self._history.fetch_commit(round_number)).record.outcomes[key]
+                    update, reason = (await self._history.fetch_record(round_number)).record.outcomes[key]
                     if reason := reason if update.id == update_id else "superseded":
                         return UpdateView(ledger.round, "rejected", reason=reason)
                     return UpdateView(ledger.round, "committed", round=round_number)

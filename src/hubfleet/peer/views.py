@@ -58,6 +58,10 @@ class StatusView(msgspec.Struct, frozen=True):
     """Set on every peer that has heard of a fork, until a recovery (rule S11)."""
     expired_update_count: int = 0
     """Updates on this peer's disk that it has found to be expired in the last hour."""
+    is_disk_full: bool = False
+    """The disk takes no further archive copy. The peer still votes."""
+    rounds_until_disk_full: int | None = None
+    seconds_until_disk_full: float | None = None
 
 
 class HubFrequency(msgspec.Struct, frozen=True):

@@ -170,14 +170,15 @@ class CensusExchange:
         )
 
     def _list_own_notices(self) -> tuple[Notice, ...]:
-        context, state = self._context, self._parts.state
+        context, state, space = self._context, self._parts.state, self._parts.archive.space
         notices: list[Notice] = [
             (context.peer_id, condition, 0)
             for condition, cause in (
                 (Condition.FENCED, state.fence),
                 (Condition.STORAGE_ERROR, state.storage_error),
-                (Condition.LOW_DISK, self._parts.archive.space.state.is_low),
                 (Condition.EXPIRED_UPDATE, self._parts.expiry_log.count_recent()),
+                (Condition.LOW_DISK, space.state.is_low and not space.is_full),
+                (Condition.FULL_DISK, space.is_full),
                 (Condition.TRAINER_ERROR, self._get_trainer_error()),
             )
             if cause

@@ -11,6 +11,7 @@ from hubfleet.api.monitoring.census import Census
 from hubfleet.api.monitoring.views import Health, Level, Phase
 from hubfleet.api.schema import Status
 from hubfleet.consensus.messages import Condition, Pulse
+from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster
@@ -22,10 +23,12 @@ CONDITION_LABELS = {
     Condition.FENCED: "fenced",
     Condition.STORAGE_ERROR: "disk error",
     Condition.LOW_DISK: "low disk space",
+    Condition.FULL_DISK: "full disk",
     Condition.TRAINER_ERROR: "trainer error",
     Condition.EXPIRED_UPDATE: "updates expired on",
 }
-_STALLED_PHASES = ("locked_out", "joining", "forked", "no_quorum", "too_few_voters")
+DISK_SPACE_CONDITIONS = (Condition.LOW_DISK, Condition.FULL_DISK)
+_STALLED_PHASES = ("locked_out", "joining", "forked", "no_quorum", "too_few_voters", "archive_full")
 
 
 def format_names(names: Sequence[str]) -> str:
@@ -159,6 +162,13 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         vote_count = len(observation.decode_peers(census.voters))
         return "voting", f"{name} is spreading its model, and has {format_count(vote_count, 'vote')}"
     if pulse is None or not pulse.plan_id or pulse.round != census.round:
+        writers = observation.heard - observation.peers_by_condition[Condition.STORAGE_ERROR]
+        full_peers = writers & observation.peers_by_condition[Condition.FULL_DISK]
+        if is_archive_full(roster, len(writers), len(full_peers)):
+            return (
+                "archive_full",
+                f"the archive is full, so {name} waits for `hubfleet prune` or more disk space",
+            )
         return "roll_call", f"{name} is taking its roll call"
     updates = f"updates from {format_count(len(observation.decode_peers(census.contributors)), 'peer')}"
     if census.is_closed:
@@ -184,6 +194,8 @@ def _list_own_problems(status: Status) -> list[str]:
     ]
     if status.expired_update_count:
         problems.append(f"{format_count(status.expired_update_count, 'update')} expired on this peer")
+    if status.storage_error and status.is_disk_full:
+        problems.append("`hubfleet prune` frees space even on a full disk")
     return problems or (["this peer is recovering"] if status.state == "recovering" else [])
 
 
@@ -208,7 +220,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
         problems.append(f"unreachable peers: {format_names(observation.list_names(missing))}")
     for condition, label in CONDITION_LABELS.items():
         names = observation.list_names(observation.peers_by_condition[condition])
-        is_explained = names == [observation.status.peer] and condition != Condition.LOW_DISK
+        is_explained = names == [observation.status.peer] and condition not in DISK_SPACE_CONDITIONS
         if names and not is_explained:
             problems.append(f"{label}: {format_names(names)}")
     body = observation.ledger.record.body

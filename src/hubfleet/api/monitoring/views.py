@@ -13,6 +13,7 @@ Phase: TypeAlias = Literal[
     "forked",
     "no_quorum",
     "too_few_voters",
+    "archive_full",
     "no_coordinator",
     "polling",
     "roll_call",

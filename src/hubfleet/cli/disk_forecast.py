@@ -1,0 +1,50 @@
+"""What `init` and `status` say about the growth of the archive."""
+
+from hubfleet.distribution.archive_space import BLOCK_OVERHEAD_BYTES, count_rounds_until_full
+from hubfleet.distribution.placement import Placement
+from hubfleet.ledger.roster import Roster
+from hubfleet.peer.views import StatusView
+
+RECORD_BYTES_PER_UPDATE = 26
+TIME_UNITS = (("years", 365 * 86400), ("days", 86400), ("hours", 3600), ("minutes", 60))
+
+
+def describe_archive_growth(roster: Roster, model_size: int, free_bytes: int) -> str:
+    """free_bytes is that of the machine which runs `init`, since the disks of the boxes are unknown."""
+    share = max(map(Placement(roster).get_share, roster.by_id))
+    round_bytes = model_size + RECORD_BYTES_PER_UPDATE * len(roster.members) + BLOCK_OVERHEAD_BYTES
+    round_count, period = (
+        count_rounds_until_full(free_bytes, round_bytes, share),
+        roster.settings.round_period,
+    )
+    rate = f"{_format_bytes(share * round_bytes)} per round"
+    if period:
+        rate += f", {_format_bytes(share * round_bytes * 86400 / period)} per day"
+    return (
+        f"Archive: a box stores up to {rate}. A disk with {_format_bytes(free_bytes)} free, as here, is full "
+        f"in {_format_forecast(round_count, round_count * period or None)}. Run `hubfleet prune` before then."
+    )
+
+
+def describe_disk(status: StatusView) -> str | None:
+    if status.free_disk_bytes is None:
+        return None
+    free = f"{_format_bytes(status.free_disk_bytes)} free"
+    if status.is_disk_full:
+        return f"{free}, full: run `hubfleet prune`"
+    if status.rounds_until_disk_full is None:
+        return free
+    return (
+        f"{free}, full in {_format_forecast(status.rounds_until_disk_full, status.seconds_until_disk_full)}"
+    )
+
+
+def _format_forecast(round_count: int, seconds: float | None) -> str:
+    if seconds is None:
+        return f"{round_count:,} rounds"
+    unit, unit_seconds = next((item for item in TIME_UNITS if seconds >= 2 * item[1]), ("seconds", 1))
+    return f"{round_count:,} rounds (about {seconds / unit_seconds:,.0f} {unit})"
+
+
+def _format_bytes(byte_count: float) -> str:
+    return f"{byte_count / 1e9:,.1f} GB" if byte_count >= 1e9 else f"{byte_count / 1e6:,.2f} MB"

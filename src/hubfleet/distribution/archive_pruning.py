@@ -1,0 +1,131 @@
+"""Deletes rounds from this peer's disk, above all those that an operator has pruned.
+
+A prune normally takes effect when its change commits. A commit needs disk space on a quorum, so the signed change
+is also flooded over the overlay links, and a peer without working space acts on the signature alone.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from hubfleet.context import PeerContext
+from hubfleet.distribution.archive_space import ArchiveSpace
+from hubfleet.distribution.round_store import RoundStore
+from hubfleet.distribution.spread import ModelSpread
+from hubfleet.ledger.change import Change, SignedChange
+from hubfleet.overlay.links import Links
+from hubfleet.runtime.tasks import Signal, run_concurrently
+from hubfleet.transport.channel import Channel, Message
+
+logger = logging.getLogger(__name__)
+
+
+class PruneOrder(Message, frozen=True):
+    """A change with pruned_round_count that has not committed yet."""
+
+    change: SignedChange
+
+
+class Pruner:
+    def __init__(
+        self, context: PeerContext, links: Links, store: RoundStore, spread: ModelSpread, space: ArchiveSpace
+    ) -> None:
+        self.lock = asyncio.Lock()
+        """Orders the deletions and the writes of the archive."""
+        self._context = context
+        self._links = links
+        self._store = store
+        self._spread = spread
+        self._space = space
+        self._order: tuple[SignedChange, Change] | None = None
+        self._order_changed = Signal()
+        context.messenger.subscribe(PruneOrder, lambda channel, message: self.announce_change(message.change))
+        links.up_callbacks.append(self._send_order)
+
+    async def run(self) -> None:
+        await run_concurrently([self._remove_pruned_rounds(), self._free_working_space()])
+
+    def is_released(self, round_number: int) -> bool:
+        """Return whether an operator has released the round, so that no copy of it may be made."""
+        roster = self._context.roster
+        is_ordered = roster.pruned_round_count <= round_number < self._get_ordered_round_count()
+        return is_ordered or round_number < roster.oldest_record_round
+
+    def announce_change(self, signed: SignedChange) -> None:
+        """Flood signed if it is a valid prune of more rounds than any pending one."""
+        try:
+            change = signed.decode()
+            if self._count_ordered_rounds(change) <= self._get_ordered_round_count():
+                return
+            self._context.verify_change(signed)
+            if change.base_version == self._context.roster.version:
+                self._context.ledger.build_roster(signed)
+        except ValueError as error:
+            logger.debug("ignoring a prune order: %s", error)
+            return
+        self._order = signed, change
+        self._links.broadcast(PruneOrder(signed))
+        self._order_changed.notify()
+
+    def _send_order(self, channel: Channel) -> None:
+        if self._order and self._get_ordered_round_count():
+            channel.send(PruneOrder(self._order[0]))
+
+    def _get_ordered_round_count(self) -> int:
+        return self._count_ordered_rounds(self._order[1]) if self._order else 0
+
+    def _count_ordered_rounds(self, change: Change) -> int:
+        """Return 0 once change cannot commit. A peer with a full disk may be several roster versions behind."""
+        ledger = self._context.ledger
+        is_pending = ledger.roster.version <= change.base_version and ledger.round < change.last_round
+        return (change.pruned_round_count or 0) if is_pending else 0
+
+    async def remove_round(
+        self, round_number: int, is_removable: Callable[[int], bool], keeps_record: bool = False
+    ) -> None:
+        """Delete a round if is_removable holds for it once no write of the archive is in progress."""
+        async with self.lock:
+            if is_removable(round_number):
+                try:
+                    await self._store.remove_round(round_number, keeps_record)
+                except OSError as error:
+                    logger.warning("cannot remove round %d: %s", round_number, error)
+
+    async def _list_rounds_below(self, round_count: int) -> list[int]:
+        async with self.lock:
+            stored_rounds = self._store.archived_rounds | self._store.recent_rounds
+            return sorted(number for number in stored_rounds if number < round_count)
+
+    def _get_pruned_limits(self) -> tuple[int, int]:
+        """Return the oldest rounds whose model and whose record stay.
+
+        A peer that is behind keeps the round that it holds, since a start without it would fence it.
+        """
+        roster, held_round = self._context.roster, self._spread.held_round
+        return min(roster.pruned_round_count, held_round), min(roster.oldest_record_round, held_round)
+
+    async def _remove_pruned_rounds(self) -> None:
+        changed, limits = Signal(self._context.roster_changed, self._spread.held_changed), (0, 0)
+        while True:
+            await changed.wait_until(lambda: self._get_pruned_limits() > limits)  # noqa: B023
+            model_limit, record_limit = limits = self._get_pruned_limits()
+            rounds = await self._list_rounds_below(model_limit)
+            for round_number in rounds:
+                await self.remove_round(round_number, lambda _: True, round_number >= record_limit)
+            if rounds:
+                logger.info("deleted %d pruned rounds below round %d", len(rounds), model_limit)
+                await self._space.measure_space()
+
+    async def _free_working_space(self) -> None:
+        """Delete the oldest models of a pending prune, and only as many as its commit needs."""
+        space = self._space
+        while True:
+            await self._order_changed.wait_until(self._get_ordered_round_count)
+            await space.measure_space()
+            round_count = min(self._get_ordered_round_count(), self._spread.held_round)
+            for number in await self._list_rounds_below(round_count) if space.lacks_working_space else ():
+                if space.lacks_working_space and self._store.list_models(number):
+                    logger.warning("deleting the model of round %d to commit the pending prune", number)
+                    await self.remove_round(number, self.is_released, keeps_record=True)
+                    await space.measure_space()
+            await self._order_changed.wait(self._context.heartbeat_interval)
