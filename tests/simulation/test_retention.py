@@ -85,7 +85,7 @@ def test_copy_that_was_confirmed_during_its_release_is_not_deleted(is_confirmed_
         start_fleet(simulation, 6)
         host, other = simulation.list_round_holders(1)[:2]
         copies = host.peer.parts.archive._copies
-        request = KeepRounds((1,), host.peer.parts.history.lineage_id, max_age=0.0)
+        request = KeepRounds((1,), host.peer.parts.history.get_branch(1), max_age=0.0)
 
         async def collect_confirmations():
             if is_confirmed_meanwhile:

@@ -93,12 +93,12 @@ class Archive:
             self._history,
             self._holders,
             self._placement,
-            self._spread.held_round,
+            self._spread,
             self._is_left_to_holders,
         )
 
     async def _serve_round_list(self, sender: int, request: ListRounds, payload: Buffer) -> Reply:
-        self._history.check_lineage(request.lineage_id)
+        self._history.check_branch(request.branch)
         if request.is_leaving:
             self._copies.stop_confirming()
         stop_round = min(request.first_round + PAGE_ROUND_COUNT, self._context.ledger.round + 1)
@@ -106,7 +106,7 @@ class Archive:
             number
             for number in range(request.first_round, stop_round)
             if self._copies.has_files(number)
-            and (number <= request.last_recent_round or number in self._store.archived_rounds)
+            and (number <= request.branch.round or number in self._store.archived_rounds)
         ], b""
 
     def _discard_confirmations(self) -> None:

@@ -94,13 +94,17 @@ class ArchiveCopies:
             await self._pruner.remove_round(round_number, lambda number: number in self._released)
 
     async def _serve_keep_rounds(self, sender: int, request: KeepRounds, payload: Buffer) -> Reply:
-        self._history.check_lineage(request.lineage_id)
+        context, start_time = self._context, get_time()
+        deadline = start_time + (0.0 if request.max_age is None else context.heartbeat_interval)
+        if not await context.ledger_changed.wait_until(
+            lambda: context.ledger.round >= request.branch.round, deadline - start_time
+        ):
+            return [CopyState.PENDING] * len(request.rounds), b""
+        self._history.check_branch(request.branch)
         if request.is_pinned:
             self._pinned.update(request.rounds)
             self._released.difference_update(request.rounds)
-        start_time = get_time()
         verified_since = start_time - (math.inf if request.max_age is None else request.max_age)
-        deadline = start_time + (0.0 if request.max_age is None else self._context.heartbeat_interval)
         jobs = {
             number: Job(request.sources.get(number, sender), request.is_urgent, verified_since, start_time)
             for number in request.rounds

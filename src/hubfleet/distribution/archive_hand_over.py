@@ -12,8 +12,9 @@ from hubfleet.distribution.archive_holders import (
     CopyState,
     list_keepers,
 )
-from hubfleet.distribution.history import History
+from hubfleet.distribution.history import Branch, History
 from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
+from hubfleet.distribution.spread import ModelSpread
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import Roster
 from hubfleet.runtime.tasks import get_time, run_concurrently
@@ -27,11 +28,10 @@ class ListRounds(Message, frozen=True):
     """Answered with the rounds that the receiver stores, among the PAGE_ROUND_COUNT from first_round on."""
 
     first_round: RoundNumber
-    last_recent_round: int
-    """A later round is listed only if it is in archive/."""
+    branch: Branch
+    """A round after branch.round is listed only if it is in archive/."""
     is_leaving: bool
     """The receiver must confirm no further copy."""
-    lineage_id: bytes
 
 
 @dataclass(frozen=True)
@@ -55,14 +55,15 @@ class RoundHandOver:
         history: History,
         holders: ArchiveHolders,
         placement: Placement,
-        held_round: int,
+        spread: ModelSpread,
         is_left_to_holders: Callable[[int], bool],
     ) -> None:
         self._context = context
         self._history = history
         self._holders = holders
         self._placement = placement
-        self._last_round = held_round
+        self._spread = spread
+        self._last_round = 0
         self._is_left_to_holders = is_left_to_holders
         self._start_time = get_time()
         self._next_placement: Placement | None = None
@@ -79,6 +80,8 @@ class RoundHandOver:
         """Work on the next MAX_ROUNDS_PER_REQUEST rounds for about one heartbeat. Call it until none is pending."""
         roster = self._context.roster
         if self._next_placement is None:
+            # The record and the model of the latest round may not have reached the disks yet.
+            self._last_round = max(0, self._spread.held_round, self._context.ledger.round - 1)
             self._leaving = roster.by_id.keys() - next_roster.by_id.keys()
             await self._list_rounds(roster.by_id)
             self._next_placement = Placement(next_roster)
@@ -109,7 +112,7 @@ class RoundHandOver:
             for start in range(
                 context.roster.oldest_record_round, context.ledger.round + 2, PAGE_ROUND_COUNT
             ):
-                request = ListRounds(start, self._last_round, is_leaving, self._history.lineage_id)
+                request = ListRounds(start, self._history.get_branch(self._last_round), is_leaving)
                 try:
                     async with slots:
                         rounds, _ = await self._history.call(peer_id, request, list[int])

@@ -8,7 +8,7 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.history import History
+from hubfleet.distribution.history import Branch, History
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId, Settings
 from hubfleet.runtime.tasks import get_time, run_concurrently
@@ -36,7 +36,8 @@ class KeepRounds(Message, frozen=True):
     """
 
     rounds: Annotated[tuple[RoundNumber, ...], msgspec.Meta(max_length=MAX_ROUNDS_PER_REQUEST)]
-    lineage_id: bytes
+    branch: Branch
+    """Up to the highest of rounds."""
     max_age: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """KEPT needs a verification that began within this many seconds. The answer then waits up to one heartbeat."""
     is_required: bool = False
@@ -102,7 +103,7 @@ class ArchiveHolders:
             self.failing_since = {item: time for item, time in self.failing_since.items() if item in enrolled}
 
     async def probe_failing_peers(self) -> None:
-        request = KeepRounds((), self._history.lineage_id)
+        request = KeepRounds((), self._history.get_branch(0))
         await run_concurrently([self._send_request(peer_id, request) for peer_id in self.failing_since])
 
     async def request_copies(
@@ -130,7 +131,7 @@ class ArchiveHolders:
             if not (skips_failing and peer_id in self.failing_since):
                 request = KeepRounds(
                     tuple(numbers),
-                    self._history.lineage_id,
+                    self._history.get_branch(min(max(numbers), self._context.ledger.round)),
                     None if verified_since is None else get_time() - verified_since,
                     is_required,
                     is_urgent,

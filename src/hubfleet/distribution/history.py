@@ -8,6 +8,8 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from itertools import chain, islice
 from typing import TypeVar
 
+import msgspec
+
 from hubfleet.context import PeerContext
 from hubfleet.distribution.download import BUSY_RETRY_DELAY, MAX_CHUNK_SECONDS, VerifyRound
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
@@ -38,9 +40,23 @@ CACHE_BYTES = 2**20
 """Of encoded records: about 40,000 updates."""
 
 
-class GetCommit(Message, frozen=True):
+class Branch(msgspec.Struct, frozen=True, array_like=True):
+    """The requester's history up to round. After a fork or a recovery, another one has other records."""
+
     round: RoundNumber
+    id: bytes | None
+    """None if the requester's ledger has not reached round."""
     lineage_id: bytes
+
+
+class GetCommit(Message, frozen=True):
+    branch: Branch
+
+
+class ConfirmRound(Message, frozen=True):
+    """Answered with whether the receiver has verified its copy of branch.round since the request arrived."""
+
+    branch: Branch
 
 
 class History:
@@ -56,17 +72,28 @@ class History:
         self._cached_bytes = 0
         self._verification_lock = asyncio.Lock()
         context.messenger.serve(GetCommit, self._serve_commit)
+        store.is_conflicting = lambda commit: context.ledger.is_conflicting(commit.round, commit.record.hash)
+        context.messenger.serve(ConfirmRound, self._serve_confirmation, VERIFY_SLOT_COUNT)
         context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
 
     @property
     def lineage_id(self) -> bytes:
-        lineage = self._context.roster.lineage
-        return lineage.id if lineage else b""
+        return self._context.ledger.lineage_id
 
     def check_lineage(self, lineage_id: bytes) -> None:
         """After a recovery, a peer of another lineage may have other records under the same round numbers."""
         if lineage_id != self.lineage_id:
             raise RefusedError("the two peers are not on the same side of a recovery")
+
+    def get_branch(self, round_number: int) -> Branch:
+        return Branch(round_number, self._context.ledger.find_branch_id(round_number), self.lineage_id)
+
+    def check_branch(self, branch: Branch) -> None:
+        """Raise RefusedError if both ledgers have reached branch.round, and differ (rule S11)."""
+        self.check_lineage(branch.lineage_id)
+        own_id = self._context.ledger.find_branch_id(branch.round)
+        if own_id and branch.id and own_id != branch.id:
+            raise RefusedError(f"the two peers have different histories up to round {branch.round}")
 
     def is_pruned(self, round_number: int) -> bool:
         return round_number < self._context.roster.pruned_round_count
@@ -127,9 +154,9 @@ class History:
 
     async def _fetch_remote_commit(self, round_number: int, hints: Sequence[int]) -> Commit:
         async def ask_for_commit(peer_id: int) -> Commit | None:
-            stored, _ = await self.call(peer_id, GetCommit(round_number, self.lineage_id), StoredCommit)
+            stored, _ = await self.call(peer_id, GetCommit(self.get_branch(round_number)), StoredCommit)
             commit = stored.to_commit()
-            return commit if commit.round == round_number else None
+            return commit if commit.round == round_number and not self._store.is_conflicting(commit) else None
 
         if commits := await self._search(round_number, hints, ask_for_commit, 1):
             return commits[0]
@@ -229,7 +256,9 @@ class History:
             # No other peer can answer for a holder whose reply is retransmitted on a congested link.
             hash_seconds = self._context.ledger.record.body.model.size / MIN_HASH_BYTES_PER_SECOND
             extra_timeout = self._context.settings.request_timeout + hash_seconds
-            is_verified, _ = await self.call(peer_id, VerifyRound(round_number), bool, extra_timeout)
+            is_verified, _ = await self.call(
+                peer_id, ConfirmRound(self.get_branch(round_number)), bool, extra_timeout
+            )
             return peer_id if is_verified else None
 
         return await self._search(round_number, (), ask_to_verify, self._placement.copy_count)
@@ -307,11 +336,15 @@ class History:
         return results
 
     async def _serve_commit(self, sender: int, request: GetCommit, payload: Buffer) -> Reply:
-        self.check_lineage(request.lineage_id)
-        commit = await self._store.read_commit(request.round)
+        self.check_branch(request.branch)
+        commit = await self._store.read_commit(request.branch.round)
         if commit is None:
-            raise RefusedError(f"the record of round {request.round} is not here")
+            raise RefusedError(f"the record of round {request.branch.round} is not here")
         return StoredCommit.from_commit(commit), b""
+
+    async def _serve_confirmation(self, sender: int, request: ConfirmRound, payload: Buffer) -> Reply:
+        self.check_branch(request.branch)
+        return await self.verify_round(request.branch.round) is not None, b""
 
     async def _serve_verification(self, sender: int, request: VerifyRound, payload: Buffer) -> Reply:
         return await self.verify_round(request.round) is not None, b""

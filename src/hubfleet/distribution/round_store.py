@@ -56,6 +56,8 @@ class RoundStore:
         """The round whose commit stays in the cache, however many rounds commit during its download."""
         self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
         self.report_error: Callable[[OSError], None] = lambda error: None
+        self.is_conflicting: Callable[[Commit], bool] = lambda commit: False
+        """Whether the ledger has another record in the round of commit."""
         self._disk = disk
         self._spare_files = SpareFiles(disk, RECENT_DIRECTORY, max_count=1)
         self._records: set[int] = set()
@@ -153,6 +155,8 @@ class RoundStore:
             commit = unseal_value(data, StoredCommit).to_commit()
             if commit.round != round_number:
                 raise CorruptionError(f"the file holds round {commit.round}")
+            if self.is_conflicting(commit):
+                raise CorruptionError("the record belongs to another branch of the history")
         except (OSError, ValueError) as error:
             if round_number in self._records:
                 logger.warning("the record of round %d is damaged: %s", round_number, error)

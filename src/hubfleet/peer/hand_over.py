@@ -95,8 +95,9 @@ class HandOver:
         """Return what remains to be done for the next roster, or None. Raises ChangeRefusedError."""
         leaving, rounds = self._change.removed, Loss()
         if leaving and not self._skipped:
-            if round_count := (await self._rounds.advance(roster)).pending_count:
-                return f"{HAND_OVER_STEP} of saved rounds: {round_count} left"
+            report = await self._rounds.advance(roster)
+            if report.pending_count:
+                return f"{HAND_OVER_STEP} of saved rounds: {report.pending_count} left"
         queried = self._context.roster.by_id if self._get_expiring_base_rounds() else leaving
         states = await self._request_step(queried, Step.QUERY)
         await self._check_loss(rounds, states)
