@@ -341,7 +341,8 @@ class Inbox:
 
         def remove_files() -> None:
             for path in paths:
-                (self._context.disk if path.startswith(SCRATCH_DIRECTORY) else self._spare_files).remove(path)
+                # Only a file whose fsync has succeeded is reused.
+                (self._context.disk if path.endswith(TEMPORARY_SUFFIX) else self._spare_files).remove(path)
 
         try:
             await self._context.disk.run(remove_files)
