@@ -58,7 +58,9 @@ class Connectivity:
                 min(self.connected_since[host.id], now) if is_connected else math.inf
             )
             self._intact_since[host.id] = (
-                min(self._intact_since[host.id], now) if host.is_intact and host.is_enrolled else math.inf
+                min(self._intact_since[host.id], now)
+                if host.is_intact and host.is_enrolled and host.has_joined
+                else math.inf
             )
         self.majority_since = sorted(map(max, self.connected_since, self._intact_since))[
             self._quorum_size - 1

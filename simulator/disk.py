@@ -164,6 +164,10 @@ class VirtualDisk:
     def make_public(self, path: str) -> None:
         self.get_identity(path)
 
+    def link(self, source: str, target: str) -> None:
+        self._begin_change()
+        self.files.link(source, target)
+
     def remove(self, path: str) -> None:
         self._begin_change()
         self.files.remove(path)

@@ -66,6 +66,8 @@ class Host:
         self.reported_round_since_start: int | None = None
         self.is_intact = True
         """False from a destructive disk fault until the peer has been a voter for a whole round again."""
+        self.has_joined = False
+        """Whether the peer has been a founder or has joined. Until then it is part of no quorum (rule S10)."""
         self.damage_count = 0
         self.erased_round = -1
         """The latest saved round when the store was last wiped or restored."""
@@ -334,6 +336,9 @@ class Host:
 
     def track_repair(self, status: StatusView) -> None:
         """Set is_intact once the damage is gone. The extra round lets the end of the fence reach the disk."""
+        if status.is_voter and not self.has_joined:
+            self.has_joined = True
+            self._fleet.record_fault(self.name, "has joined")
         if self.is_intact or status.round is None:
             return
         has_corrupt_file = any(inode.is_corrupt for inode in self.disk.files.get_files().values())

@@ -9,6 +9,7 @@ from contextlib import ExitStack
 from typing import Self, TextIO, TypeVar
 
 from hubfleet.errors import NotFoundError, PrunedError, UnavailableError
+from hubfleet.peer.founding import sign_start_order
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import RoundView, UpdateView
 from hubfleet.runtime.buffers import Buffer
@@ -17,6 +18,7 @@ from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import FleetConfig
 from simulator.fleet import Fleet
 from simulator.host import Host
+from simulator.keyring import sign_as_admin
 from simulator.logs import capture_logs
 from simulator.monitor import Monitor
 from simulator.operator import Operator
@@ -65,6 +67,17 @@ class Simulation(Fleet):
     def start_all(self) -> None:
         for host in self.hosts:
             host.start()
+
+    def found_fleet(self, via: Host) -> None:
+        """Run `hubfleet start` through via."""
+
+        async def send_order(peer: Peer) -> None:
+            await peer.wait_for_start()
+            survey = await peer.founding.survey_fleet()
+            if survey.process_ids:
+                await peer.founding.found_fleet(sign_start_order(survey, sign_as_admin))
+
+        self.call_peer(via, send_order)
 
     def run_for(self, seconds: float) -> None:
         deadline = self.now + seconds

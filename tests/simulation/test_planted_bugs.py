@@ -103,6 +103,7 @@ def run_power_losses(simulation):
 
 
 def run_even_split(simulation):
+    simulation.wait_for_round(1, simulation.hosts)
     simulation.partition(simulation.hosts[:4], simulation.hosts[4:])
     simulation.run_for(120.0)
 

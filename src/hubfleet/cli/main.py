@@ -24,6 +24,7 @@ COMMANDS = {
     "cluster": Command("cluster", "group", "Run many peers on this machine."),
     "init": Command("init", "init_fleet", "Provision a fleet from an inventory."),
     "run": Command("peer", "run_in_foreground", "Run one peer."),
+    "start": Command("start", "start_fleet", "Found a fleet without waiting for its absent peers."),
     "status": Command("status", "show_status", "Show what a peer and its fleet are doing."),
     "dashboard": Command("status", "print_dashboard_link", "Print the link to a peer's dashboard."),
     "rounds": Command("history", "list_rounds", "List committed rounds."),

@@ -4,6 +4,9 @@ A waiting peer that hears no poll starts one, and the poll with the highest id d
 Answers merge on the way back and carry the nonces of other waiting peers. The origin serves those in
 its next generation, which begins after it has heard them, so one poll serves all who asked before it began.
 
+A generation also writes a registry to the peers that answer it (rule S10). One that reveals new entries is
+followed by another, which writes those.
+
 A running peer polls too, with a second nonce, before it tells a client that something does not exist.
 """
 
@@ -11,97 +14,28 @@ import asyncio
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
 
+from hubfleet.consensus.poll_tally import (
+    Answer,
+    Generation,
+    Poll,
+    PollEcho,
+    PollResult,
+    StoreKind,
+    merge_echoes,
+)
+from hubfleet.consensus.registry import Registry
 from hubfleet.consensus.roll_call import FreshSet
 from hubfleet.context import PeerContext
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
-from hubfleet.ledger.record import RoundNumber
-from hubfleet.ledger.roster import PeerId
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.wave import EchoPath
 from hubfleet.runtime.tasks import Signal, get_time
-from hubfleet.transport.channel import Channel, Message
+from hubfleet.transport.channel import Channel
 
 ECHO_DELAY = 0.01
-NONCE_BYTES = 8
 MAX_KNOWN_POLL_COUNT = 1024
-
-
-class PollResult(Message, frozen=True):
-    committed_round: RoundNumber
-    highest_round: RoundNumber
-    """H: the highest round that any answering peer had voted in or seen committed."""
-    nonces: bytes
-    """The waiting peers that asked before this generation began. Packed, since every link carries them all."""
-    started: bytes
-    """Bitmap of the peers that any answering peer knows to have promised or voted."""
-    roster_version: RoundNumber
-    """The roster against which the answers were counted."""
-
-
-class Poll(Message, frozen=True):
-    id: int
-    sequence: int
-    generation: int
-    """0 in the last message of a poll, which only carries the result."""
-    result: PollResult | None
-    heard_peer_count: int = 0
-
-
-class PollEcho(Message, frozen=True):
-    id: int
-    generation: int
-    intact: tuple[PeerId, ...] = ()
-    unused: tuple[PeerId, ...] = ()
-    """Peers with an unused provisioning bundle. They count unless the ledger shows them as started."""
-    committed_round: RoundNumber = 0
-    highest_round: RoundNumber = 0
-    nonces: tuple[int, ...] = ()
-    started: bytes = b""
-    fenced: tuple[PeerId, ...] = ()
-    """Peers that give no answer. They are listed only to explain a stall."""
-
-
-def _has_nonce(result: PollResult, nonce: int) -> bool:
-    """A match that spans two nonces is as unlikely as two equal nonces."""
-    return nonce.to_bytes(NONCE_BYTES) in result.nonces
-
-
-def merge_echoes(first: PollEcho, second: PollEcho) -> PollEcho:
-    if (first.id, first.generation) != (second.id, second.generation):
-        return second
-    return PollEcho(
-        first.id,
-        first.generation,
-        first.intact + second.intact,
-        first.unused + second.unused,
-        max(first.committed_round, second.committed_round),
-        max(first.highest_round, second.highest_round),
-        first.nonces + second.nonces,
-        encode_bitmap(decode_bitmap(first.started) | decode_bitmap(second.started)),
-        first.fenced + second.fenced,
-    )
-
-
-@dataclass(frozen=True)
-class Answer:
-    is_unused: bool
-    highest_round: int
-    started: int
-    """From the record that the peer voted for, which the ledger may never hold."""
-
-
-@dataclass
-class _Generation:
-    """The origin's tally."""
-
-    number: int
-    nonces: frozenset[int]
-    intact: int = 0
-    unused: int = 0
-    started: int = 0
-    committed_round: int = 0
-    highest_round: int = 0
 
 
 @dataclass
@@ -114,8 +48,8 @@ class _Read:
 
 
 class Poller:
-    def __init__(self, context: PeerContext, links: Links, get_answer: Callable[[], Answer | None]) -> None:
-        """get_answer returns None while this peer is fenced."""
+    def __init__(self, context: PeerContext, links: Links, get_answer: Callable[[Registry], Answer]) -> None:
+        """get_answer receives the poll's registry, and starts saving it."""
         self.result: PollResult | None = None
         self.changed = Signal()
         self._context = context
@@ -129,7 +63,8 @@ class Poller:
         self._heard_time = -math.inf
         self._sequences: dict[int, int] = {}  # The latest message of each poll, so that none floods twice.
         self._own_id: int | None = None
-        self._generation = _Generation(0, frozenset())
+        self._generation = Generation(0, frozenset(), Registry())
+        self._is_answer_due = False
         self._next_nonces: set[int] = set()
         self._progress = Signal(context.ledger_changed)
         self._echo_path = EchoPath(merge_echoes, self._tally)
@@ -191,47 +126,44 @@ class Poller:
     async def _originate(self) -> None:
         context = self._context
         poll_id = self._own_id = context.rng.getrandbits(63)
-        self._generation, self._next_nonces = _Generation(1, frozenset(self._list_waiting_nonces())), set()
+        registry = self._get_answer(Registry()).known
+        self._generation = Generation(1, frozenset(self._list_waiting_nonces()), registry)
+        self._next_nonces = set()
         sequence, result = 0, None
         while self._own_id == poll_id:
             sequence += 1
             generation = self._generation
             heard_peer_count = self.heard.get_bitmap(get_time()).bit_count()
-            self._accept(None, Poll(poll_id, sequence, generation.number, result, heard_peer_count))
+            self._accept(
+                None,
+                Poll(poll_id, sequence, generation.number, result, heard_peer_count, generation.registry),
+            )
             if generation.number == 0:
                 self._own_id = None
                 return
             # The first floods come quickly, while the links of a starting fleet are still forming.
             interval = context.heartbeat_interval * min(1.0, 0.1 * sequence)
-            result = None
             if await self._progress.wait_until(
-                lambda: self._own_id != poll_id or self._has_quorum(), interval
+                lambda: self._own_id != poll_id or self._generation.is_finished(context.ledger), interval
             ):
                 if self._own_id != poll_id:
                     return
                 await self.changed.wait(2 * ECHO_DELAY)  # Lets the nonces of the slower peers arrive.
-                if self._has_quorum():
-                    # The ledger that the answers were counted against is an answer too (see spec/).
-                    generation.committed_round = context.ledger.round
-                    generation.highest_round = max(generation.highest_round, context.ledger.round)
-                    result = PollResult(
-                        generation.committed_round,
-                        generation.highest_round,
-                        b"".join(nonce.to_bytes(NONCE_BYTES) for nonce in generation.nonces),
-                        encode_bitmap(generation.started),
-                        context.roster.version,
-                    )
-                    nonces, self._next_nonces = frozenset(self._next_nonces - generation.nonces), set()
-                    self._generation = _Generation(generation.number + 1 if nonces else 0, nonces)
-            elif not self._next_nonces <= generation.nonces:
-                self._generation = _Generation(generation.number + 1, generation.nonces | self._next_nonces)
-                self._next_nonces = set()
+            result = generation.build_result(context.ledger)
+            self._advance_generation(is_served=result is not None)
 
-    def _has_quorum(self) -> bool:
-        """The answers count only against a ledger that is as new as any of them."""
+    def _advance_generation(self, is_served: bool) -> None:
+        """Begin a generation for the new nonces and registry entries. Without either, a served poll ends."""
         generation, ledger = self._generation, self._context.ledger
-        answered = generation.intact | generation.unused & ~ledger.started & ~generation.started
-        return ledger.round >= generation.committed_round and ledger.roster.is_quorum(answered)
+        new_nonces = frozenset(self._next_nonces - generation.nonces)
+        if new_nonces or generation.has_new_entries(ledger):
+            nonces = new_nonces if is_served else generation.nonces | new_nonces
+            self._generation = Generation(
+                generation.number + 1, nonces, generation.build_next_registry(ledger)
+            )
+            self._next_nonces = set()
+        elif is_served:
+            self._generation = Generation(0, frozenset(), Registry())
 
     def _on_poll(self, channel: Channel, poll: Poll) -> None:
         if channel not in self._links.channels or poll.sequence <= self._sequences.get(poll.id, 0):
@@ -253,11 +185,11 @@ class Poller:
         self._accept(channel, poll)
 
     def _take_result(self, poll: Poll) -> None:
-        if poll.result and self.result is None and _has_nonce(poll.result, self._nonce):
+        if poll.result and self.result is None and poll.result.has_nonce(self._nonce):
             self.result = poll.result
             self.changed.notify()
         read = self._read
-        if poll.result and read and read.result is None and _has_nonce(poll.result, read.nonce):
+        if poll.result and read and read.result is None and poll.result.has_nonce(read.nonce):
             read.result = poll.result
             self._progress.notify()
 
@@ -266,24 +198,26 @@ class Poller:
         self._sequences[poll.id] = poll.sequence
         self._links.broadcast(poll, skipped=parent)
         self._take_result(poll)
-        if poll.generation == 0:
-            return
-        nonces = self._list_waiting_nonces()
-        echo = PollEcho(poll.id, poll.generation, nonces=nonces, fenced=(self._context.peer_id,))
-        if answer := self._get_answer():
-            peers = (self._context.peer_id,)
-            intact, unused = ((), peers) if answer.is_unused else (peers, ())
-            committed_round = self._context.ledger.round
-            echo = PollEcho(
-                poll.id,
-                poll.generation,
-                intact,
-                unused,
-                committed_round,
-                answer.highest_round,
-                nonces,
-                encode_bitmap(answer.started),
-            )
+        self._is_answer_due = False
+        if poll.generation:
+            self._send_answer(poll, self._get_answer(poll.registry))
+
+    def send_due_answer(self) -> None:
+        """Answer the running poll, if that was waiting for a write that has now finished."""
+        if self._is_answer_due and (poll := self._poll):
+            self._is_answer_due = False  # get_answer may call this method.
+            if (answer := self._get_answer(poll.registry)).kind:
+                self._send_answer(poll, answer)
+            else:
+                self._is_answer_due = True
+
+    def _send_answer(self, poll: Poll, answer: Answer) -> None:
+        self._is_answer_due = answer.kind is None
+        known = Registry(answer.known.started, poll.registry.select_newer(answer.known))
+        fields: dict[str, Any] = {answer.kind.value: (self._context.peer_id,)} if answer.kind else {}
+        if answer.kind not in (None, StoreKind.FENCED):
+            fields |= {"committed_round": self._context.ledger.round, "highest_round": answer.highest_round}
+        echo = PollEcho(poll.id, poll.generation, self._list_waiting_nonces(), known, **fields)
         self._echo_path.add(echo, ECHO_DELAY)
 
     def _on_echo(self, channel: Channel, echo: PollEcho) -> None:
@@ -293,12 +227,8 @@ class Poller:
     def _tally(self, echo: PollEcho) -> None:
         generation = self._generation
         if (echo.id, echo.generation) == (self._own_id, generation.number):
-            self.heard.add(make_bitmap(echo.intact + echo.unused + echo.fenced), get_time())
+            self.heard.add(make_bitmap(echo.intact + echo.unused + echo.moved + echo.fenced), get_time())
             self.fenced.add(make_bitmap(echo.fenced), get_time())
             self._next_nonces.update(echo.nonces)
-            generation.intact |= make_bitmap(echo.intact)
-            generation.started |= decode_bitmap(echo.started)
-            generation.unused |= make_bitmap(echo.unused)
-            generation.committed_round = max(generation.committed_round, echo.committed_round)
-            generation.highest_round = max(generation.highest_round, echo.highest_round)
+            generation.add_echo(echo)
             self._progress.notify()

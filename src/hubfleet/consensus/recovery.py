@@ -1,20 +1,30 @@
-"""What a peer may report and do after a start (rules S6 to S8)."""
+"""What a peer may report and do after a start (rules S6 to S8, and S10)."""
 
 import logging
 import math
 
-from hubfleet.consensus.poll import Answer, Poller, PollResult
+from hubfleet.consensus.poll import Poller
+from hubfleet.consensus.poll_tally import Answer, PollResult, StoreKind
+from hubfleet.consensus.registry import Incarnation, Registry, get_listed_peers, is_unfounded
 from hubfleet.consensus.state import DurableState, Fence
 from hubfleet.context import PeerContext
 from hubfleet.distribution.spread import ModelSpread
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.record import EncodedRecord
+from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import Channel, Message
 
 logger = logging.getLogger(__name__)
 
 VOTE_DELAY_HEARTBEATS = 0.5
+
+
+class Incarnations(Message, frozen=True):
+    """Sent over each new link, so that a superseded store stops voting even if it missed the poll."""
+
+    incarnations: dict[PeerId, Incarnation]
 
 
 class Recovery:
@@ -27,8 +37,15 @@ class Recovery:
         self._polled_time = -math.inf
         self._state = state
         self._spread = spread
-        for source in (self.poller.changed, context.ledger_changed, spread.held_changed):
+        self._links = links
+        self._superseded_round: int | None = None
+        """The ledger's round when another copy of the peer directory displaced this process."""
+        self.poller.changed.subscribe(self._on_result)
+        for source in (context.ledger_changed, spread.held_changed, state.changed):
             source.subscribe(self._advance)
+        state.changed.subscribe(self.poller.send_due_answer)
+        context.messenger.subscribe(Incarnations, self._on_incarnations)
+        links.up_callbacks.append(self._on_link_up)
 
     @property
     def is_voter(self) -> bool:
@@ -57,6 +74,26 @@ class Recovery:
             return 0.0
         return VOTE_DELAY_HEARTBEATS * self._context.heartbeat_interval
 
+    @property
+    def highest_round(self) -> int:
+        """The highest round that this peer has voted in or seen committed."""
+        return self._context.ledger.round + (self._state.acceptor.voted_record is not None)
+
+    @property
+    def known_started(self) -> int:
+        """Bitmap of the peers that this one knows to have started."""
+        started = self._state.registry.bitmap | self._context.ledger.started
+        if voted_record := self._state.acceptor.voted_record:  # The ledger may never hold this record.
+            started |= decode_bitmap(EncodedRecord.decode(voted_record).body.started)
+        return started
+
+    @property
+    def is_unfounded(self) -> bool:
+        """Whether this peer waits for all enrolled peers, or for `hubfleet start`."""
+        return not self.is_polled and is_unfounded(
+            self._context.ledger, self.known_started, self.highest_round
+        )
+
     def is_poll_recent(self) -> bool:
         return get_time() - self._polled_time < 2 * self._context.settings.failure_timeout
 
@@ -76,6 +113,19 @@ class Recovery:
         self.poller.ask_again()
         self._state.set_fence(reason)
 
+    def claim_as_founder(self) -> None:
+        """Obey `hubfleet start`, unless this peer knows that the fleet has started."""
+        if self._state.is_unused and self.is_unfounded:
+            self._state.is_unused = False
+            self._state.request_save()
+
+    def merge_registry(self, registry: Registry) -> None:
+        state = self._state
+        if not state.registry.includes(registry, self._context.ledger):
+            state.registry = state.registry.merge(registry)
+            state.request_save()
+            self._check_store()
+
     def on_model_lost(self, round_number: int, sha256: bytes) -> None:
         """Rule S3: a vote stands for a copy of the model, so losing that copy is losing the vote."""
         record = self._state.acceptor.voted_record
@@ -86,25 +136,92 @@ class Recovery:
         ):
             self.set_fence(f"the model voted for in round {round_number} is damaged")
 
-    def _get_answer(self) -> Answer | None:
+    def _get_answer(self, registry: Registry) -> Answer:
+        self.merge_registry(registry)
         state = self._state
+        known = state.registry.add_started(self.known_started)
+        if state.is_claim_saved and state.incarnation:
+            known = known.merge(Registry.from_incarnations({self._context.peer_id: state.incarnation}))
+        elif (
+            state.fence and state.incarnation == 0 and known.bitmap
+        ):  # The origin registers only intact peers.
+            known = known.add_started(1 << self._context.peer_id)
+        return Answer(self._get_store_kind(registry), self.highest_round, known)
+
+    def _get_store_kind(self, registry: Registry) -> StoreKind | None:
+        state, saved = self._state, self._state.saved
         if state.fence:
-            return None
-        if state.acceptor.voted_record is None:
-            return Answer(state.is_unused, self._context.ledger.round, 0)
-        voted = EncodedRecord.decode(state.acceptor.voted_record)
-        return Answer(state.is_unused, voted.round, decode_bitmap(voted.body.started))
+            return StoreKind.FENCED
+        if state.is_claim_saved and saved and saved.registry.includes(registry, self._context.ledger):
+            return StoreKind.INTACT
+        if state.storage_error:
+            return StoreKind.FENCED
+        if self.poller.result is None and state.is_unclaimed:
+            return StoreKind.UNUSED if state.is_unused else StoreKind.MOVED
+        return None
+
+    def _on_link_up(self, channel: Channel) -> None:
+        if incarnations := self._state.registry.incarnations:
+            channel.send(Incarnations(incarnations))
+
+    def _on_incarnations(self, channel: Channel, message: Incarnations) -> None:
+        if newer := self._state.registry.select_newer(Registry.from_incarnations(message.incarnations)):
+            self.merge_registry(Registry.from_incarnations(newer))
+            self._links.broadcast(Incarnations(newer), skipped=channel)
+
+    def _on_result(self) -> None:
+        if result := self.poller.result:
+            self.merge_registry(result.known)
+        self._advance()
+
+    def _check_store(self) -> None:
+        """Fence a store if another store of this peer is known to have started after it."""
+        state, context = self._state, self._context
+        if state.is_unused and has_bit(self.known_started, context.peer_id):
+            self.set_fence("the provisioning bundle is unused, but the fleet shows this peer as started")
+        elif (
+            state.incarnation is not None
+            and state.registry.get_incarnation(context.peer_id) > state.incarnation
+        ):
+            reason = "the store is an old copy, since this peer has run from another directory"
+            if self.is_polled:
+                reason = "another copy of this peer directory has started; stop one of them"
+                self._superseded_round = context.ledger.round
+            state.incarnation = None
+            self.set_fence(reason)
+
+    def _may_claim_store(self, result: PollResult) -> bool:
+        ledger = self._context.ledger
+        if self._superseded_round is not None:
+            # Two running copies would displace each other without end, so this one waits until the other is absent.
+            is_absent = not has_bit(ledger.record.present, self._context.peer_id)
+            return is_absent and ledger.round > self._superseded_round + 1
+        return not self._state.is_unused or self._spread.held_round >= result.committed_round
+
+    def _is_registered(self, result: PollResult) -> bool:
+        """Rule S10: a quorum has saved this store's entry. A peer outside the roster gives no vote."""
+        context = self._context
+        return not context.is_enrolled or (
+            has_bit(decode_bitmap(result.registered), context.peer_id)
+            and result.known.get_incarnation(context.peer_id) == self._state.incarnation
+        )
 
     def _is_outdated(self, result: PollResult) -> bool:
         """Rule S6: a newer roster may have gone on without any of the peers that answered.
 
-        A fenced peer must poll every newer roster (see spec/). An intact one need not poll a roster
-        that was installed after the rounds which its poll showed.
+        A fenced peer must poll every newer roster (see spec/), and so must one that no record lists as started.
+        Any other need not poll a roster that was installed after the rounds which its poll showed.
         """
-        newer = self._context.ledger.changes[result.roster_version :]
-        return bool(newer) and (self._state.fence is not None or newer[0].round <= result.highest_round)
+        ledger = self._context.ledger
+        newer = ledger.changes[result.roster_version :]
+        return bool(newer) and (
+            self._state.fence is not None
+            or newer[0].round <= result.highest_round
+            or not has_bit(get_listed_peers(ledger), self._context.peer_id)
+        )
 
     def _advance(self) -> None:
+        self._check_store()
         state, ledger, result = self._state, self._context.ledger, self.poller.result
         state.held_round = max(state.held_round, self._spread.held_round)
         if (
@@ -121,15 +238,23 @@ class Recovery:
             self.poller.ask_again()
             self.changed.notify()
             return
+        if state.is_unclaimed or state.incarnation is None:
+            if self._may_claim_store(result):
+                if not state.is_unused:
+                    state.incarnation = state.registry.draw_incarnation(
+                        self._context.peer_id, self._context.rng
+                    )
+                state.is_unused = state.is_moved = self.is_polled = False
+                self._superseded_round = None
+                state.request_save()
+            return
         if not self.is_polled:
-            if state.is_unused and has_bit(
-                ledger.started | decode_bitmap(result.started), self._context.peer_id
-            ):
-                # The poll may have counted this peer's own answer, so H must come from a new one.
-                self.set_fence("the provisioning bundle is unused, but the ledger shows this peer as started")
+            if not state.is_claim_saved:
+                return
+            if not self._is_registered(result):
+                self.poller.ask_again()
                 return
             self.is_polled, self._polled_time = True, get_time()
-            state.is_unused = False
             # A stored H stands: the peer has not acted since, and a new H at each restart could keep it fenced.
             if state.fence and state.fence.highest_round is None:
                 state.fence = Fence(state.fence.reason, result.highest_round, result.roster_version)

@@ -10,6 +10,7 @@ import logging
 import msgspec
 
 from hubfleet.consensus.paxos import Acceptor
+from hubfleet.consensus.registry import Registry
 from hubfleet.context import PeerContext
 from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY, RoundStore
 from hubfleet.errors import ConfigurationError
@@ -21,13 +22,12 @@ from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import DIGEST_SIZE
 from hubfleet.runtime.tasks import Signal
 from hubfleet.storage.disk import Disk
-from hubfleet.storage.durable import (
-    CorruptionError,
-    is_damage,
-    replace_file,
-    seal_value,
-    stage_replacement,
-    unseal_value,
+from hubfleet.storage.durable import CorruptionError, is_damage, replace_file, seal_value, unseal_value
+from hubfleet.storage.unique_file import (
+    find_identity,
+    is_same_identity,
+    read_unique_file,
+    replace_unique_file,
 )
 
 logger = logging.getLogger(__name__)
@@ -56,7 +56,7 @@ class State(msgspec.Struct, frozen=True):
     identity: str | None
     """The identity of the file itself, which a restored copy does not share. None allows one move."""
     is_unused: bool
-    """The directory is as it was provisioned, and no poll has shown yet that the peer never started."""
+    """The directory is as it was provisioned, and may be a re-imaged one (rule S10)."""
     fence: Fence | None
     snapshot: Snapshot
     acceptor: Acceptor
@@ -66,15 +66,31 @@ class State(msgspec.Struct, frozen=True):
     branches: Branches = ()
     first_abandoned_round: int | None = None
     """Set from learning that a recovery abandoned snapshot, until the files of those rounds are moved aside."""
+    is_moved: bool = False
+    """Written by mark_portable. Like an unused directory, this one may be a copy that has run before."""
+    incarnation: int | None = 0
+    """None until a poll has shown which incarnation this store must exceed."""
+    registry: Registry = Registry()
+
+
+def _read_state(disk: Disk) -> tuple[State, str, bool]:
+    """Return the state, the identity of its file, and whether that is the latest file that the peer wrote."""
+    (data, is_replaced), identity = read_unique_file(disk, STATE_PATH), disk.get_identity(STATE_PATH)
+    state = unseal_value(data, State)
+    return state, identity, not is_replaced and is_same_identity(state.identity or identity, identity)
 
 
 def mark_portable(disk: Disk) -> None:
     """Let the directory of a stopped peer be copied elsewhere, and started there once, without a fence."""
     try:
-        state = unseal_value(disk.read(STATE_PATH), State)
-        if state.identity not in (None, disk.get_identity(STATE_PATH)):
+        state, _, is_original = _read_state(disk)
+        if not is_original:
             raise ConfigurationError("the store is already a copy, so it will be fenced when it starts")
-        replace_file(disk, STATE_PATH, seal_value(msgspec.structs.replace(state, identity=None)))
+        # A store that has not seen its fleet founded has forgotten nothing if it starts as an unused one.
+        has_started = state.registry.started or state.acceptor.promised or state.acceptor.round > 1
+        is_unused = state.is_unused or not (has_started or state.fence)
+        portable = msgspec.structs.replace(state, identity=None, is_unused=is_unused, is_moved=not is_unused)
+        replace_unique_file(disk, STATE_PATH, lambda identity: seal_value(portable))
     except OSError as error:
         raise ConfigurationError(f"cannot prepare the store for a move: {error}") from error
 
@@ -86,6 +102,11 @@ class DurableState:
         self.acceptor = Acceptor(context.ledger.round + 1)
         self.fence: Fence | None = None
         self.is_unused = False
+        self.is_moved = False
+        self.incarnation: int | None = 0
+        self.registry = Registry()
+        self.saved: State | None = None
+        """The latest value that is known to be durable."""
         self.held_round = -1
         self.awaited_lineage_id: bytes | None = None
         self.first_abandoned_round: int | None = None
@@ -98,17 +119,30 @@ class DurableState:
         self._requested_generation = 0
         self._saved_generation = 0
         self._is_fence_saved = False
+        self._identity: str | None = None
         self._saved_roster_version = context.roster.version
         self._saved_block_count = 0
         self._requested = Signal()
         context.ledger_changed.subscribe(self._on_ledger_changed)
 
+    @property
+    def is_unclaimed(self) -> bool:
+        """Whether the directory may be a copy that has run before, which only the fleet can tell (rule S10)."""
+        return self.is_unused or self.is_moved
+
+    @property
+    def is_claim_saved(self) -> bool:
+        """Whether the state file shows the store as in use, with its present incarnation."""
+        saved = self.saved
+        return bool(
+            saved and not saved.is_unused and not saved.is_moved and saved.incarnation == self.incarnation
+        )
+
     async def load(self) -> bool:
         """Read the state, or set a fence. Return whether the state must be saved before anything else."""
         context, disk = self._context, self._context.disk
         try:
-            data, identity = await disk.run(lambda: (disk.read(STATE_PATH), disk.get_identity(STATE_PATH)))
-            state = unseal_value(data, State)
+            state, self._identity, is_original = await disk.run(lambda: _read_state(disk))
             if (state.fleet_id, state.peer_id) != (self._fleet_id, context.peer_id):
                 raise ConfigurationError("the data directory belongs to another peer or another fleet")
             if state.first_abandoned_round is not None:
@@ -118,23 +152,29 @@ class DurableState:
             names = await disk.run(lambda: disk.list_directory("."))
             self.is_unused = UNUSED_MARKER in names and not {RECENT_DIRECTORY, ARCHIVE_DIRECTORY} & set(names)
             if not self.is_unused:
-                self.set_fence("the store is missing")
+                self._fence_lost_store("the store is missing")
             return True
         except (OSError, ValueError) as error:
             if isinstance(error, OSError) and not is_damage(error):
                 raise ConfigurationError(f"cannot read the state file: {error}") from error
-            self.set_fence(f"the state file is damaged: {error}")
+            self._fence_lost_store(f"the state file is damaged: {error}")
             return True
         context.adopt(ledger)
         self._saved_roster_version = context.roster.version
-        self.fence, self.is_unused = state.fence, state.is_unused
+        self.fence, self.is_unused, self.is_moved = state.fence, state.is_unused, state.is_moved
+        self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
         self.held_round, self.awaited_lineage_id = state.held_round, state.awaited_lineage_id
         context.branches, self.first_abandoned_round = state.branches, state.first_abandoned_round
-        if state.identity not in (None, identity):
-            self.set_fence("the store is a restored copy")
-        return state.identity != identity
+        if not is_original:
+            self._fence_lost_store("the store is a restored copy")
+        return not is_original
+
+    def _fence_lost_store(self, reason: str) -> None:
+        """The original may still exist, so this store must supersede it before it votes."""
+        self.incarnation = None
+        self.set_fence(reason)
 
     def _discard_ledger(self, state: State) -> State:
         """Return state with the provisioned ledger. The fence stays, but its H was of the abandoned branch."""
@@ -171,7 +211,9 @@ class DurableState:
 
     def set_fence(self, reason: str) -> None:
         logger.warning("fenced: %s", reason)
-        self.fence, self.is_unused, self._is_fence_saved = Fence(reason), False, False
+        if self.is_unclaimed:
+            self.is_unused, self.is_moved, self.incarnation = False, False, None
+        self.fence, self._is_fence_saved = Fence(reason), False
         self.request_save()
         self.changed.notify()
 
@@ -243,13 +285,22 @@ class DurableState:
             self.awaited_lineage_id,
             context.branches,
             self.first_abandoned_round,
+            is_moved=self.is_moved,
+            incarnation=self.incarnation,
+            registry=self.registry,
         )
 
-        def write_state() -> None:
-            with stage_replacement(disk, STATE_PATH) as temporary_path:
-                disk.create(temporary_path)
-                identity = disk.get_identity(temporary_path)
-                disk.write(temporary_path, 0, [seal_value(msgspec.structs.replace(state, identity=identity))])
+        is_claimed, expected_identity = self.is_claim_saved and self.incarnation is not None, self._identity
+
+        def write_state() -> tuple[State, str]:
+            # A state file that was moved away cannot be marked as replaced, so a new incarnation supersedes it.
+            is_displaced = is_claimed and expected_identity not in (None, find_identity(disk, STATE_PATH))
+            value = msgspec.structs.replace(state, incarnation=None) if is_displaced else state
+            return value, replace_unique_file(
+                disk,
+                STATE_PATH,
+                lambda identity: seal_value(msgspec.structs.replace(value, identity=identity)),
+            )
 
         if ledger.roster.version > self._saved_roster_version:
             # The log comes first. A state that is older than the log ignores the newer entries.
@@ -258,8 +309,12 @@ class DurableState:
         if len(blocks := ledger.ancestry.blocks) > self._saved_block_count:
             await disk.run(lambda: replace_file(disk, ANCESTRY_PATH, seal_value(b"".join(blocks))))
             self._saved_block_count = len(blocks)
-        await disk.run(write_state)
-        self._saved_generation, self.storage_error = generation, None
+        self._identity = None  # A write that fails may have replaced the file.
+        state, self._identity = await disk.run(write_state)
+        if state.incarnation is None and is_claimed:
+            logger.warning("the state file was moved or replaced while the peer was running")
+            self.incarnation = None
+        self.saved, self._saved_generation, self.storage_error = state, generation, None
         self._is_fence_saved = (
             fence is not None and self.fence is not None and fence.reason == self.fence.reason
         )

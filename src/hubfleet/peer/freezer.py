@@ -12,7 +12,6 @@ import logging
 import msgspec
 
 from hubfleet.consensus.paxos import Vote
-from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Checkpoint
 from hubfleet.ledger.ledger import Ledger
@@ -155,14 +154,13 @@ class Freezer:
         vote = await self._verify_vote()
         is_held = held and await store.verify_model(held.round, held.record.body.model.sha256)
         stored_rounds = store.list_complete_rounds()
-        has_started = state.is_unused and has_bit(ledger.started, context.peer_id)
         report = StoreReport(
             peer_id=context.peer_id,
             round=ledger.round,
             record_hash=ledger.record.hash,
             roster_version=ledger.roster.version,
             lineage=ledger.roster.lineage,
-            is_intact=state.fence is None and state.storage_error is None and not has_started,
+            is_intact=state.fence is None and state.storage_error is None and not state.is_unclaimed,
             awaited_lineage_id=state.awaited_lineage_id,
             is_on_other_branch=own_hash not in (None, request.record_hash),
             vote=vote,

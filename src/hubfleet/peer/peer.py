@@ -21,6 +21,7 @@ from hubfleet.model.layout import Layout
 from hubfleet.peer.branch_comparison import BranchComparison
 from hubfleet.peer.changes import Changes
 from hubfleet.peer.fork_monitor import ForkMonitor
+from hubfleet.peer.founding import Founding
 from hubfleet.peer.freezer import Freezer
 from hubfleet.peer.parts import Parts
 from hubfleet.peer.recovery_plan import is_recovered
@@ -69,6 +70,7 @@ class Peer:
         self.freezer = Freezer(parts, comparison)
         self._fork_monitor = ForkMonitor(parts, comparison, self.freezer)
         self._updates = Updates(parts)
+        self.founding = Founding(parts)
         self.on_acknowledged: Callable[[str, float], None] = lambda update_id, submit_time: None
         self._is_started = False
         self._has_given_up_polling = False
@@ -99,6 +101,7 @@ class Peer:
         self._is_started = True
         self._changed.notify()
         recovery = parts.recovery
+        await recovery.changed.wait_until(lambda: not parts.state.is_unclaimed)
         while await recovery.changed.wait_until(
             lambda: recovery.is_polled, 2 * context.settings.failure_timeout
         ):
@@ -114,8 +117,9 @@ class Peer:
         return None
 
     def _get_published(self) -> Commit | None:
-        """An intact store needs no quorum. A fenced one may hold less than the box has published before."""
-        return self._get_reported() if self.parts.state.fence else self.parts.spread.held
+        """An intact store needs no quorum. Any other may hold less than the box has published before."""
+        state = self.parts.state
+        return self._get_reported() if state.fence or state.is_unclaimed else self.parts.spread.held
 
     def _hears_quorum(self) -> bool:
         recovery = self.parts.recovery
@@ -196,6 +200,8 @@ class Peer:
             is_disk_full=parts.archive.space.is_full,
             rounds_until_disk_full=forecast.round_count,
             seconds_until_disk_full=forecast.seconds,
+            is_store_unclaimed=parts.state.is_unclaimed,
+            is_fleet_unfounded=self._is_started and parts.recovery.is_unfounded,
         )
 
     def get_overlay(self) -> OverlayView:
@@ -229,6 +235,8 @@ class Peer:
 
     async def _check_committed(self, round_number: int) -> None:
         await self.wait_for_start()
+        if self.parts.state.is_unused:
+            await self._wait_for_ledger()
         latest_round = max(self._context.ledger.round, self.parts.spread.held_round)
         if not 0 <= round_number <= latest_round:
             raise NotFoundError(f"this peer does not know round {round_number} to be committed")

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
+from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.peer.parts import Parts
@@ -43,7 +44,7 @@ async def _find_damage(parts: Parts) -> str | None:
     damaged_round = -1
     # state.held_round is saved late, and a newer round may have moved to the archive meanwhile.
     archived_round = max(store.archived_rounds, default=-1)
-    for round_number in list(store.recent_rounds):
+    for round_number in [n for n in store.recent_rounds if n >= max(state.held_round, archived_round)]:
         for sha256 in store.list_models(round_number):
             if not await store.verify_model(round_number, sha256):
                 damaged_round = max(damaged_round, round_number)
@@ -64,9 +65,12 @@ async def _find_damage(parts: Parts) -> str | None:
 
 async def _prepare_files(parts: Parts, read_initial_model: Callable[[], bytes]) -> None:
     disk, ledger = parts.context.disk, parts.context.ledger
+    is_unused = parts.state.is_unused
 
     def prepare_directories() -> None:
         disk.remove(UNUSED_MARKER)
+        if is_unused:  # Store version 2 published round 0 before the first poll.
+            disk.remove(LATEST_MODEL_PATH)
         parts.store.remove_partial_files()
 
     await disk.run(prepare_directories)

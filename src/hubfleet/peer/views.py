@@ -62,6 +62,10 @@ class StatusView(msgspec.Struct, frozen=True):
     """The disk takes no further archive copy. The peer still votes."""
     rounds_until_disk_full: int | None = None
     seconds_until_disk_full: float | None = None
+    is_store_unclaimed: bool = False
+    """The directory is unused or moved, and the fleet has not yet shown that it is no old copy (rule S10)."""
+    is_fleet_unfounded: bool = False
+    """This peer knows of no peer that has started, so it waits for all of them or for `hubfleet start`."""
 
 
 class HubFrequency(msgspec.Struct, frozen=True):

@@ -12,6 +12,7 @@ from typing import Any, Protocol
 import uvloop
 
 from hubfleet.api.certificate_routes import CertificateRoutes
+from hubfleet.api.founding_routes import FoundingRoutes
 from hubfleet.api.member_routes import MemberRoutes
 from hubfleet.api.recovery_routes import RecoveryRoutes
 from hubfleet.api.routes import Routes
@@ -120,6 +121,7 @@ async def _serve_peer(
         routes += monitoring.routes
         routes += CertificateRoutes(context).list_definitions()
         routes += MemberRoutes(peer).list_definitions()
+        routes += FoundingRoutes(peer).list_definitions()
         routes += RecoveryRoutes(peer).list_definitions()
         monitoring.registry.register(certificates)
         token = directory.read_token()

@@ -57,5 +57,8 @@ class Disk(Protocol):
     def make_public(self, path: str) -> None:
         """Let other users read a file."""
 
+    def link(self, source: str, target: str) -> None:
+        """Give a file the second name target, which must not exist, and let this process write to it."""
+
     def remove(self, path: str) -> None:
         """Remove a file if it exists."""

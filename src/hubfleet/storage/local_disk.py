@@ -1,6 +1,7 @@
 """The production disk: one directory of a Linux file system."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import os
@@ -13,6 +14,7 @@ from pathlib import Path
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.storage.disk import ResultT
+from hubfleet.storage.unique_file import BIRTH_TIME_SEPARATOR
 from hubfleet.storage.worker_pool import WorkerPool
 
 MAX_THREAD_COUNT = 12  # More than the fsyncs of a relay, so that its reads do not wait for them.
@@ -20,6 +22,10 @@ _IOV_MAX = os.sysconf("SC_IOV_MAX")
 _LONG_SIZE = struct.calcsize("l")
 _FS_IOC_GETVERSION = 0x80007601 | _LONG_SIZE << 16  # _IOR('v', 1, long) in linux/fs.h
 _UNSUPPORTED_IOCTL_ERRORS = (errno.ENOTTY, errno.EOPNOTSUPP, errno.EINVAL, errno.ENOSYS)
+_AT_EMPTY_PATH = 0x1000
+_STATX_BTIME = 0x800
+_STATX = struct.Struct("=I76xqI164x")  # stx_mask and stx_btime of struct statx in linux/stat.h
+_statx = getattr(ctypes.CDLL(None), "statx", None)
 
 
 class LocalDisk:
@@ -113,6 +119,11 @@ class LocalDisk:
     def make_public(self, path: str) -> None:
         os.chmod(self._resolve_path(path), 0o644)
 
+    def link(self, source: str, target: str) -> None:
+        os.link(self._resolve_path(source), self._resolve_path(target))
+        if not os.access(self._resolve_path(target), os.W_OK):  # A hard-linked backup was made read-only.
+            os.chmod(self._resolve_path(target), 0o600)
+
     def remove(self, path: str) -> None:
         with contextlib.suppress(FileNotFoundError):
             os.unlink(self._resolve_path(path))
@@ -130,9 +141,9 @@ class LocalDisk:
 
 
 def _read_identity(descriptor: int) -> str:
-    """Return INODE:GENERATION, or INODE on a file system without generations (tmpfs, overlayfs).
+    """Return INODE:GENERATION, or INODE@BIRTH_TIME on a file system without generations (tmpfs, overlayfs).
 
-    The generation distinguishes a restored copy that was given the original's inode number. st_dev and
+    The second part distinguishes a restored copy that was given the original's inode number. st_dev and
     st_ctime are excluded because a reboot can change the first and chown changes the second.
     """
     inode = os.fstat(descriptor).st_ino
@@ -141,5 +152,14 @@ def _read_identity(descriptor: int) -> str:
     except OSError as error:
         if error.errno not in _UNSUPPORTED_IOCTL_ERRORS:
             raise
-        return str(inode)
+        return f"{inode}{_format_birth_time(descriptor)}"
     return f"{inode}:{struct.unpack_from('I', version)[0]}"
+
+
+def _format_birth_time(descriptor: int) -> str:
+    """Return the suffix of an identity, or "" if the C library, the kernel or the file system has no birth time."""
+    buffer = ctypes.create_string_buffer(_STATX.size)
+    if _statx is None or _statx(descriptor, b"", _AT_EMPTY_PATH, _STATX_BTIME, buffer) != 0:
+        return ""
+    mask, seconds, nanoseconds = _STATX.unpack(buffer.raw)
+    return f"{BIRTH_TIME_SEPARATOR}{seconds}.{nanoseconds:09}" if mask & _STATX_BTIME else ""

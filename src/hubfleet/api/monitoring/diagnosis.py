@@ -28,7 +28,15 @@ CONDITION_LABELS = {
     Condition.EXPIRED_UPDATE: "updates expired on",
 }
 DISK_SPACE_CONDITIONS = (Condition.LOW_DISK, Condition.FULL_DISK)
-_STALLED_PHASES = ("locked_out", "joining", "forked", "no_quorum", "too_few_voters", "archive_full")
+_STALLED_PHASES = (
+    "locked_out",
+    "joining",
+    "forked",
+    "waiting_for_start",
+    "no_quorum",
+    "too_few_voters",
+    "archive_full",
+)
 
 
 def format_names(names: Sequence[str]) -> str:
@@ -103,6 +111,12 @@ class Observation:
         return self.list_names(self.decode_peers(self.ledger.record.size_history.clipped_peers))
 
     @cached_property
+    def awaited_peers(self) -> list[str]:
+        if not self.status.is_fleet_unfounded or self.census is None:
+            return []
+        return self.list_names(set(self.ledger.roster.by_id) - self.decode_peers(self.census.eligible))
+
+    @cached_property
     def unreachable_sites(self) -> list[str]:
         return _list_sites_without(self.heard, self.ledger.roster) if self.census else []
 
@@ -137,6 +151,7 @@ def diagnose_fleet(observation: Observation) -> Health:
         unreachable_sites=observation.unreachable_sites,
         capped_peers=observation.capped_peers,
         clipped_peers=observation.clipped_peers,
+        awaited_peers=observation.awaited_peers,
     )
 
 
@@ -149,6 +164,12 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         return "joining", "this peer waits for the roster change that adds it"
     if observation.status.fork and observation.status.fork.is_stopped:
         return "forked", "this peer is stopped by a fork"
+    if observation.status.is_fleet_unfounded:
+        names = format_names(observation.awaited_peers) or "every peer"
+        return (
+            "waiting_for_start",
+            f"the fleet waits for {names}, or for `hubfleet start` if it has never run",
+        )
     if census is None:
         return "no_coordinator", "no coordinator answers"
     if len(observation.heard) < roster.quorum_size:
@@ -196,6 +217,8 @@ def _list_own_problems(status: Status) -> list[str]:
         problems.append(f"{format_count(status.expired_update_count, 'update')} expired on this peer")
     if status.storage_error and status.is_disk_full:
         problems.append("`hubfleet prune` frees space even on a full disk")
+    if status.is_store_unclaimed and not status.is_fleet_unfounded:
+        problems.append("this peer's directory is unused or moved, and needs a quorum of started peers")
     return problems or (["this peer is recovering"] if status.state == "recovering" else [])
 
 

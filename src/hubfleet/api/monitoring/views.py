@@ -11,6 +11,7 @@ Phase: TypeAlias = Literal[
     "locked_out",
     "joining",
     "forked",
+    "waiting_for_start",
     "no_quorum",
     "too_few_voters",
     "archive_full",
@@ -39,6 +40,8 @@ class Health(Status, frozen=True, kw_only=True):
     """The peers whose latest update had its sample_count capped."""
     clipped_peers: list[str]
     """The peers whose latest update was scaled down, or rejected for its size."""
+    awaited_peers: list[str]
+    """In the phase waiting_for_start, the peers that are absent or cannot vote."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True):

@@ -1,0 +1,164 @@
+"""The messages of a poll, and when its answers are enough (rules S6 and S10). No I/O."""
+
+import enum
+from dataclasses import dataclass, field
+
+from hubfleet.consensus.registry import Registry, get_listed_peers, is_unfounded
+from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import RoundNumber
+from hubfleet.ledger.roster import PeerId
+from hubfleet.transport.channel import Message
+
+NONCE_BYTES = 8
+
+
+class StoreKind(enum.Enum):
+    """The values are the names of the fields of PollEcho."""
+
+    INTACT = "intact"
+    UNUSED = "unused"
+    MOVED = "moved"
+    FENCED = "fenced"
+
+
+@dataclass(frozen=True)
+class Answer:
+    kind: StoreKind | None
+    """None until the peer has saved the poll's registry, and its own claim to its store."""
+    highest_round: int
+    known: Registry
+
+
+class PollResult(Message, frozen=True):
+    committed_round: RoundNumber
+    highest_round: RoundNumber
+    """H: the highest round that any answering peer had voted in or seen committed."""
+    nonces: bytes
+    """The waiting peers that asked before this generation began. Packed, since every link carries them all."""
+    known: Registry
+    """The merged registries of the answering peers."""
+    registered: bytes
+    """Bitmap of the peers whose entry in known is durable on a quorum."""
+    roster_version: RoundNumber
+    """The roster against which the answers were counted."""
+
+    def has_nonce(self, nonce: int) -> bool:
+        """A match that spans two nonces is as unlikely as two equal nonces."""
+        return nonce.to_bytes(NONCE_BYTES) in self.nonces
+
+
+class Poll(Message, frozen=True):
+    id: int
+    sequence: int
+    generation: int
+    """0 in the last message of a poll, which only carries the result."""
+    result: PollResult | None
+    heard_peer_count: int = 0
+    registry: Registry = Registry()
+    """A peer answers as intact only after it has saved these entries. Constant within a generation."""
+
+
+class PollEcho(Message, frozen=True):
+    id: int
+    generation: int
+    nonces: tuple[int, ...] = ()
+    known: Registry = Registry()
+    """Omits the incarnations that the poll's registry has."""
+    committed_round: RoundNumber = 0
+    highest_round: RoundNumber = 0
+    intact: tuple[PeerId, ...] = ()
+    unused: tuple[PeerId, ...] = ()
+    moved: tuple[PeerId, ...] = ()
+    """An unused or moved store may be an old copy, so it counts only if every enrolled peer answers."""
+    fenced: tuple[PeerId, ...] = ()
+    """Peers that never count. They are listed only to explain a stall."""
+
+
+def merge_echoes(first: PollEcho, second: PollEcho) -> PollEcho:
+    if (first.id, first.generation) != (second.id, second.generation):
+        return second
+    return PollEcho(
+        first.id,
+        first.generation,
+        first.nonces + second.nonces,
+        first.known.merge(second.known),
+        max(first.committed_round, second.committed_round),
+        max(first.highest_round, second.highest_round),
+        first.intact + second.intact,
+        first.unused + second.unused,
+        first.moved + second.moved,
+        first.fenced + second.fenced,
+    )
+
+
+@dataclass
+class Generation:
+    """The origin's tally. The answers count only against a ledger that is as new as any of them."""
+
+    number: int
+    nonces: frozenset[int]
+    registry: Registry
+    _known: Registry = field(default_factory=Registry)
+    _intact: int = 0
+    _unused: int = 0
+    _moved: int = 0
+    _committed_round: int = 0
+    _highest_round: int = 0
+
+    def add_echo(self, echo: PollEcho) -> None:
+        self._known = self._known.merge(echo.known)
+        self._intact |= make_bitmap(echo.intact)
+        self._unused |= make_bitmap(echo.unused)
+        self._moved |= make_bitmap(echo.moved)
+        self._committed_round = max(self._committed_round, echo.committed_round)
+        self._highest_round = max(self._highest_round, echo.highest_round)
+
+    def is_finished(self, ledger: Ledger) -> bool:
+        """Return whether there is a result, or a quorum that the next generation can register."""
+        if ledger.round < self._committed_round:
+            return False
+        if ledger.roster.is_quorum(self._intact) and self.has_new_entries(ledger):
+            return True
+        return bool(self._get_registered(ledger)) or self._has_all_answers(ledger)
+
+    def has_new_entries(self, ledger: Ledger) -> bool:
+        if ledger.round < self._committed_round:
+            return False
+        return not self.registry.includes(self.build_next_registry(ledger), ledger)
+
+    def build_next_registry(self, ledger: Ledger) -> Registry:
+        """The first entries wait until every founder has saved its claim, so that a crash leaves none unused."""
+        known, roster = self.registry.merge(self._known), ledger.roster
+        is_founded = known.bitmap or not roster.bitmap & ~self._intact
+        if is_founded and roster.is_quorum(self._intact):
+            return known.add_started(self._intact & roster.bitmap)
+        return known
+
+    def build_result(self, ledger: Ledger) -> PollResult | None:
+        registered = self._get_registered(ledger)
+        if ledger.round < self._committed_round or not (registered or self._has_all_answers(ledger)):
+            return None
+        # The ledger that the answers were counted against is an answer too (see spec/).
+        return PollResult(
+            ledger.round,
+            max(self._highest_round, ledger.round),
+            b"".join(nonce.to_bytes(NONCE_BYTES) for nonce in self.nonces),
+            self.build_next_registry(ledger),
+            encode_bitmap(registered),
+            ledger.roster.version,
+        )
+
+    def _get_registered(self, ledger: Ledger) -> int:
+        """Return the peers with a current entry in the registry, or 0 unless a quorum of them has saved it."""
+        superseded = make_bitmap(self.registry.select_newer(self._known))
+        registered = (self.registry.bitmap | get_listed_peers(ledger)) & ~superseded
+        return registered if ledger.roster.is_quorum(self._intact & registered) else 0
+
+    def _has_all_answers(self, ledger: Ledger) -> bool:
+        """Return whether every enrolled peer has answered, and the unused or moved ones may claim their stores."""
+        if ledger.roster.bitmap & ~(self._intact | self._unused | self._moved):
+            return False
+        if self._unused & ~self._intact & ledger.roster.bitmap:
+            return is_unfounded(ledger, self.registry.bitmap | self._known.bitmap, self._highest_round)
+        return bool(self._moved & ~self._intact)

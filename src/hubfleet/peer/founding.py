@@ -1,0 +1,178 @@
+"""`hubfleet start`: the admin founds a fleet with the peers that run now (rule S10).
+
+The peer that the operator talks to asks every member directly. The admin signs one order for each process that
+answered, and each founder claims its store. Only then are they registered, so after a crash at any step either the
+command can be repeated or every founder is durable.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Mapping
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from hubfleet.consensus.registry import Registry, get_survivors, is_unfounded
+from hubfleet.errors import ConflictError, UnavailableError
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, list_bits, make_bitmap
+from hubfleet.ledger.errors import InvalidSignatureError
+from hubfleet.ledger.record import RoundNumber
+from hubfleet.ledger.roster import PeerId
+from hubfleet.peer.parts import Parts
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.transport.keyring import SIGNATURE_BYTES
+from hubfleet.transport.messenger import Reply
+
+logger = logging.getLogger(__name__)
+
+START_PURPOSE = "fleet-start"
+PROCESS_ID_BYTES = 16
+MAX_CONCURRENT_REQUESTS = 256
+ATTEMPT_COUNT = 2
+
+_Signature: TypeAlias = Annotated[bytes, msgspec.Meta(max_length=SIGNATURE_BYTES)]
+
+
+class ReportStart(Message, frozen=True):
+    """Answered with a StartReport. With the admin's signature of its process id, the peer claims its store first."""
+
+    signature: _Signature | None = None
+
+
+class StartReport(msgspec.Struct, frozen=True):
+    process_id: bytes
+    can_vote: bool
+    """The store is neither fenced nor failing, though it may be unused."""
+    is_claimed: bool
+    started: bytes
+    highest_round: RoundNumber
+
+
+class StartSurvey(msgspec.Struct, frozen=True):
+    process_ids: dict[PeerId, bytes]
+    """The processes that can found the fleet. Empty if it is founded, and has a quorum."""
+
+
+class StartResult(msgspec.Struct, frozen=True):
+    founders: list[str]
+    absent: list[str]
+
+
+class StartOrder(msgspec.Struct, frozen=True):
+    signatures: dict[PeerId, _Signature]
+
+
+def sign_start_order(survey: StartSurvey, sign: Callable[[str, bytes], bytes]) -> StartOrder:
+    return StartOrder({key: sign(START_PURPOSE, value) for key, value in survey.process_ids.items()})
+
+
+class Founding:
+    def __init__(self, parts: Parts) -> None:
+        self._parts = parts
+        self._context = context = parts.context
+        self._process_id = context.rng.randbytes(PROCESS_ID_BYTES)
+        context.messenger.serve(ReportStart, self._serve_report, slot_count=2)
+
+    async def survey_fleet(self) -> StartSurvey:
+        """Ask every member. Changes nothing. Raises ConflictError if the fleet cannot be founded now."""
+        reports = await self._collect_reports(dict.fromkeys(self._context.roster.by_id))
+        if self._is_running(reports):
+            return StartSurvey({})
+        founders = {peer_id: report.process_id for peer_id, report in reports.items() if report.can_vote}
+        self._check_founders(make_bitmap(founders))
+        return StartSurvey(founders)
+
+    async def found_fleet(self, order: StartOrder) -> StartResult:
+        """Raises InvalidSignatureError, ConflictError or UnavailableError."""
+        context, recovery = self._context, self._parts.recovery
+        if not self._is_signed(order.signatures.get(context.peer_id, b"")):
+            raise InvalidSignatureError(
+                "the order is not signed with this fleet's admin key for the process that runs now"
+            )
+        reports = await self._collect_reports(order.signatures)
+        founders = make_bitmap(
+            key for key, report in reports.items() if report.can_vote and report.is_claimed
+        )
+        if not self._is_running(reports):
+            self._check_founders(founders)
+            recovery.merge_registry(Registry(encode_bitmap(founders)))
+        if not await recovery.changed.wait_until(
+            lambda: recovery.is_polled, 2 * context.settings.failure_timeout
+        ):
+            raise UnavailableError("the founders have not formed a quorum yet; see `hubfleet status`")
+        return StartResult(self._list_names(founders), self._list_names(context.roster.bitmap & ~founders))
+
+    def _is_running(self, reports: Mapping[int, StartReport]) -> bool:
+        """Return whether the fleet is founded. Raises ConflictError if it is, and lacks a quorum of started peers."""
+        ledger, started = self._context.ledger, 0
+        for report in reports.values():
+            started |= decode_bitmap(report.started)
+        highest_round = max((report.highest_round for report in reports.values()), default=0)
+        if is_unfounded(ledger, started, highest_round):
+            return False
+        voters = make_bitmap(key for key, report in reports.items() if report.can_vote and report.is_claimed)
+        if ledger.roster.is_quorum(voters):
+            return True
+        raise ConflictError(
+            f"the fleet has already started, and founding it again would fork its history: {voters.bit_count()} "
+            f"of the answering peers have a store in use, and a quorum is {ledger.roster.quorum_size}; start the "
+            "absent peers, or run `hubfleet recover` if their stores are lost"
+        )
+
+    def _check_founders(self, founders: int) -> None:
+        context, roster = self._context, self._context.roster
+        if not roster.is_quorum(founders):
+            raise ConflictError(
+                f"{founders.bit_count()} of {len(roster.members)} peers are ready, and founding the fleet needs "
+                f"{roster.quorum_size}; `hubfleet status` names the others"
+            )
+        if not has_bit(founders, context.peer_id):
+            raise ConflictError("this peer is fenced or its disk fails; ask another peer")
+        if absent := get_survivors(context.ledger) & ~founders:
+            raise ConflictError(
+                f"survivor {self._list_names(absent)[0]} of the recovery does not answer, and may know of later "
+                "rounds; start it, or run `hubfleet recover` again"
+            )
+
+    def _list_names(self, peers: int) -> list[str]:
+        return [self._context.roster.get_name(peer_id) for peer_id in list_bits(peers)]
+
+    async def _collect_reports(self, signatures: Mapping[int, bytes | None]) -> dict[int, StartReport]:
+        messenger, slots = self._context.messenger, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+
+        async def fetch_report(peer_id: int) -> StartReport | None:
+            async with slots:
+                for _ in range(ATTEMPT_COUNT):
+                    try:
+                        return (await messenger.call(peer_id, ReportStart(signatures[peer_id]), StartReport))[
+                            0
+                        ]
+                    except OSError as error:
+                        logger.debug("peer %d sent no start report: %s", peer_id, error)
+            return None
+
+        reports = await run_concurrently(map(fetch_report, signatures))
+        return {peer_id: report for peer_id, report in zip(signatures, reports, strict=True) if report}
+
+    def _is_signed(self, signature: bytes) -> bool:
+        return self._context.keyring.verify_admin(START_PURPOSE, self._process_id, signature)
+
+    async def _serve_report(self, sender: int, request: ReportStart, payload: Buffer) -> Reply:
+        context, recovery, state = self._context, self._parts.recovery, self._parts.state
+        if request.signature is not None:
+            if not self._is_signed(request.signature):
+                raise RefusedError("the order is not signed with the admin key for this process")
+            recovery.claim_as_founder()
+            await state.changed.wait_until(
+                lambda: state.is_claim_saved or state.is_unused, context.settings.request_timeout
+            )
+        report = StartReport(
+            self._process_id,
+            can_vote=state.fence is None and state.storage_error is None,
+            is_claimed=state.is_claim_saved,
+            started=encode_bitmap(recovery.known_started),
+            highest_round=recovery.highest_round,
+        )
+        return report, b""
