@@ -105,9 +105,11 @@ class Generation:
     _moved: int = 0
     _committed_round: int = 0
     _highest_round: int = 0
+    _has_new_nonce: bool = False
 
     def add_echo(self, echo: PollEcho) -> None:
         self._known = self._known.merge(echo.known)
+        self._has_new_nonce = self._has_new_nonce or not self.nonces.issuperset(echo.nonces)
         self._intact |= make_bitmap(echo.intact)
         self._unused |= make_bitmap(echo.unused)
         self._moved |= make_bitmap(echo.moved)
@@ -137,7 +139,9 @@ class Generation:
 
     def build_result(self, ledger: Ledger) -> PollResult | None:
         registered = self._get_registered(ledger)
-        if ledger.round < self._committed_round or not (registered or self._has_all_answers(ledger)):
+        # A store that was re-imaged during this generation may have passed its entries to an earlier answerer.
+        is_unanimous = self._has_all_answers(ledger) and not self._has_new_nonce
+        if ledger.round < self._committed_round or not (registered or is_unanimous):
             return None
         # The ledger that the answers were counted against is an answer too (see spec/).
         return PollResult(

@@ -1,0 +1,351 @@
+/*
+ * Rule S10: founding a fleet, and directories that may be old copies.
+ *
+ * One round is enough, and its Paxos instance is reduced to what a forgotten vote breaks: a store votes for one
+ * of two values, once. A fenced store never votes in that round. README.md lists the rules and the abstractions.
+ */
+#ifndef PEER_COUNT
+#define PEER_COUNT 3
+#endif
+/* Fault budgets of one execution, shared by the bit mask FAULTY_PEERS. Only peer 0 is moved. */
+#ifndef FAULTY_PEERS
+#define FAULTY_PEERS 3
+#endif
+#ifndef MAX_REIMAGES
+#define MAX_REIMAGES 2
+#endif
+#ifndef MAX_REBOOTS
+#define MAX_REBOOTS 0
+#endif
+#ifndef HAS_MOVE
+#define HAS_MOVE 0
+#endif
+#ifndef HAS_START
+#define HAS_START 0
+#endif
+
+#define NO_MUTATION 0
+#define UNUSED_QUORUM_FOUNDS 1
+#define OWN_ANSWER_COUNTS 2
+#define VOTE_BEFORE_REGISTRATION 3
+#define ALL_ANSWERS_SUFFICE 4
+#define REPLAYABLE_ORDER 5
+#define START_IGNORES_STARTED 6
+#define MOVED_STORE_IS_INTACT 7
+#define EARLY_REGISTRATION 8
+#define NEW_PROCESS_COUNTS 9
+#ifndef MUTATION
+#define MUTATION NO_MUTATION
+#endif
+
+/* A NO_* property is expected to fail: its trail is a witness. */
+#define ALL_SAFETY 0
+#define AGREEMENT 1
+#define FOUNDERS_ARE_DURABLE 2
+#define NO_COMMIT 3
+#define NO_COMMIT_WITH_ABSENT_PEER 4
+#define NO_VOTE_AFTER_MOVE 5
+#ifndef PROPERTY
+#define PROPERTY ALL_SAFETY
+#endif
+#define IS_CHECKED(property) (PROPERTY == ALL_SAFETY || PROPERTY == property)
+
+#define ALL_PEERS ((1 << PEER_COUNT) - 1)
+#define BIT(peer) (1 << (peer))
+#define CONTAINS(set, peer) (((set) >> (peer)) & 1)
+#define COUNT(set) (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3) + CONTAINS(set, 4))
+#define IS_QUORUM(set) (2 * COUNT(set) > PEER_COUNT)
+#define SELECT_PEERS(test) ((test(0) | test(1) << 1 | test(2) << 2 | test(3) << 3 | test(4) << 4) & ALL_PEERS)
+#define MAX(left, right) ((left) > (right) -> (left) : (right))
+
+#define UNUSED 0
+#define MOVED 1
+#define CLAIMED 2
+#define FENCED 3
+
+typedef Peer {
+    /* Durable state. */
+    unsigned kind : 2;
+    unsigned vote : 2;
+    unsigned started : 5;           /* the registry's bitmap */
+    unsigned known_incarnation : 2; /* the registry's entry for peer 0 */
+
+    /* Volatile state. */
+    bit is_registered;
+    bit has_order;
+    unsigned intact_answers : 5;
+    unsigned other_answers : 5;
+    unsigned new_processes : 5;     /* began after this poll, and have not answered it */
+    bit has_unused_answer;
+    bit has_started_answer
+};
+
+Peer peers[5];
+byte incarnation;                   /* of the store of peer 0 */
+bit has_copy;                       /* a copy of peer 0, taken after prepare-move */
+byte copy_vote, copy_started;
+bit is_prepared;
+
+/* The generation that writes a registry. */
+byte origin_peer, members, askers, writers, written_incarnation;
+
+byte voters[3];                     /* by value: every vote that was ever sent */
+byte ordered_peers, reimage_count, reboot_count;
+
+hidden byte agreement, founders_are_durable, witness_is_unreached, peer_index;
+
+#define SELF peers[self]
+#define IS_CLAIMED(peer) (peers[peer].kind == CLAIMED)
+#define KNOWS_STARTED(peer) (peers[peer].started != 0)
+#define CLAIMED_PEERS SELECT_PEERS(IS_CLAIMED)
+#define INFORMED_PEERS SELECT_PEERS(KNOWS_STARTED)
+#define CHECK_WITNESS(property, is_reached) \
+    witness_is_unreached = !(PROPERTY == property && (is_reached)); assert(witness_is_unreached)
+
+inline reset_poll(peer) {
+    peers[peer].intact_answers = 0;
+    peers[peer].other_answers = 0;
+    peers[peer].new_processes = 0;
+    peers[peer].has_unused_answer = false;
+    peers[peer].has_started_answer = false
+}
+
+/* ---- The poll of an unused or moved store ---- */
+
+#define SUPERSEDES(peer) \
+    (SELF.kind == UNUSED -> CONTAINS(peers[peer].started, self) : peers[peer].known_incarnation > incarnation)
+#define CAN_RECEIVE_ANSWER(peer) \
+    (SELF.kind <= MOVED && peer < PEER_COUNT && peers[peer].kind != FENCED \
+     && !CONTAINS(SELF.intact_answers | SELF.other_answers, peer))
+
+inline receive_answer(peer) {
+    if
+    :: SUPERSEDES(peer) -> SELF.kind = FENCED; reset_poll(self)
+    :: else ->
+        if
+        :: IS_CLAIMED(peer) || MUTATION == OWN_ANSWER_COUNTS && peer == self ->
+            SELF.intact_answers = SELF.intact_answers | BIT(peer)
+        :: else -> SELF.other_answers = SELF.other_answers | BIT(peer)
+        fi;
+        SELF.has_unused_answer = SELF.has_unused_answer || peers[peer].kind == UNUSED;
+        SELF.has_started_answer = SELF.has_started_answer || KNOWS_STARTED(peer)
+    fi
+}
+
+#define ANSWERS_OF(peer) (peers[peer].intact_answers | peers[peer].other_answers)
+#define ANSWERS ANSWERS_OF(self)
+#define CAN_CLAIM \
+    (SELF.kind <= MOVED \
+     && (IS_QUORUM(SELF.intact_answers) && SELF.has_started_answer \
+         || (ANSWERS == ALL_PEERS || MUTATION == UNUSED_QUORUM_FOUNDS && IS_QUORUM(ANSWERS)) \
+            && ((SELF.new_processes & SELF.other_answers) == 0 || MUTATION == NEW_PROCESS_COUNTS) \
+            && (!SELF.has_unused_answer || !SELF.has_started_answer || MUTATION == ALL_ANSWERS_SUFFICE) \
+         || SELF.kind == UNUSED && SELF.has_order && SELF.started == 0 \
+         || SELF.kind == MOVED && MUTATION == MOVED_STORE_IS_INTACT))
+
+inline claim_store() {
+    incarnation = incarnation + (SELF.kind == MOVED && MUTATION != MOVED_STORE_IS_INTACT);
+    SELF.kind = CLAIMED;
+    reset_poll(self)
+}
+
+/* ---- Registration ---- */
+
+/* The first entries need every founder's claim. */
+#define CAN_BEGIN_GENERATION(origin) \
+    (members == 0 && (set & ~CLAIMED_PEERS) == 0 && CONTAINS(set, origin) \
+     && ((set & INFORMED_PEERS) != 0 || set == ALL_PEERS || set == ordered_peers \
+         || MUTATION == EARLY_REGISTRATION || MUTATION == UNUSED_QUORUM_FOUNDS))
+
+inline save_registry(peer) {
+    peers[peer].started = peers[peer].started | members;
+    peers[peer].known_incarnation = MAX(peers[peer].known_incarnation, written_incarnation)
+}
+
+inline begin_generation(origin) {
+    origin_peer = origin;
+    members = set;
+    askers = set;
+    written_incarnation = (CONTAINS(set, 0) -> incarnation : 0);
+    save_registry(origin)
+}
+
+#define CAN_WRITE (CONTAINS(members & ~writers, self) && IS_CLAIMED(self))
+
+inline write_registry() {
+    askers = (SELF.known_incarnation > written_incarnation -> askers & ~BIT(0) : askers);
+    save_registry(self);
+    writers = writers | BIT(self)
+}
+
+inline clear_generation() {
+    origin_peer = 0;
+    members = 0;
+    askers = 0;
+    writers = 0;
+    written_incarnation = 0
+}
+
+inline end_generation() {
+    for (peer_index : 0 .. PEER_COUNT - 1) {
+        if
+        :: IS_QUORUM(writers) && CONTAINS(askers, peer_index) ->
+            peers[peer_index].is_registered = true;
+            save_registry(peer_index)
+        :: else
+        fi
+    }
+    clear_generation()
+}
+
+/* ---- Votes ---- */
+
+#define CAN_VOTE \
+    (IS_CLAIMED(self) && SELF.vote == 0 && (SELF.is_registered || MUTATION == VOTE_BEFORE_REGISTRATION))
+
+inline send_vote(value) {
+    SELF.vote = value;
+    voters[value] = voters[value] | BIT(self);
+    /* Without registration, the records of a round show who has started, but only to their voters. */
+    SELF.started = SELF.started | (MUTATION == VOTE_BEFORE_REGISTRATION -> BIT(self) : 0);
+    CHECK_WITNESS(NO_COMMIT, IS_QUORUM(voters[value]));
+    CHECK_WITNESS(NO_COMMIT_WITH_ABSENT_PEER, IS_QUORUM(voters[value]) && CLAIMED_PEERS != ALL_PEERS);
+    CHECK_WITNESS(NO_VOTE_AFTER_MOVE, self == 0 && incarnation > 0);
+    agreement = !IS_CHECKED(AGREEMENT) || !IS_QUORUM(voters[1]) || !IS_QUORUM(voters[2]);
+    assert(agreement)
+}
+
+/* ---- The operator, and faults ---- */
+
+/* If any store knows of a started peer, the survey is assumed to reach one, and then the command refuses. */
+#define CAN_START (HAS_START && ordered_peers == 0 && (INFORMED_PEERS == 0 || MUTATION == START_IGNORES_STARTED))
+
+inline sign_orders(set) {
+    ordered_peers = set;
+    for (peer_index : 0 .. PEER_COUNT - 1) {
+        peers[peer_index].has_order = CONTAINS(set, peer_index)
+    }
+    peer_index = 0 /* A d_step must not end with a loop. */
+}
+
+inline restart_process() {
+    SELF.is_registered = false;
+    SELF.has_order = SELF.has_order && MUTATION == REPLAYABLE_ORDER;
+    askers = askers & ~BIT(self);
+    if
+    :: origin_peer == self -> clear_generation()
+    :: else
+    fi;
+    for (peer_index : 0 .. PEER_COUNT - 1) {
+        if
+        :: ANSWERS_OF(peer_index) != 0 && !CONTAINS(ANSWERS_OF(peer_index), self) && SELF.kind <= MOVED ->
+            peers[peer_index].new_processes = peers[peer_index].new_processes | BIT(self)
+        :: else
+        fi
+    }
+    reset_poll(self)
+}
+
+/* Once no store knows of any started peer, the history is lost as a whole, and the next founding is a new fleet. */
+inline reimage_peer() {
+    reimage_count++;
+    SELF.kind = UNUSED;
+    SELF.vote = 0;
+    SELF.started = 0;
+    SELF.known_incarnation = 0;
+    incarnation = (self == 0 -> 0 : incarnation);
+    restart_process();
+    if
+    :: INFORMED_PEERS == 0 -> voters[1] = 0; voters[2] = 0
+    :: else
+    fi
+}
+
+inline prepare_move() {
+    is_prepared = true;
+    has_copy = true;
+    copy_vote = SELF.vote;
+    copy_started = SELF.started;
+    SELF.kind = MOVED;
+    restart_process()
+}
+
+inline restore_copy() {
+    has_copy = false;
+    SELF.kind = MOVED;
+    SELF.vote = copy_vote;
+    SELF.started = copy_started;
+    SELF.known_incarnation = 0;
+    incarnation = 0;
+    copy_vote = 0;
+    copy_started = 0;
+    restart_process()
+}
+
+#define IS_FAULTY CONTAINS(FAULTY_PEERS, self)
+
+proctype PeerProcess(byte self) {
+end:
+    do
+    :: d_step { CAN_RECEIVE_ANSWER(0) -> receive_answer(0) }
+    :: d_step { CAN_RECEIVE_ANSWER(1) -> receive_answer(1) }
+    :: d_step { CAN_RECEIVE_ANSWER(2) -> receive_answer(2) }
+    :: d_step { CAN_RECEIVE_ANSWER(3) -> receive_answer(3) }
+    :: d_step { CAN_RECEIVE_ANSWER(4) -> receive_answer(4) }
+    :: d_step { SELF.new_processes != 0 -> reset_poll(self) }
+    :: d_step { CAN_CLAIM -> claim_store() }
+    :: d_step { CAN_WRITE -> write_registry() }
+    :: d_step { CAN_VOTE -> send_vote(1) }
+    :: d_step { CAN_VOTE -> send_vote(2) }
+    :: d_step { IS_FAULTY && reboot_count < MAX_REBOOTS -> reboot_count++; restart_process() }
+    :: d_step { IS_FAULTY && reimage_count < MAX_REIMAGES && SELF.kind != UNUSED -> reimage_peer() }
+    :: d_step { HAS_MOVE && self == 0 && !is_prepared && IS_CLAIMED(0) && KNOWS_STARTED(0) -> prepare_move() }
+    :: d_step { self == 0 && has_copy -> restore_copy() }
+    od
+}
+
+/* One process for each quorum, which offers it to the origins of generations and to the operator. */
+proctype QuorumProcess(byte set) {
+end:
+    do
+    :: d_step { CAN_BEGIN_GENERATION(0) -> begin_generation(0) }
+    :: d_step { CAN_BEGIN_GENERATION(1) -> begin_generation(1) }
+    :: d_step { CAN_BEGIN_GENERATION(2) -> begin_generation(2) }
+    :: d_step { CAN_BEGIN_GENERATION(3) -> begin_generation(3) }
+    :: d_step { CAN_BEGIN_GENERATION(4) -> begin_generation(4) }
+    :: d_step { CAN_START -> sign_orders(set) }
+    od
+}
+
+/* Without disk faults, a registry entry implies that all founders have claimed their stores: no fleet is stranded. */
+#define FOUNDERS (ordered_peers != 0 && (ordered_peers & ~CLAIMED_PEERS) == 0 -> ordered_peers : ALL_PEERS)
+#define HAS_UNCLAIMED_FOUNDER \
+    (reimage_count == 0 && !is_prepared && INFORMED_PEERS != 0 && (FOUNDERS & ~CLAIMED_PEERS) != 0)
+
+proctype FleetProcess() {
+end:
+    do
+    :: d_step { members != 0 -> end_generation() }
+    :: d_step {
+        (IS_CHECKED(FOUNDERS_ARE_DURABLE) && HAS_UNCLAIMED_FOUNDER) ->
+        founders_are_durable = false;
+        assert(founders_are_durable)
+       }
+    od
+}
+
+init {
+    byte index;
+    atomic {
+        run FleetProcess();
+        for (index : 0 .. PEER_COUNT - 1) {
+            run PeerProcess(index)
+        }
+        for (index : 1 .. ALL_PEERS) {
+            if
+            :: IS_QUORUM(index) -> run QuorumProcess(index)
+            :: else
+            fi
+        }
+    }
+}
