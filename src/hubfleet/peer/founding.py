@@ -30,7 +30,7 @@ logger = logging.getLogger(__name__)
 START_PURPOSE = "fleet-start"
 PROCESS_ID_BYTES = 16
 MAX_CONCURRENT_REQUESTS = 256
-ATTEMPT_COUNT = 2
+ATTEMPT_COUNT = 3
 
 _Signature: TypeAlias = Annotated[bytes, msgspec.Meta(max_length=SIGNATURE_BYTES)]
 
@@ -140,17 +140,18 @@ class Founding:
         return [self._context.roster.get_name(peer_id) for peer_id in list_bits(peers)]
 
     async def _collect_reports(self, signatures: Mapping[int, bytes | None]) -> dict[int, StartReport]:
-        messenger, slots = self._context.messenger, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        context, slots = self._context, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
         async def fetch_report(peer_id: int) -> StartReport | None:
-            async with slots:
-                for _ in range(ATTEMPT_COUNT):
-                    try:
-                        return (await messenger.call(peer_id, ReportStart(signatures[peer_id]), StartReport))[
-                            0
-                        ]
-                    except OSError as error:
-                        logger.debug("peer %d sent no start report: %s", peer_id, error)
+            for attempt in range(ATTEMPT_COUNT):
+                # A process that has just started answers its API before it listens for peers.
+                await asyncio.sleep(attempt * context.heartbeat_interval)
+                try:
+                    async with slots:
+                        request = ReportStart(signatures[peer_id])
+                        return (await context.messenger.call(peer_id, request, StartReport))[0]
+                except OSError as error:
+                    logger.debug("peer %d sent no start report: %s", peer_id, error)
             return None
 
         reports = await run_concurrently(map(fetch_report, signatures))
