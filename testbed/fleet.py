@@ -99,6 +99,14 @@ class Fleet:
     def start(self, *names: str) -> None:
         self._send_request(["start", names])
 
+    def found(self, name: str) -> None:
+        """Run `hubfleet start` through a peer whose API answers. A fleet whose peers all start does not need it."""
+        admin_directory = self.directory / "fleet" / "admin"
+        options = ["--peer-directory", self.get_peer_directory(name), "--admin-directory", admin_directory]
+        environment = {**os.environ, "PYTHONPATH": str(self.package_directory.parent)}
+        command = [sys.executable, "-P", "-m", "hubfleet", "start", *options]
+        subprocess.run(command, env=environment, stdout=subprocess.DEVNULL, check=True)
+
     def kill(self, *names: str) -> None:
         self._send_request(["kill", names])
 

@@ -90,6 +90,9 @@ def test_staleness_window_has_its_exact_edge(create_workload: WorkloadFactory) -
     workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT, start=False, max_staleness=2)
     *punctual, late = workload.fleet.names
     workload.fleet.start(*punctual)
+    for name in punctual:
+        workload.get_status(name)
+    workload.fleet.found(punctual[0])
     assert workload.run_rounds(4) == 4
     workload.fleet.start(late)
     workload.wait_for_round(4, late)

@@ -32,6 +32,9 @@ def start_fleet(directory):
     with closing(OperatedFleet(directory, {"north": 3, "south": 2}, SETTINGS)) as fleet:
         fleet.provision(fleet.names, encode_weights(create_tensors(0)))
         fleet.start(*fleet.names[:-1])
+        for name in fleet.names[:-1]:
+            wait_until(fleet.clients[name].get_status, f"the API of {name} answers")
+        fleet.run_script("hubfleet start")
         fleet.wait_until_voting(*fleet.names[:-1])
         yield fleet
 
