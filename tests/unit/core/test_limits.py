@@ -1,0 +1,247 @@
+"""The rule for counts and norms, over sequences of rounds."""
+
+import dataclasses
+import math
+
+import msgspec
+import numpy as np
+import pytest
+
+from hubfleet.aggregation.batching import group_inputs
+from hubfleet.aggregation.collector import Collector, compute_weighting
+from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, merge_metrics
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.record import Commit, EncodedRecord, Update
+from hubfleet.ledger.size_history import LegacyScale, decode_table, encode_table
+from hubfleet.model.files import encode_weights
+from hubfleet.model.header import extract_header
+from hubfleet.model.layout import Layout
+from tests.unit.core.builders import build_next_record, create_ledger, create_roster
+
+LAYOUT = Layout(extract_header(encode_weights({"weight": np.zeros((10, 10), np.float32)})))
+
+
+class Fleet:
+    def __init__(self, peer_count=10, **settings):
+        self.ledger = create_ledger(create_roster(peer_count, **settings))
+
+    def create_manifest(self, peer, norms, count=100, age=0, metrics=None):
+        update = Update(peer, self.ledger.round - age, count, bytes(16))
+        return Manifest.from_update(
+            update, metrics or {}, norms if isinstance(norms, tuple) else (norms, 0, 0)
+        )
+
+    def commit(self, *manifests):
+        """Return the capped count and the clip factor of each limited peer, or "rejected"."""
+        collector = Collector(self.ledger, LAYOUT)
+        assert not any(map(collector.add, manifests))
+        limits = collector.compute_limits()
+        assert not collector.return_mixed_batches(limits)
+        included, rejections = collector.apply_limits(limits)
+        self.weighting = compute_weighting(limits, included, self.ledger)
+        record = build_next_record(
+            self.ledger,
+            *included,
+            rejections=rejections,
+            adjustments=self.weighting.adjustments,
+            size_history=limits.build_history(),
+        )
+        self.ledger = self.ledger.advance(Commit(EncodedRecord.decode(record.data), 0))
+        result = {item.peer: (item.capped_sample_count, item.clip_factor) for item in record.body.adjustments}
+        return result | {item.update.peer: "rejected" for item in rejections}
+
+    def commit_norms(self, norms, age=0):
+        """norms is by peer. Return the norm that each limited update is scaled to, to 2 digits."""
+        norms = norms if isinstance(norms, dict) else dict(enumerate(norms))
+        result = self.commit(*(self.create_manifest(peer, norm, age=age) for peer, norm in norms.items()))
+        return {
+            peer: item if item == "rejected" else float(f"{item[1] * norms[peer]:.2g}")
+            for peer, item in result.items()
+        }
+
+
+@pytest.mark.parametrize(
+    "counts", [[1, 50, 5_000], [10, 10, 1_000], [10, 10, 10**6, 10**6], [3, 10, 20, 1_500]], ids=str
+)
+def test_uneven_fleet_whose_norms_follow_its_counts_is_not_limited(counts):
+    fleet = Fleet(len(counts))
+    norms = [min(count, 100 * sorted(counts)[1]) / 1_000 for count in counts]
+    assert fleet.commit(*map(fleet.create_manifest, range(len(counts)), norms, counts)) == {}
+    assert [pair[0] for pair in fleet.weighting.coefficients] == [count / sum(counts) for count in counts]
+
+
+def test_minority_that_is_most_of_a_round_has_its_counts_capped():
+    fleet = Fleet()
+    fleet.commit_norms([1] * 10)
+    for _ in range(20):
+        manifests = [fleet.create_manifest(peer, 1, count) for peer, count in enumerate([10**9, 2**40, 70])]
+        assert fleet.commit(*manifests) == {0: (70, 1), 1: (70, 1)}
+    assert fleet.commit(fleet.create_manifest(0, 1, 10**9))[0][0] == pytest.approx(10_000, rel=0.003)
+
+
+def test_mistaken_count_does_not_raise_the_threshold_of_its_norm():
+    fleet = Fleet(3)
+    assert fleet.commit(*map(fleet.create_manifest, range(3), [1, 1, 20], [5, 5, 10**6])) == {2: (10, 0.05)}
+
+
+@pytest.mark.parametrize("growth", [1.05, 4])
+@pytest.mark.parametrize("others", ["ordinary", "absent", "zero"])
+def test_minority_cannot_raise_the_limit(growth, others):
+    fleet = Fleet()
+    fleet.commit_norms([1] * 10)
+    for exponent in range(round(math.log(1e9, growth))):
+        norm = growth**exponent
+        norms = [norm] * 4 + {"ordinary": [1] * 6, "absent": [], "zero": [0] * 6}[others]
+        assert fleet.commit_norms(norms) == (dict.fromkeys(range(4), 1) if norm > 15 else {})
+
+
+def test_changing_minority_cannot_raise_the_limit():
+    fleet = Fleet()
+    for index in range(30):
+        assert fleet.commit_norms(dict.fromkeys(range(10), 1) | {index % 10: 1e6}) == {index % 10: 1}
+
+
+def test_minority_that_was_alone_in_the_first_rounds_does_not_set_the_limit():
+    fleet = Fleet()
+    assert fleet.commit_norms([1e3, 1e3, 1e6]) == {2: "rejected"}
+    for _ in range(5):
+        assert fleet.commit_norms([1e3] * 4) == {}
+    assert fleet.commit_norms([1e3] * 4 + [1] * 6) == dict.fromkeys(range(4), 1)
+
+
+def test_minority_that_is_alone_in_its_base_round_is_clipped():
+    fleet = Fleet()
+    fleet.commit_norms(dict.fromkeys(range(3, 10), 1))
+    assert fleet.commit_norms([1e3] * 3, age=1) == dict.fromkeys(range(3), 1)
+
+
+def test_minority_with_tiny_updates_does_not_limit_the_others():
+    fleet = Fleet()
+    fleet.commit_norms([1] * 10)
+    assert fleet.commit_norms([1e-20] * 4) == fleet.commit_norms([1e-20] * 4 + [1]) == {}
+
+
+def test_fleet_wide_change_of_scale_passes_once_a_majority_shows_it():
+    fleet = Fleet()
+    for norm in (1e-6, 1, 1e6, 1e-6):
+        assert fleet.commit_norms([norm] * 10) == {}
+    assert [bool(fleet.commit_norms({peer: 1})) for peer in range(10)] == [True] * 5 + [False] * 5
+
+
+def test_one_diverged_round_does_not_disable_the_limit():
+    fleet = Fleet()
+    for norm in (1, 1e9):
+        fleet.commit_norms([norm] * 10)
+    assert fleet.commit_norms([100] + [1] * 9) == {0: 2}
+
+
+def test_converged_fleet_accepts_a_step_as_large_as_its_first():
+    fleet = Fleet()
+    for exponent in range(30):
+        fleet.commit_norms([0.5**exponent] * 10)
+    assert fleet.commit_norms([3, 100] + [1e-9] * 8) == {1: 1}
+
+
+def test_fleet_wide_divergence_is_rejected_and_not_remembered():
+    fleet = Fleet()
+    fleet.commit_norms([1] * 10)
+    assert fleet.commit_norms([3e38] * 10) == dict.fromkeys(range(10), "rejected")
+    assert fleet.commit_norms([1e3]) == {0: 1}
+
+
+def test_statistics_and_counters_neither_hide_parameters_nor_clip_an_uneven_site():
+    fleet = Fleet(7)
+    norms = [(1, 20, 5e3)] * 4 + [(100, 20, 5e3), (1, 2e3, 5e5), (1, 20, 5e9)]
+    assert fleet.commit(*map(fleet.create_manifest, range(7), norms)) == {4: (100, 0.01), 6: (100, 1e-6)}
+
+
+def test_record_names_a_limited_peer_until_its_next_ordinary_update():
+    fleet = Fleet(5)
+
+    def list_limited():
+        history = fleet.ledger.record.size_history
+        return [list_bits(decode_bitmap(data)) for data in (history.capped_peers, history.clipped_peers)]
+
+    fleet.commit(*map(fleet.create_manifest, range(5), [1, 1, 1, 1e3, 1e30], [10**6, 1, 1, 1, 1]))
+    fleet.commit()
+    assert list_limited() == [[0], [3, 4]]
+    fleet.commit(fleet.create_manifest(0, 1, 1), fleet.create_manifest(3, 1, 1))
+    assert list_limited() == [[], [4]]
+
+
+def test_setting_turns_every_limit_off():
+    fleet = Fleet(3, update_limits=False)
+    assert fleet.commit(*map(fleet.create_manifest, range(3), [1, 1, 3e38], [1, 1, 2**40])) == {}
+
+
+def test_limits_continue_from_a_record_of_store_version_2():
+    fleet = Fleet()
+    scales = [
+        LegacyScale(medians=((0, value),), contributors=(b"\xff\x03", b"")) for value in (2.0, 0.0, 100.0)
+    ]
+    scales[1] = LegacyScale()
+    body = msgspec.structs.replace(fleet.ledger.record.body, scales=tuple(scales))
+    fleet.ledger = dataclasses.replace(fleet.ledger, commit=Commit(EncodedRecord.encode(body), 0))
+    manifests = map(fleet.create_manifest, range(3), [2e3, 2e3, 2e3], [100, 10**6, 10**6])
+    assert fleet.commit(*manifests) == dict.fromkeys(range(3), (100, 1e-3))
+
+
+def test_table_rounds_up_slightly_and_does_not_drift():
+    values = dict(enumerate(np.geomspace(1e-30, 1e30, 4_000), start=3))
+    decoded = decode_table(table := encode_table(values))
+    assert all(1 - 1e-9 <= decoded[peer] / value < 1.003 for peer, value in values.items())
+    assert encode_table(decoded) == table
+
+
+def test_mixed_batch_is_returned_and_accepted_in_parts():
+    fleet = Fleet(5)
+    manifests = list(map(fleet.create_manifest, range(5), [1, 1, 1, 1e3, 1], [1, 1, 1, 1, 10**6]))
+    collector = Collector(fleet.ledger, LAYOUT)
+    collector.add(Manifest.combine(manifests))
+    assert len(collector.return_mixed_batches(collector.compute_limits())) == 5
+    assert collector.add(Manifest.combine(manifests)) == [(3, 0), (4, 0)]
+    assert not any(map(collector.add, [Manifest.combine(manifests[:3]), *manifests[3:]]))
+    assert not collector.return_mixed_batches(collector.compute_limits())
+    assert (collector.contributors, collector.returned_peers) == (0b11111, 0)
+
+
+def test_clipped_site_shares_one_batch_and_one_factor():
+    fleet = Fleet()
+    fleet.commit_norms([1] * 10)
+    manifests = [fleet.create_manifest(0, 500), fleet.create_manifest(1, 1000)]
+    assert group_inputs(fleet.ledger, manifests, LAYOUT, [False] * 2) == [[0, 1]]
+    assert fleet.commit(Manifest.combine(manifests)) == {0: (100, 1e-3), 1: (100, 1e-3)}
+
+
+def test_relay_sends_ordinary_updates_first_and_together():
+    fleet = Fleet(20)
+    fleet.commit_norms([1] * 20)
+    manifests = list(map(fleet.create_manifest, range(6), [1e30, 1e3, 1, 5, 0, 1], [100] * 5 + [10**6]))
+    assert group_inputs(fleet.ledger, manifests, LAYOUT, [False] * 6) == [[2, 3, 4], [5], [1], [0]]
+
+
+def test_metrics_of_one_peer_do_not_displace_those_of_the_others():
+    fleet = Fleet()
+    junk = {f"junk_{index}": 1.7e308 for index in range(MAX_METRIC_COUNT)}
+    metrics = [junk, {"loss": 1.0}, {"loss": 3.0}, {"loss": float("nan")}]
+    merged = merge_metrics(
+        [fleet.create_manifest(peer, 1, metrics=item) for peer, item in enumerate(metrics)]
+    )
+    assert len(merged) == MAX_METRIC_COUNT
+    assert merged["loss"] == (2.0, 200)
+
+
+@pytest.mark.parametrize(
+    ("losses", "expected"),
+    [
+        ([1.0, 3.0, 1e30], 2.0),
+        ([-1e9, 1.0, 2.0, 3.0], 2.0),
+        ([0.0, 0.0, 9000.0], 3000.0),
+        ([1e12, 2e12, 6e12], 3e12),
+        ([0.0, 1e9], 5e8),
+    ],
+)
+def test_absurd_metric_of_a_minority_is_left_out_of_the_mean(losses, expected):
+    fleet = Fleet()
+    manifests = [fleet.create_manifest(peer, 1, metrics={"loss": loss}) for peer, loss in enumerate(losses)]
+    assert merge_metrics(manifests)["loss"][0] == pytest.approx(expected)
