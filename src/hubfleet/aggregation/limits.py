@@ -41,7 +41,7 @@ class NormKind(NamedTuple):
 NORM_KINDS = (
     NormKind("parameters", 1.0, 1e12, 1e4),
     NormKind("integer tensors", 50.0, math.inf, 2.0**53),
-    NormKind("statistics", 50.0, 1e24, 1e12),
+    NormKind("statistics", 10.0, 1e24, 1e12),
 )
 
 
