@@ -1,46 +1,88 @@
 # Faulty updates
 
 ## Problem
-Release 0.1.0 refused NaN and infinity, and averaged in everything else: one box that sent 3e38 saturated the model. The
-obvious fix, a robust mean at the hubs, does not fit. A site's updates are summed before they leave it, so no hub ever
-sees a single one, and P3 forbids rejecting a valid update.
+A site's updates are summed before they leave it, so no hub sees a single one, and a robust mean does not fit. Releases 0.2.0 to 0.2.4
+rejected outliers instead: above 200 medians, with exceptions for spreads, tails, stale updates and votes on a change of scale. On real processes:
 
-## Options
+| input | 0.2.4 | now |
+| --- | --- | --- |
+| 1 of 6 boxes reports 784 times its count | It has 99.4% of the round | 50% |
+| 2 of 10 grow 4-fold per round | 1.07e9 medians commit, since two peers could widen the limit | At most 4 medians; from 16 on, 1 |
+| 2 of 10 meet a new class after 150 rounds | Their updates are rejected | Plain averaging, with a recall above 0.95 after 20 rounds |
+
+Every exception had been added because rejection is final and total. With clipping, a wrong verdict costs only speed, and they could all go.
+
+## How far to scale down
+`python -m experiments.update_limits logistic`: 10 peers in one process, 3 seeds, after 30 rounds of each scenario. *Noisy* classes overlap, so the median falls
+about 10-fold in 150 rounds. With *separable* ones it falls about 1,000-fold. The mistaken box has wrong labels and 1,000 times its step.
+
+| rule | new class, recall: noisy | separable | mistake from round 1, accuracy: noisy | separable | from round 151: noisy | separable |
+| --- | --- | --- | --- | --- | --- | --- |
+| Plain averaging | 0.27 to 0.42 | 1.00 | 0.02 to 0.04 | 0.00 | 0.01 to 0.04 | 0.00 to 0.01 |
+| Clip to 3 medians | 0.02 to 0.10 | 0.00 | 0.94 to 0.97 | 1.00 | 0.95 to 0.97 | 1.00 |
+| Clip to 15 medians | as plain | 0.00 | 0.06 to 0.11 | 0.00 to 0.76 | 0.19 to 0.88 | 1.00 |
+| Clip to 100 medians | as plain | 1.00 | 0.02 to 0.05 | 0.00 to 0.03 | 0.03 to 0.05 | 0.00 to 0.01 |
+| Clip to the larger of 15 medians and 4 peaks | as plain | 1.00 | 0.06 to 0.11 | 0.00 to 0.18 | 0.06 to 0.08 | 0.13 to 0.91 |
+| **Above that, scale down to the peak** | as plain | 1.00 | 0.94 to 0.97 | 1.00 | 0.94 to 0.97 | 1.00 |
+
+The *peak* is the largest median so far. I expected some multiple of the median to serve both columns, and none does.
+
+- **A new class is as large as the first rounds**: about 1 peak, but about 800 medians in the separable task. Only the peak recognizes it.
+- **Clipping to the threshold does not protect.** One box at 15 medians outweighs the other nine. The damage then raises their norms, and the threshold with them.
+  So the threshold and the target are two numbers, as for counts.
+- A factor of (threshold / norm)^2 matched the last row with one seed. It is continuous, but a box just above the threshold keeps its whole influence.
+
+## Where to put the threshold
+| task | honest parameter norms | mistaken |
+| --- | --- | --- |
+| ResNet-18, 9 boxes, 45 rounds, SGD and Adam, in one process | At most 3.3 medians, and 4.8 with a new class | 30 to 211 medians at 100 times the learning rate |
+| Built-in task, 5 peers, 3,000 rounds, 3 seeds (`... synthetic`) | Up to 452 medians, but 1.1 peaks. None of 45,000 updates was limited | |
+
+15 lies between 4.8 and 30. Norms grow with the number of steps, at worst in proportion. The square root of the count ratio covers that up to the count limit: 15 x 10 > 100.
+
+ResNet's statistics have 1,000 to 5,000 times the norm of its parameters, and the mistaken box's were within 3.7 medians. The joint norm of 0.2.4 could not see that box, so statistics have
+their own norm. Honest ones stayed below 3.1 medians. Their threshold is 10 times wider without a measured need, because a variance follows the square of a camera's gain.
+
+| built-in task, 10 peers, accuracy over 3 seeds | plain averaging | limits |
+| --- | --- | --- |
+| No fault, 60 rounds | 0.99 | 0.99, nothing limited |
+| One box sends unit noise from round 1 | 0.39 to 0.47 | 0.98 to 0.99 |
+| The same from round 301 | 0.39 to 0.40 | 0.99 to 1.00 |
+| One box reports 784 times its count | 0.91 to 0.96 | 0.99 |
+
+## What the median is taken over
+| option | result |
+| --- | --- |
+| The round, or the base round | A faulty site that is late, or early, is its own median. 0.2.3 added votes to repair that. |
+| Each peer's largest value | Not built: a fault that moves from box to box ends up in every entry. |
+| **Each enrolled peer's latest non-zero value** | A minority cannot move it. It costs 2 bytes per peer and measure: 32 KB of a 134 KB record at 4,000 peers. The rule and the record take the coordinator 0.1 s. |
+
+The peak needs a majority of the *enrolled* peers, or a minority that is alone in round 1 would set it for ever. It never falls, since a new class can come after a year, and so it may only
+double per round. I first bounded it by a multiple of the median. But a trainer that converges exactly has a median of rounding errors, and its late updates would be clipped.
+
+"The sum of the others" counts only uncapped updates. Otherwise two mistaken boxes would raise each other's cap to 100 medians.
+
+## One coefficient per batch
+A relay applies the rule to its own inputs and the last record, with a margin of 2, and sends a doubtful update after its site's batch. Without the margin, a count near the limit cost its site
+a second upload in round 1 (simulated). The relay can still be wrong, as when most of a site is faulty in round 1.
+
 | option | why not |
 | --- | --- |
-| Clip each delta to a norm | Changes the documented formula silently, and reports no reason. |
-| A fixed limit, or one relative to the model's norm | Nothing fits both a zero-initialized model and a change of learning rate. Kept only for a fleet without any reference. |
-| The owner or the relay rejects, by the last round's median | Round 1 has no median, and a fleet-wide change of scale locks everybody out. |
-| The coordinator refuses the site's batch, and the relay sums again | A 10 Mbit/s site uploads 80 MB twice, 64 s each, in every round for as long as the box is faulty. |
-| Send all norms first, and wait for a verdict | A round trip in every round, and the first site waits for the slowest trainer. |
+| Ask the coordinator first, as the announcements of 0.2.4 did | A clipped update must be uploaded anyway, and the verdict is not final before the close. |
+| Scale the whole mixed batch | It silently drops the site's ordinary updates. |
+| Leave it for the next round | The relay resends the same batch, and in its last round it expires. |
+| Name the key as a conflict | A relay then takes it for somebody else's, and does not send it. |
 
-## Choice
-The owner measures the norms in the pass that already checked for NaN, and they travel in the manifest. Only the
-coordinator rejects. A relay keeps an input out of its batch at a quarter of the coordinator's limit, and announces it
-without its data. The coordinator refuses the announcement while it is an outlier, and asks for the data if later updates
-exonerate it. A normal round has no announcement.
+Chosen: the plan carries a bitmap of the peers to separate, which gives a conflict its second meaning. The coordinator keeps all other batches, and waits up to 60 s more.
+Clipped updates of similar size share a batch and its smallest factor, so a misconfigured site, or a fleet that raises its learning rate, still uploads few vectors. Capped updates cannot:
+their weights are not in proportion to their counts. A site whose boxes all miscount uploads one vector per box.
 
-Integer tensors have a norm of their own: a BatchNorm counter that advances by 500 would hide weights that move by 1,000
-times 0.001. The record keeps three samples of distinct peers for rounds with few updates, and the decreasing sequence
-of medians for stale ones. Those two are under 300 bytes at 4,000 peers. The samples include outliers. Otherwise a change of
-scale whose updates arrive one per round would never be accepted.
-
-## Wrong guesses
-- **"200 times the median is a wide margin."** It is at round 300, where the largest of 200 honest norms was 30 times the
-  median. But a converged fleet's median keeps falling, while a box that meets a hard sample still takes a large step. In
-  one process, with the synthetic task and the real judge:
-
-  | fleet | fixed multiple | multiple follows the spread of two peers |
-  | --- | --- | --- |
-  | 5 peers, 20,000 parameters | 3 honest updates rejected in 3,000 rounds | 0 in 10,000 rounds; largest ratio 1,031 |
-  | 5 peers, 50,000 parameters | 23 in 5,000 rounds | 0 in 10,000 rounds |
-  | 20 peers, 20,000 parameters | 1 in 3,000 rounds | 0 in 4,250 rounds; largest ratio 412 |
-
-  Remembering the largest recent *norm* would also have worked here. It was not built, because a fleet whose norms halve
-  each round would then accept 1,000 times the others' norm after ten rounds. A remembered *ratio* has no scale. The price
-  is that a fleet whose honest updates reach 100 times the median accepts 1,000 times the median.
-- **"Fill a small comparison from the other updates of the round."** Five stale updates from before a change of scale then
-  outvoted one fresh update. The comparison now prefers the same and later base rounds, the record's samples included.
+## What no rule on sizes can do
+- **A new class in a fleet that starts from a converged model.** Its peak is its tiny median. In the separable task the recall stayed 0.00, against 1.00 for plain averaging and for
+  100 medians, which loses every model to a mistake. In the noisy task it matched plain averaging. The honest norms, about 800 medians, lie above ResNet's mistaken ones.
+  A floor relative to the model's norm does not help: ResNet's mistaken updates are 2% to 40% of it, and a floor that teaches a linear model is in that range. The rule errs towards the model that it has, and `status` names the boxes.
+- **The first updates of a fleet** have no reference but a root mean square of 1e4. A faulty minority that is alone then looks exactly like a fleet in which few peers train.
+- **A majority that has stopped training** still holds the median, since the rest look exactly like a faulty minority. Removing those peers, or turning the limits off and on, clears it.
 
 ## Wrong sums
 A mean cannot have a larger norm than its largest term. A relay checks its own sum, and the coordinator checks the final
@@ -51,51 +93,3 @@ relay's sum is wrong every time and its own check passes every time, that site's
 A hub with wrong sums used to empty its round, and the test expected that. Updates in their last round then expired. The coordinator
 now replaces the hub whose slice has the largest norm, and collects again: 15 of 15 updates instead of 0 (simulated). My first version did
 so only when the bisection found no intact batch, and never ran: a single batch is passed through without a sum, so every one looks intact.
-
-## An outlier inside a batch
-If the fleet's norms fall sharply in the round of an outlier, the relay still expects the old scale and sums it with the
-others. The coordinator drops that batch, and the next round includes the rest. In their last allowed round they expired
-instead: in a simulation with `max-staleness` 0, all 11 other updates of the site.
-
-| option | why not |
-| --- | --- |
-| Relays do not sum updates in their last round | With a small window every site uploads every update, and a batch may be older than its last round. |
-| Refuse the batch when it is submitted | The verdict is not known then. The first batch of a round has nothing to be compared with. |
-| Refuse it at the close of every round | The whole fleet waits for a slow site's second upload, which the next round gets for free. |
-
-Chosen: only for a batch in its last round, the coordinator makes the verdict on its outliers final and starts a new plan that
-names them as conflicts. Relays already batch again without a conflicting key, so the wire protocol is unchanged.
-
-## A faulty site that is most of a round
-The promise check had 3 of 9 peers send 1e30. In one round a healthy site was late, the three were the median, and the model was ruined. A faulty site that is late
-itself is alone in its base round, so that case needed no bad luck. "Two peers establish a scale" cannot tell either from a fleet-wide change.
-
-A median that is an outlier among the remembered medians now needs a majority of the recent contributors. Its updates stay deferred meanwhile, so a real change
-accumulates over rounds.
-
-| who counts as a contributor | result |
-| --- | --- |
-| The roster, or the roll call | Not built: a fleet in which few peers train could never change its scale. |
-| The settled keys of 8 base rounds, which needs no new state | A review showed that zeros and rejected updates then vote against a change. With six peers sending zeros, all of 50 rounds were rejected. |
-| **Chosen:** two bitmaps per measure in the record, of the peers whose latest value was accepted | No rejection in that case. It adds 2 KB to a record at 4,000 peers. |
-
-The cost: with `max-staleness` 0, a change that only half of the peers show in its first round is rejected in that round. If most peers stop as the scale changes, the
-others wait for 8 to 16 rounds. With warm restarts and 30% of the peers in each round, 142 of 1,405 updates were rejected at `max-staleness` 0 (0.2.2: 2), 44 at 1,
-and none at the default (in one process).
-
-A second review found that a site with tiny updates lowered the remembered median, which made every other site a jump. A sudden fall now needs the majority too.
-
-## Zeros
-In 0.2.3 a zero removed its peer from the contributors at once. After one round in which 7 of 9 peers sent zeros, the other two had 1e30 included.
-
-| a peer that sends a zero | result |
-| --- | --- |
-| Renews its vote for the old scale | Rejects a real change for ever, as above. |
-| Keeps its vote until that expires, and counts as showing the old scale | Not built: a real change is rejected for up to 16 rounds, whatever `max-staleness` is. |
-| **Chosen:** counts like a peer that sent nothing | The two are deferred, and rejected once the others send ordinary updates. A real change is deferred for up to 16 rounds. |
-
-The settled keys do not show which update was a zero, so a zero also puts its peer into the older bitmap, and no peer of that one refutes a change.
-A third bitmap worked too, but changed the format of every record.
-
-One case remains. After 8 to 16 rounds in which the others sent only zeros, two peers are all of the recent contributors, and their jump is included.
-Its measures are exactly those of a fleet in which two peers train and raise their learning rate, so a rule that refuses it refuses that fleet for ever.

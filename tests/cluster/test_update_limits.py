@@ -96,7 +96,9 @@ def test_minority_cannot_raise_the_limit_by_growing(create_workload: WorkloadFac
         rounds.append((scale, view, coefficients))
     assert max(10 * coefficients.max() for _, _, coefficients in rounds) < 15
     for scale, view, coefficients in rounds:
-        np.testing.assert_allclose(10 * coefficients, [scale if scale <= 15 else 1, 1, 1, 1, 1] * 2, rtol=0.01)
+        np.testing.assert_allclose(
+            10 * coefficients, [scale if scale <= 15 else 1, 1, 1, 1, 1] * 2, rtol=0.01
+        )
         factors = [factor for _, factor in list_limits(workload, view)]
         assert factors[1:5] == factors[6:] == [1] * 4
         assert factors[0] * scale == pytest.approx(10 * coefficients[0], rel=1e-4)

@@ -50,7 +50,7 @@ def init_fleet(
         hub_count=hub_count,
         max_staleness=max_staleness,
         heartbeat_interval=heartbeat_interval,
-        update_limits=update_limits,
+        update_limits=_DEFAULTS.update_limits if update_limits else False,
     )
     rows = read_inventory(inventory)
     roster = build_roster(rows, settings)
