@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable
 
+from hubfleet.integrity.faults import FaultTable
 from hubfleet.ledger.change import SIGNATURE_PURPOSE, SignedChange
 from hubfleet.ledger.fork import Branches, may_vote
 from hubfleet.ledger.genesis import Genesis
@@ -38,6 +39,7 @@ class PeerContext:
             {member.id: member for member in genesis.checkpoint.joining} if genesis.checkpoint else {}
         )
         self.may_adopt: Callable[[Ledger], bool] = lambda ledger: True
+        self.faults = FaultTable(peer_id, lambda: self.ledger)
         self.disk = disk
         self.rng = rng
         self.keyring = keyring

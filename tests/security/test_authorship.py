@@ -50,7 +50,7 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
                 (relay, Offer(single, Purpose.ORIGINAL, 0, block_count), OfferReply),
                 (relay, Offer(nested, Purpose.BATCH, 0, block_count), OfferReply),
                 (coordinator, Submit(plan_id, single), list),
-                (coordinator, Submit(plan_id, nested, is_announcement=True), list),
+                (coordinator, Submit(plan_id, nested), list),
             ):
                 with pytest.raises(RefusedError, match=r"is not signed by peer|has [01] signatures") as error:
                     await parts.context.messenger.call(target.id, request, response_type)

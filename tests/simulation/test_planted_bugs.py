@@ -6,10 +6,12 @@ import pytest
 
 from hubfleet.consensus.state import DurableState
 from hubfleet.consensus.voter import Voter
+from hubfleet.distribution import spread
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster, Settings
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.model.layout import Layout
+from hubfleet.peer import combination
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.round_driver import RoundDriver
 from simulator import FleetConfig, Simulation, Violation, create_sites
@@ -66,6 +68,8 @@ def plant_pruning_before_confirmation(monkeypatch):
 
 
 def plant_delta_applied_twice(monkeypatch):
+    for module in (combination, spread):
+        monkeypatch.setattr(module, "find_model_error", lambda *args: None)
     apply_delta = Layout.apply_delta
     monkeypatch.setattr(
         Layout,

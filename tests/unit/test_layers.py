@@ -18,6 +18,7 @@ LAYERS = (
     ("peer",),
     ("overlay", "consensus", "aggregation", "distribution"),
     ("context",),
+    ("integrity",),
     ("ledger", "model"),
     ("transport", "storage"),
     ("runtime", "errors"),

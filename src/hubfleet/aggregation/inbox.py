@@ -15,9 +15,14 @@ from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+import msgspec
+import numpy as np
+
 from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
+from hubfleet.errors import InvalidUpdateError
+from hubfleet.integrity.checksum import Projector
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, PlanBoard
@@ -33,6 +38,7 @@ from hubfleet.storage.durable import (
     unseal_value,
 )
 from hubfleet.storage.spare_files import SpareFiles
+from hubfleet.transport.pacer import MAX_PIECE_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +46,15 @@ ORIGINAL_DIRECTORY = "updates"
 SCRATCH_DIRECTORY = "scratch"
 SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
 SWEEP_HEARTBEATS = 10
+CHECKSUM_ERROR_REASON = "the vector does not match its checksum"
+
+
+class ChecksumError(CorruptionError):
+    """A vector is stored as it was written, but it is not what its manifest describes."""
+
+
+class _ReadBackError(CorruptionError):
+    """A vector that has just been written cannot be read."""
 
 
 class Purpose(enum.IntEnum):
@@ -84,6 +99,9 @@ class Inbox:
     ) -> None:
         """report_error is told when a write fails, and probe_disk is called when one takes long."""
         self.geometry = Geometry(layout.vector_size)
+        self.projector = Projector(layout, self.geometry.block_size)
+        self.can_read = True
+        """False while the latest complete vector could not be read back. No round then waits for this peer."""
         self.entries: dict[tuple[bytes, Purpose, range], Entry] = {}
         self.closed_entries: dict[Entry, int] = {}
         """The originals that have left the staleness window and may have expired, whose files stay until
@@ -166,8 +184,11 @@ class Inbox:
             try:
                 trailer = disk.read(path, geometry.vector_size)
                 manifest = unseal_value(trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest)
-                digests = compute_block_digests(disk.read(path, 0, geometry.vector_size), geometry.block_size)
+                vector = disk.read(path, 0, geometry.vector_size)
+                digests = compute_block_digests(vector, geometry.block_size)
                 _check_original(manifest, digests)
+                manifest = self._measure_original(manifest, vector)
+                del vector
                 if path != _name_original(manifest):
                     raise CorruptionError("a power loss undid the renaming of a reused file")
             except OSError as error:
@@ -186,6 +207,16 @@ class Inbox:
             entry = Entry(original[0], Purpose.ORIGINAL, geometry.blocks, path, dict(enumerate(original[1])))
             entry.is_complete = entry.is_durable = entry.is_created = True
             self.entries[entry.key] = entry
+
+    def _measure_original(self, manifest: Manifest, vector: Buffer) -> Manifest:
+        """Store versions 1 and 2 have no checksums, and other norms or none."""
+        try:
+            norms = self.layout.measure_norms(vector)
+        except InvalidUpdateError as error:
+            raise CorruptionError(str(error)) from error
+        return msgspec.structs.replace(
+            manifest, norms=(norms,), checksum=self.projector.compute_checksum(vector)
+        )
 
     def open_entry(self, manifest: Manifest, purpose: Purpose, blocks: range) -> Entry:
         """Return the entry for these blocks of manifest, empty if it is new."""
@@ -231,7 +262,10 @@ class Inbox:
             entry.digests.update(
                 zip(blocks, digests or compute_block_digests(data, geometry.block_size), strict=True)
             )
-            if is_original and len(entry.digests) == len(entry.blocks):
+            if len(entry.digests) < len(entry.blocks):
+                return
+            self._verify_checksum(entry)
+            if is_original:
                 _check_original(entry.manifest, [entry.digests[index] for index in entry.blocks])
                 trailer = seal_value(entry.manifest)
                 disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
@@ -256,13 +290,32 @@ class Inbox:
                         await self._wait_for_phase_one()
                         await disk.run(sync_original)
             except OSError as error:
-                if not isinstance(error, CorruptionError):
+                if isinstance(error, _ReadBackError):
+                    self._context.faults.report_own_fault(error)
+                elif not isinstance(error, CorruptionError):
                     self._report_error(error)
                 self.remove([entry])
                 return error
             finally:
                 timer.cancel()
         return None
+
+    def _verify_checksum(self, entry: Entry) -> None:
+        """Read entry back, so that a peer never confirms a vector that is wrong or that it cannot read. Blocks."""
+        geometry, projector = self.geometry, self.projector
+        cells = np.zeros((projector.cell_count, 2))
+        try:
+            for blocks in geometry.split_blocks(entry.blocks, MAX_PIECE_BYTES):
+                cells += projector.measure_range(
+                    geometry.get_offset(blocks), self._read_blocks(entry, blocks)
+                )
+        except OSError as error:
+            self.can_read = False
+            raise _ReadBackError(f"it cannot read a vector that it has just written: {error}") from error
+        self.can_read = True
+        offset, size = geometry.get_offset(entry.blocks), geometry.get_size(entry.blocks)
+        if not projector.matches(cells, entry.manifest.get_checksum(), offset, size):
+            raise ChecksumError(CHECKSUM_ERROR_REASON)
 
     async def _wait_for_phase_one(self) -> None:
         """Leave the disk to the small syncs that follow a commit, which large ones delay (journal/round-speed.md)."""
@@ -309,9 +362,10 @@ class Inbox:
         try:
             return await self._context.disk.run(compute_sum)
         except OSError as error:
-            if is_damage(error) and current and self.contains(current[0]):
-                logger.warning("dropping a vector that cannot be read: %s", error)
-                self.remove(current)
+            if current and self.contains(current[0]):
+                self._context.faults.report_own_fault(f"it cannot read a vector: {error}")
+                if is_damage(error):
+                    self.remove(current)
             raise
 
     def remove(self, entries: Sequence[Entry]) -> None:

@@ -13,6 +13,7 @@ from typing import Annotated, Self, TypeAlias
 import msgspec
 
 from hubfleet.aggregation.limits import MeasuredUpdate
+from hubfleet.integrity.checksum import Checksum, combine_checksums, split_into_ranges
 from hubfleet.ledger.record import Batch, Update, UpdateKey
 from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import compute_digest
@@ -24,7 +25,6 @@ MIN_BLOCK_COUNT = 8
 MAX_METRIC_COUNT = 64
 MAX_METRIC_RATIO = 1e4
 """A metric above this multiple of the median magnitude, and of 1, comes from a faulty peer."""
-NORM_TOLERANCE = 4.0  # Rounding to a denormal number, and to 8 bits, can each double a value.
 
 _Norm: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
 Norms: TypeAlias = Annotated[tuple[_Norm, ...], msgspec.Meta(min_length=1)]
@@ -39,9 +39,11 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     metrics: dict[str, tuple[float, int]]
     """For each metric, its mean and the number of samples behind it."""
     norms: tuple[Norms, ...] = ()
-    """One for each of updates. Empty for an original that release 0.1.0 stored, until a relay measures it."""
+    """One for each of updates. Inbox.load measures a stored original again."""
     signatures: tuple[Signature, ...] = ()
     """One for each of updates, by its owner. Empty in a slice, and until the owner first offers an original."""
+    checksum: Checksum | None = None
+    """None only in a repeated offer of an original, and in the file of one from store version 1 or 2."""
 
     def __post_init__(self) -> None:
         if len({update.base_round for update in self.updates}) != 1 or len(self.keys) != len(self.updates):
@@ -50,12 +52,12 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
             raise ValueError(f"a batch of {len(self.updates)} updates has {len(self.norms)} norms")
 
     @classmethod
-    def from_update(cls, update: Update, metrics: Metrics, norms: Norms | None = None) -> Self:
+    def from_update(cls, update: Update, metrics: Metrics, norms: Norms, checksum: Checksum) -> Self:
         weighted = {
             name: item if isinstance(item, tuple) else (float(item), update.sample_count)
             for name, item in metrics.items()
         }
-        return cls(Batch((update,)), weighted, (norms,) if norms else ())
+        return cls(Batch((update,)), weighted, (norms,), checksum=checksum)
 
     @classmethod
     def combine(cls, manifests: Sequence["Manifest"]) -> Self:
@@ -64,11 +66,27 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
         batches = tuple(item.batch for item in manifests if len(item.updates) > 1)
         norms = tuple(norms for item in manifests for norms in item.norms)
         signatures = tuple(signature for item in manifests for signature in item.signatures)
-        return cls(Batch(updates, batches), merge_metrics(manifests), norms, signatures)
+        sample_count = sum(item.sample_count for item in manifests)
+        checksum = combine_checksums(
+            [(item.sample_count / sample_count, item.get_checksum()) for item in manifests]
+        )
+        return cls(Batch(updates, batches), merge_metrics(manifests), norms, signatures, checksum)
+
+    def get_checksum(self) -> Checksum:
+        assert self.checksum is not None
+        return self.checksum
+
+    @property
+    def is_derived(self) -> bool:
+        """Whether the vector is a sum or is rounded to 8 bits, and so not an update as its owner measured it."""
+        return self.checksum is not None and self.checksum.level_count > 1
 
     @cached_property
     def id(self) -> bytes:
-        return compute_digest(msgspec.msgpack.encode(self.batch))
+        """Determines the bytes. The same updates give others if they were rounded to 8 bits on the way."""
+        return compute_digest(
+            msgspec.msgpack.encode((self.batch, self.checksum if self.is_derived else None))
+        )
 
     @cached_property
     def updates(self) -> list[Update]:
@@ -89,12 +107,6 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     @cached_property
     def measured_updates(self) -> list[MeasuredUpdate]:
         return [MeasuredUpdate(*pair) for pair in zip(self.updates, self.norms, strict=True)]
-
-
-def is_plausible_norm(norm: float, manifests: Sequence[Manifest]) -> bool:
-    """Return whether a weighted mean of manifests, or a part of it, can have this L2 norm. A NaN cannot."""
-    largest = max(math.hypot(*norms) for manifest in manifests for norms in manifest.norms)
-    return norm <= NORM_TOLERANCE * largest
 
 
 def merge_metrics(
@@ -157,9 +169,11 @@ class Geometry:
         return min(blocks.stop * self.block_size, self.vector_size) - self.get_offset(blocks)
 
     def split_among_hubs(self, plan: Plan) -> list[tuple[int, range]]:
-        """Return each hub with its slice. In a tiny model, some hubs get none and are left out."""
+        """Return each hub with its slice: whole ranges of the checksum. A hub that gets none is left out."""
+        ranges = split_into_ranges(len(self.blocks))
         bounds = [
-            total * len(self.blocks) // sum(plan.shares) for total in accumulate(plan.shares, initial=0)
+            ranges[total * (len(ranges) - 1) // sum(plan.shares)]
+            for total in accumulate(plan.shares, initial=0)
         ]
         slices = zip(plan.hubs, pairwise(bounds), strict=True)
         return [(hub, range(start, stop)) for hub, (start, stop) in slices if start < stop]

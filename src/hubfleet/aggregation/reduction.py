@@ -1,4 +1,4 @@
-"""The hubs sum what the coordinator has accepted, and the coordinator gathers the sums."""
+"""The hubs sum what the coordinator has accepted, and the coordinator gathers and checks the sums."""
 
 from collections.abc import Sequence
 
@@ -8,6 +8,8 @@ from hubfleet.aggregation.inbox import Inbox, Purpose
 from hubfleet.aggregation.lag import get_measurement_seconds
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.context import PeerContext
+from hubfleet.integrity.checksum import Checksum, combine_checksums
+from hubfleet.model.header import Array
 from hubfleet.overlay.plan import Plan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
@@ -30,6 +32,14 @@ class Reduce(Message, frozen=True):
     block_count: int
 
 
+class HubError(OSError):
+    """These hubs are alive, and have refused their sums or returned wrong ones."""
+
+    def __init__(self, hubs: list[int], reason: str) -> None:
+        super().__init__(reason)
+        self.hubs = hubs
+
+
 class Reduction:
     def __init__(self, context: PeerContext, inbox: Inbox) -> None:
         self._context = context
@@ -42,18 +52,19 @@ class Reduction:
         manifests: Sequence[Manifest],
         coefficients: Sequence[tuple[float, float]],
         progress: dict[int, float],
-    ) -> Buffer:
-        """Return model[plan.round] - model[plan.round - 1] as a vector. Raises OSError.
+    ) -> tuple[Buffer, Checksum]:
+        """Return model[plan.round] - model[plan.round - 1] as a vector, and the checksum that it matches.
 
+        Raises HubError, or another OSError if a hub cannot be reached.
         progress receives the share of each hub's slice that has arrived.
         """
-        geometry = self._inbox.geometry
+        context, geometry, projector = self._context, self._inbox.geometry, self._inbox.projector
         terms = tuple(zip(coefficients, (manifest.id for manifest in manifests), strict=True))
         delta = np.empty(geometry.vector_size, np.uint8).data
         # A timeout would start the collection again with the same hubs, before a lagging one is identified.
-        lag_timeout = get_measurement_seconds(self._context.settings)
+        lag_timeout = get_measurement_seconds(context.settings)
 
-        async def gather_slice(hub: int, hub_blocks: range) -> None:
+        async def gather_slice(hub: int, hub_blocks: range) -> Array:
             pacer = Pacer(INITIAL_WINDOW_BYTES)  # One per hub, since any of them may have a slow link.
             missing, progress[hub] = list(hub_blocks), 0.0
 
@@ -63,7 +74,7 @@ class Reduction:
                     offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
                     request = Reduce(terms, hub_blocks.start, hub_blocks.stop, blocks.start, len(blocks))
                     async with pacer.reserve(size):
-                        _, data = await self._context.messenger.call(
+                        _, data = await context.messenger.call(
                             hub,
                             request,
                             bool,
@@ -71,23 +82,46 @@ class Reduction:
                             extra_timeout=lag_timeout + pacer.get_extra_timeout(),
                         )
                     if len(data) != size:
-                        raise ConnectionError(f"hub {hub} returned a sum of the wrong size")
+                        raise RefusedError("the sum has the wrong size")
                     delta[offset : offset + size] = data
                     progress[hub] += len(blocks) / len(hub_blocks)
 
-            await run_concurrently(gather_pieces() for _ in range(WORKER_COUNT))
+            try:
+                await run_concurrently(gather_pieces() for _ in range(WORKER_COUNT))
+            except RefusedError as error:
+                raise HubError([hub], f"hub {context.roster.get_name(hub)} has no sum: {error}") from error
+            offset, size = geometry.get_offset(hub_blocks), geometry.get_size(hub_blocks)
+            return await context.disk.run(
+                lambda: projector.measure_range(offset, delta[offset : offset + size])
+            )
 
-        await run_concurrently(gather_slice(*item) for item in geometry.split_among_hubs(plan))
-        return delta
+        slices = geometry.split_among_hubs(plan)
+        slice_cells = await run_concurrently(gather_slice(*item) for item in slices)
+        checksum = combine_checksums(
+            [
+                (projector.expand_coefficient(*pair), manifest.get_checksum())
+                for pair, manifest in zip(coefficients, manifests, strict=True)
+            ]
+        )
+        self._report_wrong_hubs(
+            [
+                hub
+                for (hub, blocks), cells in zip(slices, slice_cells, strict=True)
+                if not projector.matches(
+                    cells, checksum, geometry.get_offset(blocks), geometry.get_size(blocks)
+                )
+            ]
+        )
+        return delta, checksum
 
-    def measure_slice_norms(self, plan: Plan, delta: Buffer) -> dict[int, float]:
-        """Return the L2 norm of each hub's slice of delta, or NaN for one with a value that is not finite."""
-        geometry, norms = self._inbox.geometry, {}
-        for hub, blocks in geometry.split_among_hubs(plan):
-            offset = geometry.get_offset(blocks)
-            data = memoryview(delta)[offset : offset + geometry.get_size(blocks)]
-            norms[hub] = self._inbox.layout.measure_range_norm(offset, data)
-        return norms
+    def _report_wrong_hubs(self, hubs: list[int]) -> None:
+        """Raise HubError unless hubs is empty. A hub has verified each of its slices, so no sender is the cause."""
+        if self._context.peer_id in hubs:
+            hubs = [self._context.peer_id]  # Its verdict on the others may be wrong too.
+        for hub in hubs:
+            self._context.faults.report_fault(hub, "its sum as a hub does not match the updates' checksums")
+        if hubs:
+            raise HubError(hubs, "a hub's sum is wrong")
 
     async def _serve_reduce(self, sender: int, request: Reduce, payload: Buffer) -> Reply:
         hub_blocks = range(request.start, request.stop)

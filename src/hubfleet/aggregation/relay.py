@@ -14,17 +14,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeAlias
 
-import msgspec
-
 from hubfleet.aggregation.batching import group_inputs
-from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
-from hubfleet.aggregation.manifest import Manifest, is_plausible_norm
+from hubfleet.aggregation.inbox import ChecksumError, Entry, Inbox, Purpose
+from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Uploader
 from hubfleet.context import PeerContext
-from hubfleet.errors import InvalidUpdateError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import PlanBoard
@@ -64,6 +61,7 @@ class Relay:
         self._inbox = inbox
         self._uploader = uploader
         self._site_wait = site_wait
+        self._progress = transfers.progress
         self._admitted: dict[UpdateKey, Entry] = {}
         """For each key, the one input that brings it into an output."""
         self._taken: set[UpdateKey] = set()
@@ -179,13 +177,12 @@ class Relay:
         if is_root:
             self._context.tasks.spawn(self._uploader.connect_to_hubs())
         if group[1]:
-            await self._site_wait.wait_for_senders(group[0], is_root, has_arrived, self._admitted_changed)
+            with self._progress.count_as_progress(group[0]):
+                await self._site_wait.wait_for_senders(group[0], is_root, has_arrived, self._admitted_changed)
         # One batch of a group travels at a time, so that late updates share the next one.
         await self._admitted_changed.wait_until(
             lambda: all(output.is_delivered for output in self._outputs if output.group == group)
         )
-        while unmeasured := [entry for entry in self._list_waiting() if not entry.manifest.norms]:
-            await self._measure_original(unmeasured[0])
         del self._batching[group]
         inputs = [entry for entry in self._list_waiting() if self._get_group(entry) == group]
         earlier: list[_Output] = []
@@ -195,15 +192,6 @@ class Relay:
             output.task = self._context.tasks.spawn(self._run_output(output, is_root))
             earlier.append(output)
         self._changed.notify()
-
-    async def _measure_original(self, entry: Entry) -> None:
-        try:
-            vector = await self._inbox.sum_blocks([(1.0, entry)], entry.blocks)
-            norms = await self._context.disk.run(lambda: self._inbox.layout.measure_norms(vector))
-            entry.manifest = msgspec.structs.replace(entry.manifest, norms=(norms,))
-        except (OSError, InvalidUpdateError) as error:
-            logger.debug("an update could not be measured: %s", error)
-            await asyncio.sleep(self._context.heartbeat_interval)
 
     def _group_inputs(self, inputs: list[Entry]) -> list[list[Entry]]:
         manifests = [entry.manifest for entry in inputs]
@@ -231,8 +219,8 @@ class Relay:
             self._taken.update(
                 key for key in conflicts or () if not self._is_separated_from(key, entry.manifest)
             )
-        except ArithmeticError as error:
-            logger.warning("sending %d inputs on without summing them: %s", len(output.inputs), error)
+        except ChecksumError:
+            self._context.faults.report_own_fault("its sum as a relay does not match the updates' checksums")
             self._unsummable.update(filter(self._is_valid, output.inputs))
         except OSError as error:
             logger.debug("a batch could not be computed: %s", error)
@@ -263,7 +251,7 @@ class Relay:
         return []
 
     async def _sum_inputs(self, inputs: list[Entry]) -> Entry:
-        """Raises OSError, or ArithmeticError if this machine's result cannot be the mean of inputs."""
+        """Raises ChecksumError if this machine's result is not the mean of inputs, or another OSError."""
         inbox, geometry = self._inbox, self._inbox.geometry
         inputs = sorted(
             inputs, key=lambda entry: (len(entry.manifest.updates) > 1, entry.manifest.updates[0].peer)
@@ -273,11 +261,8 @@ class Relay:
         entry = inbox.open_entry(manifest, Purpose.SUM, geometry.blocks)
         try:
             for blocks in geometry.split_blocks(geometry.blocks, MAX_PIECE_BYTES):
-                data = await inbox.sum_blocks(terms, blocks)
-                norm = inbox.layout.measure_range_norm(geometry.get_offset(blocks), data)
-                if not is_plausible_norm(norm, [manifest]):
-                    raise ArithmeticError(f"the mean has the norm {norm:.3g}, more than any of its terms")
-                await inbox.write(entry, blocks, data)
+                await inbox.write(entry, blocks, await inbox.sum_blocks(terms, blocks))
+                self._progress.note_progress(manifest.base_round)
         except BaseException:
             inbox.remove([entry])
             raise

@@ -9,15 +9,17 @@ from weakref import WeakKeyDictionary, WeakSet
 import msgspec
 
 from hubfleet.aggregation.authorship import verify_signatures
+from hubfleet.aggregation.eight_bit import EightBitEncoder
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.uplink_probe import UplinkProbe
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.model.layout import Layout
-from hubfleet.model.quantization import MARGIN_BYTES, dequantize, quantize
+from hubfleet.model.quantization import dequantize
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message, RefusedError
@@ -45,6 +47,8 @@ class OfferReply(Message, frozen=True):
     is_complete: bool
     present_blocks: bytes = b""
     conflicts: tuple[UpdateKey, ...] = ()
+    progress_count: int = 0
+    """The RelayProgress count for the vector's base round."""
 
 
 class Piece(Message, frozen=True):
@@ -71,6 +75,8 @@ class Transfers:
         """disk_changed is notified when the result of can_write changes."""
         self.find_conflicts: Callable[[Manifest], list[UpdateKey]] = lambda manifest: []
         self.wait_for_download: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        self.progress = RelayProgress(context)
+        self._encoder = EightBitEncoder(context, inbox)
         self._context = context
         self._inbox = inbox
         self._layout = layout
@@ -172,8 +178,10 @@ class Transfers:
         may_detour = purpose == Purpose.SLICE  # Any other vector can go to another peer instead.
         # Tied tensors would differ unless all slices of a batch are rounded, also those that stay in the site.
         may_quantize = purpose == Purpose.SLICE or (purpose == Purpose.BATCH and not is_in_site)
-        is_quantized = may_quantize and self.is_eight_bit_batch(entry.manifest)
-        reply = await self._send_offer(entry, target, purpose, blocks)
+        is_quantized = may_quantize and self._encoder.is_eight_bit_batch(entry.manifest)
+        manifest = await self.build_sent_manifest(entry, is_quantized)
+        reply = await self._send_offer(entry, manifest, target, purpose, blocks)
+        self.progress.holder_counts[manifest.base_round][target] = reply.progress_count
         if reply.is_complete or reply.conflicts:
             return list(reply.conflicts)
         present = decode_bitmap(reply.present_blocks)
@@ -184,7 +192,7 @@ class Transfers:
             while missing:
                 piece_blocks = geometry.pop_piece(missing, pacer.piece_bytes)
                 piece = Piece(
-                    entry.manifest.id,
+                    manifest.id,
                     purpose,
                     blocks.start,
                     blocks.stop,
@@ -194,7 +202,7 @@ class Transfers:
                 )
                 async with pacer.reserve(geometry.get_size(piece_blocks) // (4 if is_quantized else 1)):
                     if is_quantized:
-                        data = await self.read_quantized(entry, piece_blocks)
+                        data, _ = await self._encoder.read_quantized(entry, piece_blocks)
                     else:
                         data = await self._inbox.sum_blocks([(1.0, entry)], piece_blocks)
                     start_time = get_time()
@@ -209,6 +217,8 @@ class Transfers:
                 if not is_in_site:
                     self._uplink_probe.note_delivery(len(data), get_time() - start_time)
                 is_complete |= is_last
+                if purpose != Purpose.ORIGINAL:
+                    self.progress.note_progress(manifest.base_round)
                 if on_piece:
                     on_piece(len(piece_blocks))
             return is_complete
@@ -220,36 +230,29 @@ class Transfers:
             raise RefusedError(f"peer {target} lost blocks that it had received")
         return []
 
-    def is_eight_bit_batch(self, manifest: Manifest) -> bool:
-        """Return whether all updates come from one site with batch_bits 8. Every holder gets the same result."""
-        owners = [self._context.roster.all_by_id.get(update.peer) for update in manifest.updates]
-        sites = {owner.site if owner and owner.batch_bits == 8 else None for owner in owners}
-        return len(sites) == 1 and None not in sites
+    async def build_sent_manifest(self, entry: Entry, may_quantize: bool) -> Manifest:
+        """Return the manifest of what the receiver of entry stores. Raises OSError."""
+        is_quantized = may_quantize and self._encoder.is_eight_bit_batch(entry.manifest)
+        return await self._encoder.build_rounded_manifest(entry) if is_quantized else entry.manifest
 
-    async def read_quantized(self, entry: Entry, blocks: range) -> Buffer:
-        """Return the 8-bit encoding of blocks of entry, which is a whole vector. Raises OSError."""
-        geometry = self._inbox.geometry
-        margin = -(-MARGIN_BYTES // geometry.block_size)
-        padded = geometry.blocks[max(0, blocks.start - margin) : blocks.stop + margin]
-        data = await self._inbox.sum_blocks([(1.0, entry)], padded)
-        offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
-        return quantize(self._layout, offset, size, geometry.get_offset(padded), data)
-
-    async def _send_offer(self, entry: Entry, target: int, purpose: Purpose, blocks: range) -> OfferReply:
-        """The signatures are most of an offer, which is repeated every heartbeat, so they travel only once."""
+    async def _send_offer(
+        self, entry: Entry, manifest: Manifest, target: int, purpose: Purpose, blocks: range
+    ) -> OfferReply:
+        """An offer is repeated every heartbeat, so its signatures, and an original's checksum, travel only once."""
         self._check_branch()
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
             offer, may_detour = Offer(manifest, purpose, blocks.start, blocks.stop), purpose == Purpose.SLICE
             return (await self._context.messenger.call(target, offer, OfferReply, may_detour=may_detour))[0]
 
-        unsigned = msgspec.structs.replace(entry.manifest, signatures=())
+        unsigned = msgspec.structs.replace(manifest, signatures=())
         if purpose == Purpose.SLICE:  # The coordinator verifies the signatures.
             return await offer_manifest(unsigned)
         if self._signed_targets.get(entry) == target:
+            checksum = manifest.checksum if manifest.is_derived else None
             with suppress(RefusedError):  # target may have lost the entry.
-                return await offer_manifest(unsigned)
-        reply = await offer_manifest(entry.manifest)
+                return await offer_manifest(msgspec.structs.replace(unsigned, checksum=checksum))
+        reply = await offer_manifest(manifest)
         self._signed_targets[entry] = target
         return reply
 
@@ -269,6 +272,8 @@ class Transfers:
             raise RefusedError("the batch names a peer that is not enrolled")
         if not self._can_write():
             raise RefusedError(DISK_ERROR_REASON)
+        if not is_slice and self._context.faults.is_quarantined():
+            raise RefusedError("this peer has just computed or read wrongly")
         if offer.purpose == Purpose.BATCH and (conflicts := self.find_conflicts(offer.manifest)):
             return OfferReply(False, conflicts=tuple(conflicts)), b""
         if not self._inbox.is_open(offer.manifest):
@@ -280,10 +285,12 @@ class Transfers:
             if known:  # Release 0.1.0 stored it.
                 known.manifest = msgspec.structs.replace(known.manifest, signatures=manifest.signatures)
                 self._inbox.changed.notify()
+        if not known and not self._inbox.projector.is_well_formed(manifest.checksum):
+            raise RefusedError("the batch has no valid checksum")
         entry = self._inbox.open_entry(manifest, offer.purpose, blocks)
         entry.other_holder = sender
         if entry.is_complete and await self._run_while_writable(self._inbox.is_stored(entry)):
-            return OfferReply(True), b""
+            return OfferReply(True, progress_count=self.progress.read_count(manifest.base_round)), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
 
     async def _throttle_site_senders(self) -> None:

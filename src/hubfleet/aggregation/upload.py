@@ -5,8 +5,9 @@ import logging
 from collections.abc import Callable
 
 from hubfleet.aggregation.collector import Submit
-from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.inbox import CHECKSUM_ERROR_REASON, Entry, Inbox, Purpose
 from hubfleet.aggregation.lag import CarrierWatch, SliceProgress, find_lagging_hubs
+from hubfleet.aggregation.progress import StallMonitor
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
@@ -60,13 +61,18 @@ class Uploader:
     async def send_to_peer(
         self, entry: Entry, target: int, on_delivered: Callable[[], None], purpose: Purpose = Purpose.BATCH
     ) -> list[UpdateKey]:
-        """Keep the whole vector on a relay or a carrier. Returns no keys if target fails."""
-        watch = None
+        """Keep the whole vector on a relay or a carrier. Returns no keys if target fails or stalls."""
+        base_round, progress = entry.manifest.base_round, self._transfers.progress
+        watch, monitor = None, None
         while True:
             start_time = get_time()
             try:
                 if conflicts := await self._transfers.push_vector(entry, target, purpose):
                     return conflicts
+                monitor = monitor or StallMonitor(self._context, self._board, base_round)
+                has_progress = monitor.check_progress(progress.holder_counts[base_round][target])
+                if has_progress and purpose == Purpose.BATCH:
+                    progress.note_progress(base_round)
                 if watch:
                     watch.check_progress(get_time() - start_time)
             except OSError as error:
@@ -114,18 +120,20 @@ class Uploader:
         self, entry: Entry, plan: Plan, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:
         geometry = self._inbox.geometry
+        manifest = await self._transfers.build_sent_manifest(entry, may_quantize=True)
         slices = [
             SliceProgress(hub, blocks, geometry.get_size(blocks))
             for hub, blocks in geometry.split_among_hubs(plan)
         ]
         self._uploads.append(slices)
         try:
-            await run_concurrently(self._send_slice(entry, item) for item in slices)
+            await run_concurrently(self._send_slice(entry, item, slices) for item in slices)
         finally:
             self._uploads.remove(slices)
-        conflicts = await self._submit(plan, Submit(plan.id, entry.manifest))
+        conflicts = await self._submit(plan, Submit(plan.id, manifest))
         on_delivered()
-        return conflicts or await self._wait_for_change(plan)
+        with self._transfers.progress.count_as_progress(manifest.base_round):
+            return conflicts or await self._wait_for_change(plan)
 
     async def _submit(self, plan: Plan, request: Submit) -> list[UpdateKey]:
         while True:
@@ -138,8 +146,9 @@ class Uploader:
                 logger.debug("the coordinator does not take a batch: %s", error)
                 await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
 
-    async def _send_slice(self, entry: Entry, item: SliceProgress) -> None:
-        """A dead hub is the coordinator's to replace, so this only retries."""
+    async def _send_slice(self, entry: Entry, item: SliceProgress, slices: list[SliceProgress]) -> None:
+        """A dead hub is the coordinator's to replace, so this only retries. slices are those of all hubs."""
+        mismatch_count = 0
         while True:
             try:
                 await self._transfers.push(entry, item.hub, Purpose.SLICE, item.blocks, item.count_piece)
@@ -147,4 +156,8 @@ class Uploader:
                 return
             except OSError as error:
                 logger.debug("hub %d does not take a slice: %s", item.hub, error)
+                mismatch_count += str(error) == CHECKSUM_ERROR_REASON
+                # One mismatch may be this peer's fault, and so may a mismatch at every hub.
+                if mismatch_count > 1 and any(other.end_time for other in slices):
+                    self._context.faults.report_fault(item.hub, "it alone finds a batch's checksum wrong")
                 await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)

@@ -35,6 +35,7 @@ class Condition(enum.IntEnum):
     LOW_DISK = 4
     EXPIRED_UPDATE = 10
     FULL_DISK = 11
+    WRONG_RESULT = 16  # From Report.faulty_peers.
 
 
 Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]
@@ -109,6 +110,10 @@ class Report(Message, frozen=True):
     notices: tuple[Notice, ...] = ()
     lagging_hubs: tuple[PeerId, ...] = ()
     """Hubs that take a slice of one of these peers far more slowly than another hub did."""
+    faulty_peers: tuple[PeerId, ...] = ()
+    """Peers that any of these peers has recently found to compute or read wrongly."""
+    objecting_peers: tuple[PeerId, ...] = ()
+    """Peers at which the model of the pulse's candidate has failed a check."""
 
 
 def merge_reports(first: Report, second: Report) -> Report:
@@ -128,6 +133,8 @@ def merge_reports(first: Report, second: Report) -> Report:
         first.is_awaited or second.is_awaited,
         first.notices + second.notices,
         first.lagging_hubs + second.lagging_hubs,
+        first.faulty_peers + second.faulty_peers,
+        first.objecting_peers + second.objecting_peers,
     )
 
 

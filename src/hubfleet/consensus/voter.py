@@ -52,7 +52,15 @@ class Voter:
         self._report_time = -math.inf
         self._abandoned_ballot: Ballot | None = None
         """The latest ballot whose plan a coordinator in this site has abandoned."""
-        self._changed = Signal(follower.pulsed, recovery.changed, records.changed, store.changed)
+        self._confirmed_hash: bytes | None = None
+        self._changed = Signal(
+            follower.pulsed,
+            recovery.changed,
+            records.changed,
+            store.changed,
+            spread.objected,
+            context.faults.changed,
+        )
         follower.pulsed.subscribe(self._on_pulse)
         archive.confirmed_changed.subscribe(self.report_changes)
 
@@ -71,12 +79,23 @@ class Voter:
                 self.report_changes()
                 await self._changed.wait()
 
+    def confirm_proposal(self, record_hash: bytes) -> None:
+        """Note that another peer has verified this coordinator's proposal, and voted for it."""
+        self._confirmed_hash = record_hash
+        self._changed.notify()
+
     def _may_accept(self, pulse: Pulse) -> bool:
         acceptor = self._state.acceptor
         return self._recovery.is_voter and acceptor.round == pulse.round and acceptor.can_accept(pulse.ballot)
 
     def _may_vote(self, pulse: Pulse, proposal: EncodedRecord) -> bool:
-        """Rule S3: the whole verified model is on this peer's own disk."""
+        """Rule S3: the whole verified model is on this peer's own disk.
+
+        A coordinator votes second. Its vote would bind every later ballot, even to a record that only its own
+        faulty arithmetic can verify.
+        """
+        if pulse.coordinator == self._context.peer_id and proposal.hash != self._confirmed_hash:
+            return False
         return self._may_accept(pulse) and self._store.has_model(proposal.round, proposal.body.model.sha256)
 
     def _has_staged(self, pulse: Pulse) -> bool:
@@ -178,6 +197,7 @@ class Voter:
             | Flag.FULL * self._archive.space.is_full
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
+        is_objecting = self._spread.has_objection(pulse.candidate, pulse.coordinator)
         return Report(
             pulse.round,
             pulse.ballot,
@@ -191,9 +211,12 @@ class Voter:
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == pulse.round,
             notices=self.list_notices(),
             lagging_hubs=self._list_lagging_hubs(),
+            faulty_peers=self._context.faults.list_faulty_peers(),
+            objecting_peers=(self._context.peer_id,) if is_objecting else (),
         )
 
 
 def _get_content(report: Report) -> tuple[object, ...]:
     """Return the fields whose change is worth a report of its own."""
-    return report.round, report.ballot, report.entries, report.higher_ballot, report.archived_rounds
+    faults = report.faulty_peers, report.objecting_peers
+    return report.round, report.ballot, report.entries, report.higher_ballot, report.archived_rounds, faults

@@ -45,10 +45,14 @@ class Download:
         self.is_behind = False
         """Whether this peer lacks the previous round. Unlike is_catch_up, it also applies to a candidate."""
         self.policy = ImportPolicy(context.roster, context.member, record, is_catch_up)
+        self.is_rejected = False
+        """Whether the complete model has failed the check of a candidate."""
         self.was_cut_off = False
         """Whether this peer heard no quorum at some time since the latest chunk arrived."""
         self.failing_sources: set[int] = set()
         """Those whose latest request was refused, has failed or is overdue."""
+        self.corrupt_sources: set[int] = set()
+        """Those that have sent a chunk without the digest in the record."""
         self.on_progress: Callable[[], None] = lambda: None
         self._context = context
         self._changed = changed
@@ -186,6 +190,7 @@ class Download:
                 self._last_source = source
                 self.on_progress()
             else:
+                self.corrupt_sources.add(source)
                 await context.messenger.call(source, VerifyRound(request.round), bool)
                 self._delay_source(source, context.settings.failure_timeout)
         except OSError as error:

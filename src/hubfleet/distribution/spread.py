@@ -1,6 +1,8 @@
 """Epidemic spread of models. Catch-up is the same mechanism, aimed at the latest commit."""
 
 import asyncio
+import logging
+import math
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
@@ -9,6 +11,8 @@ from hubfleet.distribution.download import MAX_CHUNK_SECONDS, Download
 from hubfleet.distribution.import_policy import find_upstream
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.round_store import RoundStore
+from hubfleet.integrity.checksum import Projector
+from hubfleet.integrity.model_check import find_model_error
 from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest
 from hubfleet.overlay.links import Links
@@ -18,6 +22,8 @@ from hubfleet.runtime.tasks import Debouncer, Signal, get_time
 from hubfleet.transport.channel import Channel, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
+
+logger = logging.getLogger(__name__)
 
 UPLOAD_SLOT_COUNT = 8
 ADVERTISED_ROUND_COUNT = 3
@@ -32,12 +38,14 @@ class ModelSpread:
         links: Links,
         board: PlanBoard,
         store: RoundStore,
+        projector: Projector,
         report_error: Callable[[OSError], None],
     ) -> None:
         """report_error is told when a model cannot be written."""
         self.held: Commit | None = None
         """The latest committed round whose record and model are durable here."""
         self.held_changed = Signal()
+        self.objected = Signal()
         self.catch_up_served_bytes = 0
         self.remote_served_bytes = 0
         """To peers of other sites."""
@@ -47,6 +55,8 @@ class ModelSpread:
         self._links = links
         self._board = board
         self._store = store
+        self._projector = projector
+        self._next_check_time = -math.inf
         self._report_error = report_error
         self._changed = Signal(context.ledger_changed, store.changed)
         self._candidate: EncodedRecord | None = None
@@ -84,6 +94,13 @@ class ModelSpread:
         if record is not self._candidate:
             self._candidate = record
             self._changed.notify()
+
+    def has_objection(self, record_hash: bytes | None, coordinator: int) -> bool:
+        """Return whether the model of a proposed record has failed a check, whole or as coordinator serves it."""
+        download = self._download
+        if download is None or download.record.hash != record_hash:
+            return False
+        return download.is_rejected or coordinator in download.corrupt_sources
 
     def is_being_served(self, round_number: int) -> bool:
         """Return whether a slow neighbour is still reading this round."""
@@ -201,9 +218,33 @@ class ModelSpread:
         download.on_progress = lambda: self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
         return download
 
+    async def _verify_candidate(self, download: Download) -> bool:
+        """Return whether the model may be stored, and so voted for. The check is repeated, as it may err too."""
+        context, record = self._context, download.record
+        if download.is_rejected and get_time() < self._next_check_time:
+            await self._changed.wait(self._next_check_time - get_time())
+            return False
+        model, body = download.buffer.data, record.body
+        error = await context.disk.run(
+            lambda: find_model_error(self._projector, model, body.model.sha256, body.model_checksum)
+        )
+        if error:
+            download.is_rejected, self._next_check_time = True, get_time() + context.settings.failure_timeout
+            logger.warning("not voting for the proposal of round %d: %s", record.round, error)
+            self.objected.notify()
+        return error is None
+
     async def _finish_download(self, download: Download) -> None:
-        self._cached = download.buffer
+        """A committed model needs only its chunk digests, since a quorum has checked the rest."""
         self._advertise()
+        if download.record.round > self._context.ledger.round:
+            if not await self._verify_candidate(download):
+                return
+        elif download.is_rejected:
+            self._context.faults.report_own_fault("it rejected a model that a quorum has verified")
+            self._download = None
+            return
+        self._cached = download.buffer
         try:
             await self._store.save_model(
                 download.record.round, download.buffer.manifest.sha256, download.buffer.data

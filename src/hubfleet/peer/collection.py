@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from hubfleet.aggregation.collector import Collector, Submit, compute_weighting
 from hubfleet.aggregation.limits import Limits
+from hubfleet.aggregation.reduction import HubError
 from hubfleet.consensus.messages import Report
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.ledger.bitmap import has_bit, make_bitmap
@@ -33,6 +34,7 @@ class RoundContent:
     manifest: ModelManifest
     model: Buffer | None
     """None if the round leaves the model unchanged."""
+    model_checksum: bytes
     batches: list[Batch]
     rejections: list[Rejection]
     metrics: dict[str, float]
@@ -251,14 +253,12 @@ class Collection:
             ledger.round + 1, self._context.peer_id, tuple(hub_plan.hubs), hub_plan.shares, self.plan_id
         )
         self._combination = combination = Combination(self._parts, plan, ledger.record.body.model)
+        weighting = compute_weighting(limits, included, ledger)
         try:
-            included, model, manifest = await combination.compute_model(
-                included, lambda manifests: compute_weighting(limits, manifests, ledger).coefficients
-            )
-            hub = None if included or get_time() >= self._get_extension_limit() else combination.suspected_hub
-            if hub is not None and hub_plan.exclude_hub(hub, "its sums are wrong"):
-                raise RefusedError("no sum is plausible")
+            model, manifest, checksum = await combination.compute_model(included, weighting.coefficients)
         except OSError as error:
+            if isinstance(error, HubError):
+                hub_plan.note_failed_hubs(error.hubs)
             logger.info("collecting round %d again: %s", self._ledger.round + 1, error)
             self._sum_failure_time = get_time()
             await asyncio.sleep(self._context.heartbeat_interval / 4)
@@ -269,10 +269,10 @@ class Collection:
             for rejection in rejections:
                 logger.warning("rejecting update %s as an %s", rejection.update.id, rejection.reason)
             batches = [item.batch for item in included]
-            weighting = compute_weighting(limits, included, ledger)
             self.content = RoundContent(
                 manifest,
                 model,
+                checksum,
                 batches,
                 rejections,
                 weighting.metrics,

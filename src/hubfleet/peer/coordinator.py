@@ -5,7 +5,7 @@ import logging
 import math
 
 from hubfleet.aggregation.collector import Submit
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Notice, Pulse, Report
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Condition, Flag, Notice, Pulse, Report
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.distribution.archive_progress import compute_progress
@@ -23,6 +23,7 @@ from hubfleet.transport.channel import RefusedError
 logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_FACTOR = 10  # Failure timeouts for the promises, a new vote or the sum, before resigning.
+MIN_OBJECTION_COUNT = 2  # A single peer that objects to a model may be the faulty one.
 CHANGE_DELAY_HEARTBEATS = 1.0  # A round with a roster change closes this long after the change arrived.
 
 
@@ -58,7 +59,7 @@ class Coordinator:
         self._spread_watch: SpreadWatch | None = None
         self._change_deadline = math.inf
         self._is_running = True
-        self._voters = 0
+        self._voters = self._objecting_peers = 0
         self._pulse: Pulse | None = None
         self._pulse_time = -math.inf
 
@@ -99,6 +100,8 @@ class Coordinator:
         self._collection.on_report(report)
         self._archived_rounds.update(report.archived_rounds)
         self.notice_times.update(dict.fromkeys(report.notices, now))
+        self.notice_times.update({(item, Condition.WRONG_RESULT, 0): now for item in report.faulty_peers})
+        self._objecting_peers |= make_bitmap(report.objecting_peers)
         if self._staging and self._staging.add_entries(report.entries):
             self._progress_time = now
         if report.higher_ballot:
@@ -108,6 +111,7 @@ class Coordinator:
         if self._proposal and voters & ~self._voters:
             self._voters |= voters
             self._progress_time = now
+            self._parts.voter.confirm_proposal(self._proposal)
         self._changed.notify()
 
     def on_submit(self, request: Submit) -> list[UpdateKey]:
@@ -182,6 +186,10 @@ class Coordinator:
             return Outcome.OUTBID
         if self._spread_watch:
             self._progress_time = max(self._progress_time, self._spread_watch.poll_progress_time())
+        if self._is_model_rejected():
+            context.faults.report_own_fault("the other peers reject the model that it computed")
+            self._proposal = self._staged = None
+            return Outcome.RESIGNED
         if self._should_abandon_model():
             self._proposal = self._staged = None
             self._parts.elevator.note_slow_link()
@@ -210,6 +218,11 @@ class Coordinator:
         """The hard deadline for combining, and for each further vote."""
         since = self._progress_time if self._proposal else self._collection.deadline
         return not self._staged and get_time() > since + self._get_stall_timeout()
+
+    def _is_model_rejected(self) -> bool:
+        """Return whether the model that this peer computed is wrong. Without a vote, it binds no later ballot."""
+        has_objections = self._objecting_peers.bit_count() >= MIN_OBJECTION_COUNT
+        return self._spread_watch is not None and has_objections and not self._voters
 
     def _should_abandon_model(self) -> bool:
         """Return whether the new model leaves this site so slowly that another coordinator should compute it again."""
@@ -276,6 +289,7 @@ class Coordinator:
             metrics=content.metrics,
             adjustments=content.adjustments,
             size_history=content.size_history,
+            model_checksum=content.model_checksum,
             present=self._roll_call.get_healthy(get_time()) & ledger.roster.bitmap,
             promised=self._promises.promised & ledger.roster.bitmap,
             archived_round_count=archived_round_count,

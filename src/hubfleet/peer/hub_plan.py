@@ -27,7 +27,11 @@ class HubPlan:
         self._roll_call = roll_call
         self._is_successor = previous is not None
         self._unfit_peers = 0
-        """The peers whose link is too slow for a hub, or whose sums are wrong."""
+        """The peers whose link is too slow for a hub."""
+        self._faulty_peers = 0
+        """The peers that are reported to have computed or read wrongly in recent rounds."""
+        self._failed_hubs = 0
+        """The hubs that have refused a sum, or returned a wrong one, in this ballot. They count as dead."""
         self._exclusion_count = 0
         self._has_sum_lagged = self._follows_resignation = False
         if previous and previous.is_abandoning_plan and previous.coordinator != context.peer_id:
@@ -50,6 +54,10 @@ class HubPlan:
 
     def on_report(self, report: Report) -> None:
         self._unfit_peers |= make_bitmap(report.slow_peers)
+        self._faulty_peers |= make_bitmap(report.faulty_peers)
+
+    def note_failed_hubs(self, hubs: list[int]) -> None:
+        self._failed_hubs |= make_bitmap(hubs)
 
     def exclude_hub(self, hub: int, reason: str) -> bool:
         """Have hub replaced, or resign if it is this peer. Return whether hub is newly excluded."""
@@ -109,15 +117,20 @@ class HubPlan:
         return is_early and not self._is_successor and not self.is_roll_call_over()
 
     def _list_hub_candidates(self) -> int:
-        """Return the bitmap of the healthy peers, without the unfit ones if enough remain."""
-        healthy = self._roll_call.get_healthy(get_time())
+        """Return the bitmap of the healthy peers, without the faulty and the unfit ones if enough remain."""
+        healthy = self._roll_call.get_healthy(get_time()) & ~self._failed_hubs
+        if 2 * (healthy & self._faulty_peers).bit_count() < healthy.bit_count():
+            healthy &= ~self._faulty_peers
         fit = healthy & ~self._unfit_peers
         return fit if fit.bit_count() >= len(self.hubs) else healthy
 
     def is_coordinator_unfit(self) -> bool:
         """The coordinator is a hub, and every model starts from its uplink, so it leaves the round to another."""
         own_id = self._context.peer_id
-        is_excluded = has_bit(self._unfit_peers, own_id) and not has_bit(self._list_hub_candidates(), own_id)
+        if self._context.faults.own_fault_time >= self.start_time or has_bit(self._failed_hubs, own_id):
+            return True
+        is_unfit = has_bit(self._unfit_peers | self._faulty_peers, own_id)
+        is_excluded = is_unfit and not has_bit(self._list_hub_candidates(), own_id)
         return is_excluded and self._parts.elevator.current.is_filtered
 
     def remove_other_hubs(self) -> None:

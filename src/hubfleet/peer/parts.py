@@ -56,7 +56,7 @@ class Parts:
             can_lead=self._can_lead,
             has_slow_link=uploader.is_too_slow_for_hub,
         )
-        self.spread = spread = ModelSpread(context, links, board, store, state.report_error)
+        self.spread = spread = ModelSpread(context, links, board, store, inbox.projector, state.report_error)
         spread.get_unfit_sources = elevator.get_withdrawn_neighbours
         placement = Placement(context.roster)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))

@@ -135,6 +135,7 @@ class Peer:
         # A failover extends a round for resending updates, not for more training.
         is_late = open_time is not None and get_time() > open_time + self._context.settings.collect_timeout
         is_skipping = is_late or parts.drain.is_active or self._skipped_round >= self._context.ledger.round
+        is_skipping |= not parts.inbox.can_read
         return parts.recovery.is_caught_up and not (is_skipping and not parts.courier.list_own())
 
     def _is_contributing_to(self, base_round: int) -> bool:
@@ -146,6 +147,7 @@ class Peer:
         if base_round > self._context.ledger.round:
             return True
         is_able = parts.recovery.is_polled and parts.state.storage_error is None and not parts.drain.is_active
+        is_able &= parts.inbox.can_read
         return is_able and not pending and self._skipped_round < base_round >= parts.spread.held_round
 
     def _get_names(self, peer_ids: Iterable[int]) -> list[str]:

@@ -98,13 +98,14 @@ class RoundDriver:
         hubs = lost.hubs if lost and len(lost.hubs) > 1 else self._context.ledger.record.body.hubs
         hubs = tuple(hub for hub in hubs if hub in self._context.roster.by_id)
         successors = [hub for hub in hubs if hub != lost.coordinator][:SUCCESSOR_COUNT] if lost else []
-        if own_id in successors and not self._parts.elevator.is_site_slow():
+        is_faulty = own_id in self._context.faults.list_faulty_peers()
+        if own_id in successors and not is_faulty and not self._parts.elevator.is_site_slow():
             return successors.index(own_id)
         if own_id not in election.hubs:
             return None
         # A new attempt needs a few cycles before its top rank means anything.
         rank = max(len(successors), election.attempt > 0) + list(election.hubs).index(own_id)
-        return rank + SLOW_SITE_RANK_OFFSET * (own_id not in self._context.roster.well_connected)
+        return rank + SLOW_SITE_RANK_OFFSET * (is_faulty or own_id not in self._context.roster.well_connected)
 
     async def _lead(self, rank: int) -> None:
         parts, context = self._parts, self._context
@@ -171,6 +172,8 @@ class RoundDriver:
             await context.disk.run(
                 lambda: verify_signatures(context.keyring, manifest.updates, manifest.signatures)
             )
+        if not self._parts.inbox.projector.is_well_formed(manifest.checksum):
+            raise RefusedError("the batch has no valid checksum")
         return self._require_coordinator().on_submit(request), b""
 
     async def _serve_change(self, sender: int, request: ProposeChange, payload: Buffer) -> Reply:

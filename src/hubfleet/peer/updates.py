@@ -5,6 +5,7 @@ import math
 from hubfleet.aggregation.inbox import Entry, Purpose
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Metrics, Norms, compute_update_digest
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
+from hubfleet.integrity.checksum import Checksum
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT, Update, parse_update_key
 from hubfleet.peer.parts import Parts
 from hubfleet.peer.views import UpdateView
@@ -31,17 +32,21 @@ class Updates:
         context, geometry = self._context, self._inbox.geometry
         _check_numbers(base_round, sample_count, metrics)
 
-        def inspect_vector() -> tuple[Norms, list[bytes]]:
-            return self._layout.measure_norms(vector), compute_block_digests(vector, geometry.block_size)
+        def inspect_vector() -> tuple[Norms, Checksum, list[bytes]]:
+            norms, checksum = (
+                self._layout.measure_norms(vector),
+                self._inbox.projector.compute_checksum(vector),
+            )
+            return norms, checksum, compute_block_digests(vector, geometry.block_size)
 
-        norms, digests = await context.disk.run(inspect_vector)
+        norms, checksum, digests = await context.disk.run(inspect_vector)
         update = Update(
             context.peer_id, base_round, sample_count, compute_update_digest(digests, sample_count)
         )
         if context.ledger.settled.is_open(update.key):
             self._check_pending(update)
             entry = self._inbox.open_entry(
-                Manifest.from_update(update, metrics, norms), Purpose.ORIGINAL, geometry.blocks
+                Manifest.from_update(update, metrics, norms, checksum), Purpose.ORIGINAL, geometry.blocks
             )
             is_new = not entry.is_complete
             try:

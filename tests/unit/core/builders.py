@@ -1,6 +1,7 @@
 """Small rosters, ledgers and manifests for the tests of the core."""
 
 from hubfleet.aggregation.manifest import Manifest
+from hubfleet.integrity.checksum import Checksum
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Update
@@ -38,4 +39,6 @@ def create_update(peer_id, base_round=0, variant=0):
 
 def create_manifest(*peer_ids, base_round=0, variant=0):
     updates = [create_update(peer_id, base_round, variant) for peer_id in peer_ids]
-    return Manifest.combine([Manifest.from_update(update, {}, (1.0, 0.0)) for update in updates])
+    return Manifest.combine(
+        [Manifest.from_update(update, {}, (1.0, 0.0), Checksum(bytes(16))) for update in updates]
+    )

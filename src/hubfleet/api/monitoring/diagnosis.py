@@ -25,6 +25,7 @@ CONDITION_LABELS = {
     Condition.LOW_DISK: "low disk space",
     Condition.FULL_DISK: "full disk",
     Condition.TRAINER_ERROR: "trainer error",
+    Condition.WRONG_RESULT: "wrong results or failed reads",
     Condition.EXPIRED_UPDATE: "updates expired on",
 }
 DISK_SPACE_CONDITIONS = (Condition.LOW_DISK, Condition.FULL_DISK)
@@ -243,7 +244,10 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
         problems.append(f"unreachable peers: {format_names(observation.list_names(missing))}")
     for condition, label in CONDITION_LABELS.items():
         names = observation.list_names(observation.peers_by_condition[condition])
-        is_explained = names == [observation.status.peer] and condition not in DISK_SPACE_CONDITIONS
+        is_explained = names == [observation.status.peer] and condition not in (
+            *DISK_SPACE_CONDITIONS,
+            Condition.WRONG_RESULT,
+        )
         if names and not is_explained:
             problems.append(f"{label}: {format_names(names)}")
     body = observation.ledger.record.body

@@ -1,0 +1,87 @@
+"""The 8-bit form of a batch: its checked encoding, and the checksum of its rounded values.
+
+The error of 8 bits would hide any wrong sum, so it is no part of a checksum's tolerance. The sender checks
+the rounding of each value instead, and the batch travels on with the checksum of the rounded values.
+"""
+
+from weakref import WeakKeyDictionary
+
+import msgspec
+import numpy as np
+
+from hubfleet.aggregation.inbox import Entry, Inbox
+from hubfleet.aggregation.manifest import Manifest
+from hubfleet.context import PeerContext
+from hubfleet.integrity.checksum import Checksum
+from hubfleet.model.layout import Layout
+from hubfleet.model.quantization import GROUP_LENGTH, MARGIN_BYTES, dequantize, quantize
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.storage.durable import CorruptionError
+from hubfleet.transport.pacer import MAX_PIECE_BYTES
+
+MAX_RELATIVE_ERROR = 1 / 250  # Of a group's largest magnitude: 1 / 254, and the rounding of float32.
+
+
+class EightBitEncoder:
+    def __init__(self, context: PeerContext, inbox: Inbox) -> None:
+        self._context = context
+        self._inbox = inbox
+        self._checksums: WeakKeyDictionary[Entry, Checksum] = WeakKeyDictionary()
+
+    def is_eight_bit_batch(self, manifest: Manifest) -> bool:
+        """Return whether all updates come from one site with batch_bits 8. Every holder gets the same result."""
+        owners = [self._context.roster.all_by_id.get(update.peer) for update in manifest.updates]
+        sites = {owner.site if owner and owner.batch_bits == 8 else None for owner in owners}
+        return len(sites) == 1 and None not in sites
+
+    async def read_quantized(self, entry: Entry, blocks: range) -> tuple[Buffer, Buffer]:
+        """Return the encoding of blocks of entry, a whole vector, and what it decodes to. Raises OSError."""
+        geometry, layout = self._inbox.geometry, self._inbox.layout
+        margin = -(-MARGIN_BYTES // geometry.block_size)
+        padded = geometry.blocks[max(0, blocks.start - margin) : blocks.stop + margin]
+        data, data_offset = await self._inbox.sum_blocks([(1.0, entry)], padded), geometry.get_offset(padded)
+        offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
+
+        def encode_blocks() -> tuple[Buffer, Buffer]:
+            encoding = quantize(layout, offset, size, data_offset, data)
+            rounded = dequantize(layout, offset, size, encoding)
+            if not is_correctly_rounded(layout, offset, rounded, data_offset, data):
+                raise ValueError("a value changes by more than its rounding error")
+            return encoding, rounded
+
+        try:
+            return await self._context.disk.run(encode_blocks)
+        except ValueError as error:
+            self._context.faults.report_own_fault(reason := f"its 8-bit encoding is wrong: {error}")
+            raise CorruptionError(reason) from error
+
+    async def build_rounded_manifest(self, entry: Entry) -> Manifest:
+        """Return the manifest of what the encoding of entry decodes to. Raises OSError."""
+        geometry, projector = self._inbox.geometry, self._inbox.projector
+        if entry not in self._checksums:
+            cells = np.zeros((projector.cell_count, 2))
+            for blocks in geometry.split_blocks(geometry.blocks, MAX_PIECE_BYTES):
+                _, rounded = await self.read_quantized(entry, blocks)
+                cells += projector.measure_range(geometry.get_offset(blocks), rounded)
+            self._checksums[entry] = Checksum.from_cells(cells, level_count=2)
+        return msgspec.structs.replace(entry.manifest, checksum=self._checksums[entry])
+
+
+def is_correctly_rounded(
+    layout: Layout, offset: int, rounded: Buffer, data_offset: int, data: Buffer
+) -> bool:
+    """Return whether rounded, a range from offset, can be the 8-bit form of data. See quantize for data."""
+    wide, narrow = layout.split_range(offset, rounded)
+    exact_wide, exact = layout.split_range(offset, memoryview(data)[offset - data_offset :][: len(rounded)])
+    if not np.array_equal(wide, exact_wide):
+        return False
+    if not len(narrow):
+        return True
+    # A value's group lies within its own tile of GROUP_LENGTH values and the two adjacent tiles.
+    magnitudes = np.abs(layout.split_range(data_offset, data)[1])
+    tiles = np.pad(np.maximum.reduceat(magnitudes, np.arange(0, len(magnitudes), GROUP_LENGTH)), 1)
+    peaks = np.maximum.reduce([tiles[:-2], tiles[1:-1], tiles[2:]]).repeat(GROUP_LENGTH)
+    start = (max(offset, layout.wide_size) - max(data_offset, layout.wide_size)) // 4
+    limits = MAX_RELATIVE_ERROR * peaks[start : start + len(narrow)] + np.finfo(np.float32).smallest_normal
+    with np.errstate(all="ignore"):
+        return bool((np.abs(narrow - exact) <= limits).all())

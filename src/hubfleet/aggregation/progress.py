@@ -1,0 +1,78 @@
+"""Lets a sender leave a holder that confirms a vector and does nothing with it. No cause is diagnosed."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from hubfleet.context import PeerContext
+from hubfleet.overlay.plan import PlanBoard
+from hubfleet.runtime.tasks import get_time
+
+STALL_TIMEOUT_FACTOR = 2  # In failure timeouts. By then, the holder has left its own failed hub or relay.
+
+
+class RelayProgress:
+    """For each base round, a count that grows while this peer moves the vectors that it holds towards a hub."""
+
+    def __init__(self, context: PeerContext) -> None:
+        self.holder_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
+        """For each base round, the count in the latest reply of each peer."""
+        self._context = context
+        self._counts: Counter[int] = Counter()
+        self._wait_counts: Counter[int] = Counter()
+        context.ledger_changed.subscribe(self._forget_expired_rounds)
+
+    def _forget_expired_rounds(self) -> None:
+        ledger = self._context.ledger
+        for base_round in {*self._counts, *self.holder_counts}:
+            if ledger.roster.get_last_round(base_round) <= ledger.round:
+                self._counts.pop(base_round, None)
+                self.holder_counts.pop(base_round, None)
+
+    def note_progress(self, base_round: int) -> None:
+        self._counts[base_round] += 1
+
+    @contextmanager
+    def count_as_progress(self, base_round: int) -> Iterator[None]:
+        """Enclose an intended wait, which ends with the round at the latest."""
+        self._wait_counts[base_round] += 1
+        try:
+            yield
+        finally:
+            self._wait_counts -= Counter([base_round])
+
+    def read_count(self, base_round: int) -> int:
+        if base_round in self._wait_counts:
+            self.note_progress(base_round)
+        return self._counts[base_round]
+
+
+class StallMonitor:
+    """Follows the RelayProgress count of one holder of one vector."""
+
+    def __init__(self, context: PeerContext, board: PlanBoard, base_round: int) -> None:
+        self._context = context
+        self._board = board
+        self._base_round = base_round
+        self._count = 0
+        self._progress_round = context.ledger.round
+        self._stalled_seconds = 0.0
+
+    def check_progress(self, count: int) -> bool:
+        """Call once per heartbeat. Return whether count has changed, or raise TimeoutError if the holder stalls.
+
+        The timeout runs while a plan collects updates, once the vector has missed a commit. In the vector's last
+        round it runs from the collect deadline, since the round stays open for it (promise P3).
+        """
+        context, board, ledger = self._context, self._board, self._context.ledger
+        if count != self._count:
+            self._count, self._progress_round, self._stalled_seconds = count, ledger.round, 0.0
+            return True
+        is_last_round = ledger.roster.get_last_round(self._base_round) == ledger.round + 1
+        if board.plan and (
+            ledger.round > self._progress_round or (is_last_round and board.deadline < get_time())
+        ):
+            self._stalled_seconds += context.heartbeat_interval
+        if self._stalled_seconds > STALL_TIMEOUT_FACTOR * context.settings.failure_timeout:
+            raise TimeoutError(f"the holder has made no progress for {self._stalled_seconds:.0f} s")
+        return False

@@ -1,0 +1,147 @@
+"""A linear checksum of a vector, which follows the vector through every weighted sum.
+
+The vector is divided into at most MAX_RANGE_COUNT ranges, and a hub's shard consists of whole ranges. A cell
+is the part of one range with one precision and one kind of coefficient (parameters or statistics). For each
+cell, the checksum has the projection sum(weight[i] * value[i]) and the magnitude sum(|weight[i] * value[i]|).
+
+Rounding changes each value by at most a relative error, so it changes the projection by at most that error
+times the magnitude. The tolerance is this worst case, once per level of summation. A correct sum therefore
+always passes, provided that its coefficients are not negative and add up to about 1 or less.
+
+This module shares no kernel with hubfleet.model, whose results it checks. See journal/checked-sums.md.
+"""
+
+import bisect
+import functools
+import math
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+from typing import Annotated, Self
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+
+from hubfleet.model.header import Array
+from hubfleet.model.layout import Layout
+from hubfleet.runtime.buffers import Buffer
+
+MAX_RANGE_COUNT = 256
+FLOAT32_ERROR = 2.0**-23
+"""Per level: 2^-24 for the rounding of the result, and as much for its accumulation in float64."""
+FLOAT64_ERROR = 2.0**-34
+"""Per level: 2^-53 for each of the operations on 2^16 terms, and for those of the projection itself."""
+WEIGHT_PERIOD = 32749
+"""A prime, so that values that move by whole blocks meet other weights."""
+WEIGHT_SCALE = 2.0**-64
+"""Keeps the projection of the largest float64 values finite."""
+
+
+class Checksum(msgspec.Struct, frozen=True, array_like=True):
+    data: bytes
+    """The projection and the magnitude of each cell, as little-endian float64."""
+    level_count: Annotated[int, msgspec.Meta(ge=1, le=2**16)] = 1
+    """How often the vector has been rounded since its terms were measured, plus 1."""
+
+    @classmethod
+    def from_cells(cls, cells: Array, level_count: int = 1) -> Self:
+        return cls(cells.astype("<f8").tobytes(), level_count)
+
+    @property
+    def cells(self) -> Array:
+        """One row of projection and magnitude per cell."""
+        return np.frombuffer(self.data, "<f8").reshape(-1, 2)
+
+
+def combine_checksums(terms: Sequence[tuple[float | Array, Checksum]]) -> Checksum:
+    """Return the checksum of a weighted sum. A coefficient is one number, or an array with one per cell."""
+    cells = sum(np.reshape(coefficient, (-1, 1)) * checksum.cells for coefficient, checksum in terms)
+    return Checksum.from_cells(np.asarray(cells), 1 + max(checksum.level_count for _, checksum in terms))
+
+
+def split_into_ranges(block_count: int) -> list[int]:
+    """Return the first block of each range, followed by block_count."""
+    range_count = min(block_count, MAX_RANGE_COUNT)
+    return [index * block_count // range_count for index in range(range_count + 1)]
+
+
+@functools.cache
+def _generate_weights() -> Array:
+    """Return two periods of weights from +-[1, 2) * WEIGHT_SCALE. Every peer must have the same ones."""
+    integers = np.frombuffer(blake3(b"hubfleet checksum").digest(4 * WEIGHT_PERIOD), "<i4")
+    return np.tile(np.copysign(1 + np.abs(integers / 2.0**31), integers) * WEIGHT_SCALE, 2)
+
+
+class Projector:
+    """Measures and verifies the vectors of one layout. Immutable; every method is blocking and thread-safe."""
+
+    def __init__(self, layout: Layout, block_size: int) -> None:
+        self.layout = layout
+        size, statistics = layout.vector_size, layout.statistic_ranges
+        range_offsets = [block * block_size for block in split_into_ranges(math.ceil(size / block_size))[:-1]]
+        statistic_offsets = [offset for item in statistics for offset in (item.start, item.stop)]
+        # A run is a contiguous part of one cell.
+        self._run_offsets = sorted({*range_offsets, *statistic_offsets, layout.wide_size, size})
+        self._run_cells: list[int] = []
+        indexes: dict[tuple[int, bool, bool], int] = {}
+        value_counts = np.zeros(len(self._run_offsets))
+        for start, stop in pairwise(self._run_offsets):
+            range_offset = range_offsets[bisect.bisect_right(range_offsets, start) - 1]
+            is_wide = start < layout.wide_size
+            is_statistic = bisect.bisect_right(statistic_offsets, start) % 2 == 1
+            self._run_cells.append(indexes.setdefault((range_offset, is_wide, is_statistic), len(indexes)))
+            value_counts[self._run_cells[-1]] += (stop - start) // (8 if is_wide else 4)
+        self.cell_count = len(indexes)
+        self._range_offsets, are_wide, self._are_statistics = map(np.array, zip(*indexes, strict=True))
+        self._relative_errors = np.where(are_wide, FLOAT64_ERROR, FLOAT32_ERROR)
+        # Below the smallest normal number the error is absolute, and a processor may flush the value to 0.
+        smallest_products = np.where(are_wide, 2.0**-1022, 2.0**-126 * WEIGHT_SCALE)
+        self._absolute_errors = 4 * smallest_products * value_counts[: self.cell_count]
+
+    def measure_values(self, arrays: Iterable[tuple[int, Array]]) -> Array:
+        """Return the cells of flat arrays of any dtype, each with its byte offset. Other values count as 0."""
+        cells, weights = np.zeros((self.cell_count, 2)), _generate_weights()
+        for offset, values in arrays:
+            index = 0
+            while index < len(values):
+                run = bisect.bisect_right(self._run_offsets, offset) - 1
+                value_size = 8 if offset < self.layout.wide_size else 4
+                run_length = (self._run_offsets[run + 1] - offset) // value_size
+                count = min(len(values) - index, run_length, WEIGHT_PERIOD)
+                first_weight = offset // value_size % WEIGHT_PERIOD
+                # BLAS is avoided, since its results depend on the processor, and records contain them.
+                with np.errstate(all="ignore"):
+                    products = values[index : index + count].astype(np.float64)
+                    products *= weights[first_weight : first_weight + count]
+                    cells[self._run_cells[run]] += products.sum(), np.abs(products, out=products).sum()
+                index, offset = index + count, offset + count * value_size
+        return cells
+
+    def measure_range(self, offset: int, data: Buffer) -> Array:
+        """Return the cells of data, the range of a vector from offset. The cells of its pieces add up to them."""
+        wide, narrow = self.layout.split_range(offset, data)
+        return self.measure_values([(offset, wide), (offset + wide.nbytes, narrow)])
+
+    def compute_checksum(self, vector: Buffer) -> Checksum:
+        return Checksum.from_cells(self.measure_range(0, vector))
+
+    def expand_coefficient(self, parameter_coefficient: float, statistic_coefficient: float) -> Array:
+        """Return the coefficient of each cell, for combine_checksums."""
+        return np.where(self._are_statistics, statistic_coefficient, parameter_coefficient)
+
+    def is_well_formed(self, checksum: Checksum | None) -> bool:
+        """Return whether a checksum from another peer can be one of this layout."""
+        if checksum is None or len(checksum.data) != 16 * self.cell_count:
+            return False
+        return bool(np.isfinite(checksum.cells).all())
+
+    def compute_tolerances(self, checksum: Checksum) -> Array:
+        """Return, for each cell, how far the projection of a correct vector can be from that in checksum."""
+        errors: Array = self._relative_errors * checksum.cells[:, 1] + self._absolute_errors
+        return checksum.level_count * errors
+
+    def matches(self, cells: Array, checksum: Checksum, offset: int = 0, size: float = math.inf) -> bool:
+        """Return whether the measured cells agree with checksum in the ranges of size bytes from offset."""
+        is_inside = (offset <= self._range_offsets) & (self._range_offsets < offset + size)
+        is_close = np.abs(cells[:, 0] - checksum.cells[:, 0]) <= self.compute_tolerances(checksum)
+        return bool(is_close[is_inside].all())

@@ -1,0 +1,54 @@
+"""The entry point of a peer whose kernels compute wrongly while a file with its name holds the kind of fault."""
+
+import hashlib
+import sys
+import types
+from collections.abc import Mapping
+from pathlib import Path
+
+import numpy as np
+
+from hubfleet.ledger import record
+from hubfleet.model.layout import Layout
+from hubfleet.service.process import run_peer
+
+
+def flip_bit(data: bytes) -> bytes:
+    return bytes([data[0] ^ 1]) + data[1:]
+
+
+def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
+    """Each fault is consistent, so the peer agrees with its own results when it checks them again."""
+    fault_path = Path(workload["fault_directory"]) / peer_directory.name
+    sum_weighted, apply_delta = Layout.sum_weighted, Layout.apply_delta
+    compute_block_digests = record.compute_block_digests
+
+    def has_fault(kind):
+        return fault_path.exists() and fault_path.read_text() == kind
+
+    def sum_wrongly(*arguments):
+        result = sum_weighted(*arguments)
+        if has_fault("zeros"):
+            np.frombuffer(result, np.uint8).fill(0)
+        return result
+
+    def apply_wrongly(layout, model, delta, *arguments):
+        result = apply_delta(layout, model, delta, *arguments)
+        return apply_delta(layout, result, delta, *arguments) if has_fault("applied twice") else result
+
+    def hash_wrongly(data=b""):
+        hasher = hashlib.sha256(data)
+        if not has_fault("sha256"):
+            return hasher
+        return types.SimpleNamespace(update=hasher.update, digest=lambda: flip_bit(hasher.digest()))
+
+    def digest_wrongly(data, block_size):
+        digests = compute_block_digests(data, block_size)
+        return [*digests[:-1], flip_bit(digests[-1])] if has_fault("chunk digest") else digests
+
+    Layout.sum_weighted, Layout.apply_delta = sum_wrongly, apply_wrongly
+    record.compute_block_digests = digest_wrongly
+    for name, module in list(sys.modules.items()):
+        if name.startswith("hubfleet.") and vars(module).get("hashlib") is hashlib:
+            module.hashlib = types.SimpleNamespace(**vars(hashlib) | {"sha256": hash_wrongly})
+    run_peer(peer_directory, None)

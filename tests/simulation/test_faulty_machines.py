@@ -1,0 +1,202 @@
+"""One host computes wrongly, or cannot read what it has written. finish() audits every update in the weights."""
+
+import asyncio
+import errno
+import io
+import re
+import sys
+
+import numpy as np
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from hubfleet.model import quantization
+from hubfleet.model.files import decode_file
+from simulator import FleetConfig, Simulation, Site, create_sites
+from tests.simulation.test_data_path import create_config, list_site_tree, run_to_round
+
+DATA_PATH_PREFIXES = ("scratch/", "updates/")
+
+
+def corrupt_sums(host, monkeypatch, error):
+    sum_weighted = host.peer.layout.sum_weighted
+
+    def sum_wrongly(offset, terms):
+        terms = [(coefficient, bytes(data)) for coefficient, data in terms]
+        terms = {"dropped term": terms[1:] or [(0.0, terms[0][1])], "doubled term": terms + terms[:1]}.get(
+            error, terms
+        )
+        result = sum_weighted(offset, terms)
+        values = np.frombuffer(result, np.float32)
+        values *= {"zeros": 0, "scale": 0.99}.get(error, 1)
+        values[0] += np.abs(values).max() / 10 * (error == "one value")
+        return result
+
+    monkeypatch.setattr(host.peer.layout, "sum_weighted", sum_wrongly)
+
+
+def corrupt_reads(host, monkeypatch, error):
+    read = host.disk.read
+
+    def read_wrongly(path, offset=0, size=None):
+        data = read(path, offset, size)
+        if not data or not path.startswith(DATA_PATH_PREFIXES):
+            return data
+        if error == "flipped bit":
+            return bytes([data[0] ^ 1]) + data[1:]
+        raise OSError(getattr(errno, error), error)
+
+    monkeypatch.setattr(host.disk, "read", read_wrongly)
+
+
+def find_host(simulation, role, base_round):
+    hubs, coordinator = (
+        simulation.find_hosts_with_role("hub"),
+        simulation.find_hosts_with_role("coordinator")[0],
+    )
+    if role == "relay":
+        roots = [list_site_tree(simulation, site, base_round)[0] for site in simulation.roster.by_site]
+        return next(root for root in roots if root not in hubs)
+    return next(hub for hub in hubs if (hub is coordinator) == (role == "coordinator"))
+
+
+def list_accused(timeline):
+    return sorted(set(re.findall(r"peer (\w+) is faulty", timeline.getvalue())))
+
+
+@pytest.mark.parametrize("error", ["zeros", "scale", "dropped term", "doubled term", "one value"])
+@pytest.mark.parametrize("role", ["relay", "hub", "coordinator"])
+def test_wrong_sum_is_not_committed_and_only_its_peer_is_named(role, error, monkeypatch):
+    timeline = io.StringIO()
+    with Simulation(create_config(create_sites(3, 3, 3, 3)), 1, timeline, True) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1.0)
+        host = find_host(simulation, role, base_round=1)
+        corrupt_sums(host, monkeypatch, error)
+
+        views = [run_to_round(simulation, number) for number in range(2, 5)]
+
+        monkeypatch.undo()
+        simulation.finish()
+    assert [len(view.updates) for view in views] == [12] * 3
+    assert not any(host.name in view.hubs for view in views)
+    assert list_accused(timeline) == [host.name]
+
+
+@pytest.mark.parametrize(("kernel", "role"), [("quantize", "relay"), ("dequantize", "hub")])
+def test_wrong_8_bit_coding_is_not_committed(kernel, role, monkeypatch):
+    timeline, function = io.StringIO(), getattr(quantization, kernel)
+    config = create_config((Site(3, batch_bits=8),) * 4, coordinates_per_peer=1)
+    with Simulation(config, 1, timeline, True) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1.0)
+        host = find_host(simulation, role, base_round=1)
+
+        def return_zeros(*arguments):
+            result = function(*arguments)
+            return bytes(len(result)) if asyncio.get_running_loop() is host.loop else result
+
+        for name, module in list(sys.modules.items()):
+            if name.startswith("hubfleet.") and vars(module).get(kernel) is function:
+                monkeypatch.setattr(module, kernel, return_zeros)
+
+        view = run_to_round(simulation, 2)
+
+        weights = [
+            np.concatenate(
+                list(decode_file(simulation.call_peer(host, lambda p, n=n: p.get_model(n))).values())
+            )
+            for n in (1, 2)
+        ]
+    assert (weights[1] != weights[0]).all(), "each update changes one weight"
+    assert (len(view.updates), list_accused(timeline)) == (12, [host.name])
+
+
+def measure_round_with_faulty_hub(seed, role, inject_fault):
+    """Return the duration of the round, and the number of other peers' updates in it."""
+    sites, settings = create_sites(*[2] * 10), Settings(round_period=60.0, collect_timeout=60.0, hub_count=6)
+    with Simulation(FleetConfig(sites, settings, 20.0, 0.0), seed) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        simulation.run_for(3.0)
+        host = find_host(simulation, role, base_round=1)
+        inject_fault(host)
+        seconds = simulation.wait_for_round(2, simulation.list_other_hosts([host]))
+        view = simulation.call_peer(simulation.list_other_hosts([host])[0], lambda peer: peer.get_round(2))
+        return seconds, sum(update.peer != host.name for update in view.updates)
+
+
+@pytest.mark.parametrize("error", ["EIO", "ENOMEM", "flipped bit"])
+@pytest.mark.parametrize("role", ["hub", "coordinator"])
+def test_hub_whose_reads_fail_costs_no_more_than_a_dead_hub(role, error, monkeypatch):
+    dead_seconds, _ = measure_round_with_faulty_hub(0, role, lambda host: host.lose_power())
+
+    seconds, update_count = measure_round_with_faulty_hub(
+        0, role, lambda host: corrupt_reads(host, monkeypatch, error)
+    )
+
+    assert update_count == 19
+    assert seconds <= dead_seconds + 1
+
+
+@pytest.mark.parametrize("role", ["hub", "coordinator"])
+def test_hub_whose_reads_fail_only_when_it_sums_is_replaced_in_the_same_round(role, monkeypatch):
+    def fail_reads_in_sums(host):
+        sum_weighted = host.peer.layout.sum_weighted
+
+        def sum_with_failing_reads(offset, terms):
+            with monkeypatch.context() as patches:
+                corrupt_reads(host, patches, "ENOMEM")
+                return sum_weighted(offset, terms)
+
+        monkeypatch.setattr(host.peer.layout, "sum_weighted", sum_with_failing_reads)
+
+    usual_seconds, _ = measure_round_with_faulty_hub(0, role, lambda host: None)
+
+    seconds, update_count = measure_round_with_faulty_hub(0, role, fail_reads_in_sums)
+
+    assert update_count == 19
+    assert seconds < usual_seconds + Settings().failure_timeout, "a dead hub would be replaced sooner"
+
+
+def block_relaying(host, monkeypatch):
+    """The host confirms what it holds, and none of its own requests is ever sent. It sees no error."""
+
+    async def wait_forever(*arguments, **options):
+        await asyncio.Event().wait()
+
+    messenger = host.peer.parts.context.messenger
+    call = messenger.call
+
+    def block_payloads(peer_id, request, response_type, payload=b"", **options):
+        return (wait_forever if len(payload) else call)(peer_id, request, response_type, payload, **options)
+
+    monkeypatch.setattr(messenger, "call", block_payloads)
+
+
+@pytest.mark.parametrize("max_staleness", [0, 1, 4])
+@pytest.mark.parametrize("error", ["EIO", "ENOMEM", "flipped bit", "blocked"])
+def test_owners_leave_a_holder_that_makes_no_progress(error, max_staleness, monkeypatch):
+    settings = Settings(round_period=10.0, collect_timeout=15.0, max_staleness=max_staleness)
+    config = FleetConfig(create_sites(3, 3, 3, 3), settings, irregular_update_probability=0.0)
+    with Simulation(config, max_staleness) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(2, simulation.hosts)
+        faulty = list_site_tree(simulation, "s0", base_round=3)[0]
+        if error == "blocked":
+            block_relaying(faulty, monkeypatch)
+        else:
+            corrupt_reads(faulty, monkeypatch, error)
+
+        simulation.wait_for_round(10)
+        acknowledgements = simulation.monitor.exactly_once.acknowledgements
+        update_ids = [
+            item for item, value in acknowledgements.items() if value.submission.peer != faulty.name
+        ]
+        simulation.wait_for_round(11 + max_staleness)
+
+        observer = simulation.hosts[-1]
+        states = {
+            item: simulation.call_peer(observer, lambda p, i=item: p.get_update(i)) for item in update_ids
+        }
+        assert {item: view for item, view in states.items() if view.state != "committed"} == {}

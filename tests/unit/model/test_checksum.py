@@ -1,0 +1,186 @@
+"""The checks accept every result of the real kernels, and reject results that rounding cannot explain."""
+
+import hashlib
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from hubfleet.aggregation.manifest import Geometry
+from hubfleet.integrity.checksum import WEIGHT_PERIOD, Checksum, Projector, combine_checksums
+from hubfleet.integrity.model_check import compute_model_checksum, find_model_error
+from hubfleet.model.files import encode_weights
+from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
+from hubfleet.model.layout import Layout
+from hubfleet.overlay.plan import Plan
+
+DTYPES = [get_dtype(code) for code in DTYPE_NAMES]
+
+
+def create_projector(weights, statistics=()):
+    layout = Layout(extract_header(encode_weights(weights)), statistics)
+    return Projector(layout, Geometry(layout.vector_size).block_size)
+
+
+def sum_with_checksum(projector, terms):
+    """terms has a pair of coefficients, a vector and its checksum for each summand."""
+    vector = projector.layout.sum_weighted(0, [(pair, data) for pair, data, _ in terms])
+    return vector, combine_checksums([(projector.expand_coefficient(*pair), item) for pair, _, item in terms])
+
+
+def check_model(projector, parent, delta, delta_checksum, model):
+    checksum = compute_model_checksum(projector, parent, delta, delta_checksum, model)
+    return find_model_error(projector, model, hashlib.sha256(model).digest(), checksum)
+
+
+@st.composite
+def draw_weights(draw):
+    """Any finite bit patterns, in tensors of any dtype."""
+    weights = {}
+    for index, dtype in enumerate(draw(st.lists(st.sampled_from(DTYPES), min_size=1, max_size=4))):
+        length = draw(st.integers(0 if index else 1, 20))
+        values = draw(arrays(bool if dtype.kind == "b" else f"u{dtype.itemsize}", length)).view(dtype)
+        with np.errstate(invalid="ignore"):
+            values[~np.isfinite(values)] = 0
+        weights[f"tensor{index}"] = values
+    return weights
+
+
+def draw_vector(data, layout):
+    """Hypothesis favours zeros, denormal numbers and the largest values."""
+    wide_count, narrow_count = layout.count_range_values(0, layout.vector_size)
+    finite = {"allow_nan": False, "allow_infinity": False}
+    wide = data.draw(arrays("<f8", wide_count, elements=finite))
+    return wide.tobytes() + data.draw(arrays("<f4", narrow_count, elements=finite)).tobytes()
+
+
+def draw_sum(data, projector, depth):
+    if depth == 0:
+        vector = draw_vector(data, projector.layout)
+        return vector, projector.compute_checksum(vector)
+    counts = data.draw(st.lists(st.integers(1, 2**40), min_size=1, max_size=3))
+    terms = []
+    for count in counts:
+        share, factor = count / sum(counts), data.draw(st.sampled_from([1.0, 0.5**0.5, 1e-12, 1e-300]))
+        pair = factor * share, data.draw(st.sampled_from([0.0, share]))
+        terms.append((pair, *draw_sum(data, projector, data.draw(st.integers(0, depth - 1)))))
+    return sum_with_checksum(projector, terms)
+
+
+@settings(max_examples=300, deadline=None)
+@given(draw_weights(), st.data())
+def test_correct_sums_and_models_always_pass(weights, data):
+    float_names = [name for name, values in weights.items() if is_float_dtype(values.dtype)]
+    projector = create_projector(weights, [name for name in float_names if data.draw(st.booleans())])
+    parent = encode_weights(weights)
+
+    delta, checksum = draw_sum(data, projector, data.draw(st.integers(0, 3)))
+    model = projector.layout.apply_delta(parent, delta, data.draw(st.integers(0, 10**6)))
+
+    assert projector.is_well_formed(checksum)
+    assert projector.matches(projector.measure_range(0, delta), checksum)
+    assert check_model(projector, parent, delta, checksum, model) is None
+
+
+def test_rounding_errors_that_all_move_the_projection_in_one_direction_pass():
+    projector = create_projector({"weight": np.zeros(64, np.float32)})
+    signs = np.sign([projector.measure_range(0, row.tobytes())[:, 0].sum() for row in np.eye(64, dtype="f4")])
+    vector = signs.astype(np.float32).tobytes()
+    checksum = projector.compute_checksum(vector)
+    for _ in range(20):  # Each product is just below the midpoint between 1 and the next float32.
+        vector, checksum = sum_with_checksum(projector, [((1 + 0.999 * 2.0**-24,) * 2, vector, checksum)])
+
+    assert projector.matches(projector.measure_range(0, vector), checksum)
+
+
+@pytest.fixture(scope="module")
+def hub_terms():
+    """300 sites, of which the first has 1 of 4,000 samples. The counter is 10^9 times a typical change."""
+    generator = np.random.default_rng(0)
+    projector = create_projector({"weight": np.zeros(100_000, np.float32), "counter": np.zeros(1, np.int64)})
+    terms = []
+    for share in [1 / 4000, *[3999 / 4000 / 299] * 299]:
+        vector = np.float64(1e6).tobytes() + (1e-3 * generator.standard_normal(100_000, np.float32)).tobytes()
+        terms.append(((share, share), vector, projector.compute_checksum(vector)))
+    return projector, terms
+
+
+@pytest.mark.parametrize("error", ["zeros", "scale", "dropped", "doubled", "value", "nan", "moved"])
+def test_wrong_sum_is_found_in_the_shard_of_its_hub_only(hub_terms, error):
+    projector, terms = hub_terms
+    geometry = Geometry(projector.layout.vector_size)
+    shards = dict(geometry.split_among_hubs(Plan(1, 0, (0, 1, 2), (4, 1, 2), 1)))
+    vector, checksum = sum_with_checksum(projector, terms)
+    for hub, blocks in shards.items():
+        result = bytearray(vector)
+        offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
+        values = projector.layout.split_range(offset, memoryview(result)[offset : offset + size])[1]
+        term = terms[0][0][0] * projector.layout.split_range(offset, terms[0][1][offset : offset + size])[1]
+        values[:] = {
+            "zeros": 0,
+            "scale": 1.01 * values,
+            "dropped": values - term,
+            "doubled": values + term,
+            "value": values + 1e-4 * (np.arange(len(values)) == 7),
+            "nan": np.where(np.arange(len(values)) == 7, np.nan, values),
+            "moved": np.roll(values, 1),
+        }[error]
+
+        cells = projector.measure_range(0, result)
+
+        assert [
+            item
+            for item, shard in shards.items()
+            if not projector.matches(cells, checksum, geometry.get_offset(shard), geometry.get_size(shard))
+        ] == [hub]
+
+
+@given(st.integers(1, 3000), st.lists(st.integers(1, 4), min_size=1, max_size=30))
+def test_shards_consist_of_whole_ranges(block_count, shares):
+    geometry = Geometry(block_count * 2**15)
+    header = b'{"w":{"dtype":"F32","shape":[%d],"data_offsets":[0,%d]}}' % (
+        geometry.vector_size // 4,
+        geometry.vector_size,
+    )
+    layout = Layout(len(header).to_bytes(8, "little") + header, ())
+    projector = Projector(layout, geometry.block_size)
+    for _, blocks in geometry.split_among_hubs(Plan(1, 0, tuple(range(len(shares))), tuple(shares), 1))[1:]:
+        cells = projector.measure_range(geometry.get_offset(blocks) - 8, np.ones(4, np.float32).tobytes())
+        assert np.count_nonzero(cells[:, 1]) == 2
+
+
+@pytest.mark.parametrize("dtype", [dtype for dtype in DTYPES if dtype.kind != "b"], ids=str)
+@pytest.mark.parametrize("error", ["unchanged", "twice", "one value", "wrong delta"])
+def test_wrong_model_is_found_in_every_dtype(dtype, error):
+    weights = {"weight": np.full(2 * WEIGHT_PERIOD, 8, dtype)}
+    projector, parent = create_projector(weights), encode_weights(weights)
+    layout = projector.layout
+    delta = layout.subtract_weights({"weight": np.full(2 * WEIGHT_PERIOD, 9, dtype)}, parent)
+    checksum = projector.compute_checksum(delta)
+    if error == "wrong delta":
+        delta = layout.sum_weighted(0, [(2.0, delta)])
+    model = parent if error == "unchanged" else layout.apply_delta(parent, delta)
+    if error == "twice":
+        model = layout.apply_delta(model, delta)
+    if error == "one value":
+        layout.decode_weights(model)["weight"][-5] = 8
+
+    assert "not its parent plus" in check_model(projector, parent, delta, checksum, model)
+
+
+def test_wrong_sha256_and_wrong_header_are_found():
+    weights = {"weight": np.ones(4, np.float32)}
+    projector, parent, delta = create_projector(weights), encode_weights(weights), bytes(16)
+    renamed = parent.replace(b"weight", b"weighT")
+
+    assert "SHA-256" in find_model_error(projector, parent, bytes(32), b"")
+    assert "header" in check_model(projector, parent, delta, projector.compute_checksum(delta), renamed)
+
+
+def test_malformed_checksums_are_recognized():
+    projector = create_projector({"weight": np.ones(4, np.float32)})
+    infinite = Checksum.from_cells(np.full((projector.cell_count, 2), np.inf))
+
+    assert not any(map(projector.is_well_formed, [None, Checksum(b"x"), infinite]))
