@@ -24,6 +24,11 @@
 #define HAS_START 0
 #endif
 
+/* The survivors of a recovery, as a bit mask. The other peers are new. 0 is a fleet from init. */
+#ifndef SPONSORS
+#define SPONSORS 0
+#endif
+
 #define NO_MUTATION 0
 #define UNUSED_QUORUM_FOUNDS 1
 #define OWN_ANSWER_COUNTS 2
@@ -34,6 +39,7 @@
 #define MOVED_STORE_IS_INTACT 7
 #define EARLY_REGISTRATION 8
 #define NEW_PROCESS_COUNTS 9
+#define REGISTRATION_WITHOUT_SPONSOR 10
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -42,9 +48,8 @@
 #define ALL_SAFETY 0
 #define AGREEMENT 1
 #define FOUNDERS_ARE_DURABLE 2
-#define NO_COMMIT 3
-#define NO_COMMIT_WITH_ABSENT_PEER 4
-#define NO_VOTE_AFTER_MOVE 5
+#define NO_COMMIT_WITH_ABSENT_PEER 3
+#define NO_VOTE_AFTER_MOVE 4
 #ifndef PROPERTY
 #define PROPERTY ALL_SAFETY
 #endif
@@ -134,12 +139,13 @@ inline receive_answer(peer) {
 
 #define ANSWERS_OF(peer) (peers[peer].intact_answers | peers[peer].other_answers)
 #define ANSWERS ANSWERS_OF(self)
+#define HAS_ALL_ANSWERS (SPONSORS -> (SPONSORS & ~SELF.intact_answers) == 0 : ANSWERS == ALL_PEERS)
 #define CAN_CLAIM \
     (SELF.kind <= MOVED \
      && (IS_QUORUM(SELF.intact_answers) && SELF.has_started_answer \
-         || (ANSWERS == ALL_PEERS || MUTATION == UNUSED_QUORUM_FOUNDS && IS_QUORUM(ANSWERS)) \
+         || (HAS_ALL_ANSWERS || MUTATION == UNUSED_QUORUM_FOUNDS && IS_QUORUM(ANSWERS)) \
             && ((SELF.new_processes & SELF.other_answers) == 0 || MUTATION == NEW_PROCESS_COUNTS) \
-            && (!SELF.has_unused_answer || !SELF.has_started_answer || MUTATION == ALL_ANSWERS_SUFFICE) \
+            && (!SELF.has_unused_answer && !SPONSORS || !SELF.has_started_answer || MUTATION == ALL_ANSWERS_SUFFICE) \
          || SELF.kind == UNUSED && SELF.has_order && SELF.started == 0 \
          || SELF.kind == MOVED && MUTATION == MOVED_STORE_IS_INTACT))
 
@@ -154,7 +160,7 @@ inline claim_store() {
 /* The first entries need every founder's claim. */
 #define CAN_BEGIN_GENERATION(origin) \
     (members == 0 && (set & ~CLAIMED_PEERS) == 0 && CONTAINS(set, origin) \
-     && ((set & INFORMED_PEERS) != 0 || set == ALL_PEERS || set == ordered_peers \
+     && ((set & INFORMED_PEERS) != 0 || set == ALL_PEERS || set == ordered_peers || SPONSORS \
          || MUTATION == EARLY_REGISTRATION || MUTATION == UNUSED_QUORUM_FOUNDS))
 
 inline save_registry(peer) {
@@ -178,6 +184,10 @@ inline write_registry() {
     writers = writers | BIT(self)
 }
 
+#define HAS_VOTED(peer) (peers[peer].vote != 0)
+#define HAS_SPONSOR \
+    (!SPONSORS || (writers & (SPONSORS | SELECT_PEERS(HAS_VOTED))) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR)
+
 inline clear_generation() {
     origin_peer = 0;
     members = 0;
@@ -189,7 +199,7 @@ inline clear_generation() {
 inline end_generation() {
     for (peer_index : 0 .. PEER_COUNT - 1) {
         if
-        :: IS_QUORUM(writers) && CONTAINS(askers, peer_index) ->
+        :: IS_QUORUM(writers) && HAS_SPONSOR && CONTAINS(askers, peer_index) ->
             peers[peer_index].is_registered = true;
             save_registry(peer_index)
         :: else
@@ -206,9 +216,8 @@ inline end_generation() {
 inline send_vote(value) {
     SELF.vote = value;
     voters[value] = voters[value] | BIT(self);
-    /* Without registration, the records of a round show who has started, but only to their voters. */
+    /* Without registration, only a voter itself knows that it has started. */
     SELF.started = SELF.started | (MUTATION == VOTE_BEFORE_REGISTRATION -> BIT(self) : 0);
-    CHECK_WITNESS(NO_COMMIT, IS_QUORUM(voters[value]));
     CHECK_WITNESS(NO_COMMIT_WITH_ABSENT_PEER, IS_QUORUM(voters[value]) && CLAIMED_PEERS != ALL_PEERS);
     CHECK_WITNESS(NO_VOTE_AFTER_MOVE, self == 0 && incarnation > 0);
     agreement = !IS_CHECKED(AGREEMENT) || !IS_QUORUM(voters[1]) || !IS_QUORUM(voters[2]);
@@ -299,7 +308,7 @@ end:
     :: d_step { CAN_VOTE -> send_vote(2) }
     :: d_step { IS_FAULTY && reboot_count < MAX_REBOOTS -> reboot_count++; restart_process() }
     :: d_step { IS_FAULTY && reimage_count < MAX_REIMAGES && SELF.kind != UNUSED -> reimage_peer() }
-    :: d_step { HAS_MOVE && self == 0 && !is_prepared && IS_CLAIMED(0) && KNOWS_STARTED(0) -> prepare_move() }
+    :: d_step { HAS_MOVE && self == 0 && !is_prepared && SELF.is_registered -> prepare_move() }
     :: d_step { self == 0 && has_copy -> restore_copy() }
     od
 }
@@ -320,7 +329,7 @@ end:
 /* Without disk faults, a registry entry implies that all founders have claimed their stores: no fleet is stranded. */
 #define FOUNDERS (ordered_peers != 0 && (ordered_peers & ~CLAIMED_PEERS) == 0 -> ordered_peers : ALL_PEERS)
 #define HAS_UNCLAIMED_FOUNDER \
-    (reimage_count == 0 && !is_prepared && INFORMED_PEERS != 0 && (FOUNDERS & ~CLAIMED_PEERS) != 0)
+    (!SPONSORS && reimage_count == 0 && !is_prepared && INFORMED_PEERS != 0 && (FOUNDERS & ~CLAIMED_PEERS) != 0)
 
 proctype FleetProcess() {
 end:
@@ -339,6 +348,7 @@ init {
     atomic {
         run FleetProcess();
         for (index : 0 .. PEER_COUNT - 1) {
+            peers[index].kind = (CONTAINS(SPONSORS, index) -> CLAIMED : UNUSED);
             run PeerProcess(index)
         }
         for (index : 1 .. ALL_PEERS) {

@@ -1,11 +1,15 @@
 """Rule S10: unused directories found a fleet only all together, or on the order of `hubfleet start`."""
 
 import shutil
+import subprocess
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
+from hubfleet import Client
+from hubfleet.cluster.ports import LOOPBACK_HOST, reserve_ports
 from hubfleet.errors import UnavailableError
 from testbed.fleet import Fleet
 from tests.cluster.admin_commands import (
@@ -15,6 +19,7 @@ from tests.cluster.admin_commands import (
     run_through_peer,
 )
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, Workload, WorkloadFactory, wait_until
+from tests.compatibility.stored_fleet import build_command
 
 
 def save_images(fleet: Fleet) -> Path:
@@ -127,3 +132,29 @@ def test_start_founds_a_fleet_without_its_absent_peers(create_workload: Workload
     workload.wait_until_voting(*absent)  # No round commits meanwhile, so a fence would stay.
     fleet.kill(*founders[1:])
     assert workload.run_rounds() == latest_round + 1
+
+
+def test_recovered_fleet_continues_before_all_its_new_peers_have_started(
+    create_workload: WorkloadFactory,
+) -> None:
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet, survivors = workload.fleet, workload.fleet.names[:2]
+    latest_round = workload.run_rounds()
+    fleet.kill(*fleet.names[2:])
+    with ExitStack() as stack:
+        addresses = [f"{LOOPBACK_HOST}:{port}" for port in stack.enter_context(reserve_ports(6))]
+        rows = [f"new-{index},new,{addresses.pop()},{addresses.pop()}" for index in range(3)]
+        (inventory_path := fleet.directory / "new.csv").write_text(
+            "\n".join(["name,site,address,api_address", *rows])
+        )
+        [report] = parse_lines(
+            run_as_admin(fleet, survivors[0], "recover", "--inventory", inventory_path, "--yes", "--json")
+        )
+
+        process = stack.enter_context(subprocess.Popen(build_command("run", report["directories"][0])))
+        stack.callback(process.kill)
+
+        fleet.clients["new-0"] = Client.from_peer_directory(report["directories"][0])
+        fleet.names.append("new-0")
+        workload.wait_until_voting(*survivors, "new-0")
+        assert workload.run_rounds(names=[*survivors, "new-0"]) > latest_round + 1

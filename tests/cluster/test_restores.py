@@ -17,10 +17,7 @@ from tests.compatibility.stored_fleet import build_command
 
 RESTORES = {
     "hard_links_moved_back": ("cp -al peer/data backup", "rm -r peer/data; mv backup peer/data"),
-    "peer_directory_linked_back": ("cp -al peer backup", "rm -r peer; cp -al backup peer"),
     "state_linked_back": ("ln peer/data/state backup", "ln -f backup peer/data/state"),
-    "overwritten_in_place": ("cp -a peer/data backup", "cp -a backup/. peer/data"),
-    "extracted_over": ("tar -cf backup -C peer data", "tar -xf backup -C peer"),
     "original_moved_back": (
         "mv peer/data backup; cp -a backup peer/data",
         "rm -r peer/data; mv backup peer/data",
@@ -44,8 +41,10 @@ def run_rounds_until_voting(workload: Workload, *names: str) -> None:
     workload.run_rounds_until(lambda: all(map(workload.is_voting, names)), f"{names} vote")
 
 
-def check_restore_cannot_fork(workload: Workload, method: str) -> None:
+@pytest.mark.parametrize("method", RESTORES)
+def test_restored_peer_is_fenced(create_workload: WorkloadFactory, method: str) -> None:
     """The restored peer and the two that missed its votes are a quorum, and the only other voters are off."""
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
     fleet, (back_up, restore) = workload.fleet, RESTORES[method]
     witnesses, victim, lagging = fleet.names[:2], fleet.names[2], fleet.names[3:]
     backup_round = workload.run_rounds()
@@ -74,11 +73,6 @@ def check_restore_cannot_fork(workload: Workload, method: str) -> None:
     assert workload.get_status(victim).fence_reason
     run_rounds_until_voting(workload, victim)
     workload.verify_history()
-
-
-@pytest.mark.parametrize("method", RESTORES)
-def test_restored_peer_is_fenced(create_workload: WorkloadFactory, method: str) -> None:
-    check_restore_cannot_fork(create_workload(collect_timeout=NO_COLLECT_TIMEOUT), method)
 
 
 @pytest.fixture

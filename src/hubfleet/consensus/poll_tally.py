@@ -3,7 +3,7 @@
 import enum
 from dataclasses import dataclass, field
 
-from hubfleet.consensus.registry import Registry, get_listed_peers, is_unfounded
+from hubfleet.consensus.registry import Registry, get_listed_peers, get_sponsors, is_unfounded
 from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import RoundNumber
@@ -70,7 +70,7 @@ class PollEcho(Message, frozen=True):
     intact: tuple[PeerId, ...] = ()
     unused: tuple[PeerId, ...] = ()
     moved: tuple[PeerId, ...] = ()
-    """An unused or moved store may be an old copy, so it counts only if every enrolled peer answers."""
+    """An unused or moved store may be an old copy, so it is part of no quorum."""
     fenced: tuple[PeerId, ...] = ()
     """Peers that never count. They are listed only to explain a stall."""
 
@@ -157,12 +157,15 @@ class Generation:
         """Return the peers with a current entry in the registry, or 0 unless a quorum of them has saved it."""
         superseded = make_bitmap(self.registry.select_newer(self._known))
         registered = (self.registry.bitmap | get_listed_peers(ledger)) & ~superseded
-        return registered if ledger.roster.is_quorum(self._intact & registered) else 0
+        writers, sponsors = self._intact & registered, get_sponsors(ledger, self._highest_round)
+        return registered if ledger.roster.is_quorum(writers) and (writers & sponsors or not sponsors) else 0
 
     def _has_all_answers(self, ledger: Ledger) -> bool:
-        """Return whether every enrolled peer has answered, and the unused or moved ones may claim their stores."""
-        if ledger.roster.bitmap & ~(self._intact | self._unused | self._moved):
-            return False
-        if self._unused & ~self._intact & ledger.roster.bitmap:
-            return is_unfounded(ledger, self.registry.bitmap | self._known.bitmap, self._highest_round)
-        return bool(self._moved & ~self._intact)
+        """Return whether all peers that could contradict the unused or moved stores have answered, and none does."""
+        roster, started = ledger.roster, self.registry.bitmap | self._known.bitmap
+        is_complete = not roster.bitmap & ~(self._intact | self._unused | self._moved)
+        if not self._unused & ~self._intact & roster.bitmap:
+            return is_complete and bool(self._moved & ~self._intact)
+        if sponsors := get_sponsors(ledger, self._highest_round):
+            return not sponsors & ~self._intact and not started & roster.bitmap & ~sponsors
+        return is_complete and is_unfounded(ledger, started, self._highest_round)

@@ -233,7 +233,8 @@ class Recovery:
             state.request_save()
         if result is None or ledger.round < result.committed_round:
             return
-        if self._is_outdated(result):
+        # A result without a quorum serves only to claim an unused or moved store.
+        if self._is_outdated(result) or (state.is_claim_saved and not result.registered):
             self.is_polled = False
             self.poller.ask_again()
             self.changed.notify()

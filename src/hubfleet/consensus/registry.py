@@ -66,19 +66,19 @@ def get_listed_peers(ledger: Ledger) -> int:
     return decode_bitmap(ledger.record.body.started)
 
 
-def get_survivors(ledger: Ledger) -> int:
-    """Return the members that the latest roster change kept, or 0 for a first roster."""
-    roster = ledger.roster
-    return roster.bitmap & (1 << roster.epochs[-2].id_count) - 1 if roster.version else 0
-
-
 def is_unfounded(ledger: Ledger, started: int, highest_round: int) -> bool:
-    """Return whether every quorum needs a new peer of `init` or `recover`, and none of those is in started.
+    """Return whether no peer is known to have started. highest_round is the highest with a vote or a commit."""
+    return not (started or highest_round or ledger.round)
 
-    highest_round is the highest round known to have a vote or a commit.
+
+def get_sponsors(ledger: Ledger, highest_round: int) -> int:
+    """Return the survivors of a recovery if they are no quorum and no vote has followed it, or else 0.
+
+    Until that vote, one of them is in each quorum that registers a peer, so together they know every new peer
+    that has started.
     """
     roster = ledger.roster
-    if max(ledger.round, highest_round) != (roster.lineage.first_round if roster.lineage else 0):
-        return False
-    survivors = get_survivors(ledger)
-    return not roster.is_quorum(survivors) and not started & roster.bitmap & ~survivors
+    if roster.lineage is None or max(ledger.round, highest_round) != roster.lineage.first_round:
+        return 0
+    survivors = roster.bitmap & (1 << roster.epochs[-2].id_count) - 1
+    return 0 if roster.is_quorum(survivors) else survivors

@@ -12,7 +12,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from hubfleet.consensus.registry import Registry, get_survivors, is_unfounded
+from hubfleet.consensus.registry import Registry, is_unfounded
 from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.errors import InvalidSignatureError
@@ -130,11 +130,6 @@ class Founding:
             )
         if not has_bit(founders, context.peer_id):
             raise ConflictError("this peer is fenced or its disk fails; ask another peer")
-        if absent := get_survivors(context.ledger) & ~founders:
-            raise ConflictError(
-                f"survivor {self._list_names(absent)[0]} of the recovery does not answer, and may know of later "
-                "rounds; start it, or run `hubfleet recover` again"
-            )
 
     def _list_names(self, peers: int) -> list[str]:
         return [self._context.roster.get_name(peer_id) for peer_id in list_bits(peers)]
