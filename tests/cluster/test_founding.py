@@ -43,8 +43,8 @@ def assert_nothing_is_reported(workload: Workload, *names: str) -> None:
         for name in names:
             status = workload.get_status(name)
             assert (status.state, status.round, status.is_voter) == ("recovering", None, False)
-            assert not (fleet.stores[name].path / "model.safetensors").exists()
         time.sleep(0.1)
+    assert not any((fleet.stores[name].path / "model.safetensors").exists() for name in names)
 
 
 def start_and_train(workload: Workload) -> tuple[Path, int]:

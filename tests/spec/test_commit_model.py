@@ -80,11 +80,13 @@ def run_command(arguments: list[str], working_directory: Path) -> str:
     return process.stdout
 
 
-def search_model(defines: Defines, build_directory: Path, optimization_level: int) -> SearchResult:
+def search_model(
+    defines: Defines, build_directory: Path, optimization_level: int, model_name: str = "commit.pml"
+) -> SearchResult:
     """Build the verifier in build_directory and search until the first error or the last state."""
     shutil.copytree(SPEC_DIRECTORY, build_directory, dirs_exist_ok=True)
     define_flags = [f"-D{name}={value}" for name, value in defines.items()]
-    run_command(["spin", *define_flags, "-a", "commit.pml"], build_directory)
+    run_command(["spin", *define_flags, "-a", model_name], build_directory)
     # Every transition touches global state, so partial order reduction would only cost time.
     compiler_flags = [f"-O{optimization_level}", "-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={MEMORY_LIMIT_MB}"]
     run_command(["gcc", *compiler_flags, "-w", "-o", "pan", "pan.c"], build_directory)
@@ -96,14 +98,16 @@ def search_model(defines: Defines, build_directory: Path, optimization_level: in
     return SearchResult(output, int(summary[1]), violation[1] if violation else None)
 
 
-@pytest.mark.parametrize("configuration", CONFIGURATIONS)
-def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None:
-    result = search_model(CONFIGURATIONS[configuration], tmp_path, optimization_level=2)
-
+def assert_search_is_complete(result: SearchResult) -> None:
     assert result.error_count == 0
     assert "Full statespace search" in result.output
     for truncation_message in ("Search not completed", "depth too small", "MEMLIM", "out of memory"):
         assert truncation_message not in result.output
+
+
+@pytest.mark.parametrize("configuration", CONFIGURATIONS)
+def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None:
+    assert_search_is_complete(search_model(CONFIGURATIONS[configuration], tmp_path, optimization_level=2))
 
 
 @pytest.mark.parametrize(
