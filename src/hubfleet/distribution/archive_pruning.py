@@ -6,7 +6,10 @@ is also flooded over the overlay links, and a peer without working space acts on
 
 import asyncio
 import logging
+import math
+from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.archive_space import ArchiveSpace
@@ -14,16 +17,20 @@ from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.spread import ModelSpread
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.overlay.links import Links
-from hubfleet.runtime.tasks import Signal, run_concurrently
+from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.transport.channel import Channel, Message
 
 logger = logging.getLogger(__name__)
+
+ORDER_TIMEOUT_FACTOR = 10  # In failure timeouts.
+MAX_FLOOD_ID_COUNT = 256
 
 
 class PruneOrder(Message, frozen=True):
     """A change with pruned_round_count that has not committed yet."""
 
     change: SignedChange
+    flood_id: int
 
 
 class Pruner:
@@ -37,10 +44,11 @@ class Pruner:
         self._store = store
         self._spread = spread
         self._space = space
-        self._order: tuple[SignedChange, Change] | None = None
+        self._order: Change | None = None
+        self._order_time = -math.inf
+        self._flood_ids: deque[int] = deque(maxlen=MAX_FLOOD_ID_COUNT)
         self._order_changed = Signal()
-        context.messenger.subscribe(PruneOrder, lambda channel, message: self.announce_change(message.change))
-        links.up_callbacks.append(self._send_order)
+        context.messenger.subscribe(PruneOrder, self._accept_order)
 
     async def run(self) -> None:
         await run_concurrently([self._remove_pruned_rounds(), self._free_working_space()])
@@ -52,27 +60,36 @@ class Pruner:
         return is_ordered or round_number < roster.oldest_record_round
 
     def announce_change(self, signed: SignedChange) -> None:
-        """Flood signed if it is a valid prune of more rounds than any pending one."""
+        """Flood signed if it is a prune. Call this repeatedly, for as long as the operator waits for the commit."""
+        context, change = self._context, signed.decode()
+        is_repeated = (
+            self._order == change and get_time() - self._order_time < context.settings.failure_timeout
+        )
+        if change.pruned_round_count and change.base_version == context.roster.version and not is_repeated:
+            with suppress(ValueError):  # The commit reports an invalid change.
+                context.ledger.build_roster(signed)
+                self._accept_order(None, PruneOrder(signed, context.rng.getrandbits(63)))
+
+    def _accept_order(self, channel: Channel | None, order: PruneOrder) -> None:
+        if order.flood_id in self._flood_ids:
+            return
+        self._flood_ids.append(order.flood_id)
         try:
-            change = signed.decode()
-            if self._count_ordered_rounds(change) <= self._get_ordered_round_count():
-                return
-            self._context.verify_change(signed)
-            if change.base_version == self._context.roster.version:
-                self._context.ledger.build_roster(signed)
+            self._context.verify_change(order.change)
+            change = order.change.decode()
         except ValueError as error:
             logger.debug("ignoring a prune order: %s", error)
             return
-        self._order = signed, change
-        self._links.broadcast(PruneOrder(signed))
-        self._order_changed.notify()
-
-    def _send_order(self, channel: Channel) -> None:
-        if self._order and self._get_ordered_round_count():
-            channel.send(PruneOrder(self._order[0]))
+        if self._count_ordered_rounds(change) >= max(1, self._get_ordered_round_count()):
+            self._order, self._order_time = change, get_time()
+            self._links.broadcast(order, channel)
+            self._order_changed.notify()
 
     def _get_ordered_round_count(self) -> int:
-        return self._count_ordered_rounds(self._order[1]) if self._order else 0
+        """An order that is no longer repeated ends, so that the archive repairs what an abandoned prune deleted."""
+        max_age = ORDER_TIMEOUT_FACTOR * self._context.settings.failure_timeout
+        is_current = get_time() - self._order_time < max_age
+        return self._count_ordered_rounds(self._order) if self._order and is_current else 0
 
     def _count_ordered_rounds(self, change: Change) -> int:
         """Return 0 once change cannot commit. A peer with a full disk may be several roster versions behind."""
