@@ -10,6 +10,7 @@ import pytest
 from hubfleet.api.probing_client import ProbingClient
 from hubfleet.errors import PrunedError
 from hubfleet.model.files import encode_weights
+from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
 from tests.cluster.admin_commands import parse_lines, run_as_admin, run_through_peer
 from tests.cluster.test_retention import resize_tmpfs
 from tests.cluster.test_stores import fill_disk, mount_tmpfs  # noqa: F401
@@ -17,6 +18,7 @@ from tests.cluster.workload import NO_COLLECT_TIMEOUT, Workload, WorkloadFactory
 from tests.compatibility.stored_fleet import build_command
 
 MODEL_SIZE = len(encode_weights(create_tensors(0)))
+DELTA_SIZE = sum(values.nbytes for values in create_tensors(0).values())
 
 
 @pytest.fixture
@@ -82,7 +84,6 @@ def test_fleet_without_archive_space_waits_for_a_prune(start_small_fleet, peer_c
 
     last_round = run_rounds_until_stalled(workload)
 
-    assert last_round / 2 < int(re.search(r"full in (\d+) rounds", forecast)[1]) < 2 * last_round
     summary = run_through_peer(fleet, fleet.names[0], "status").stdout
     assert "stalled: the archive is full" in summary and "hubfleet prune" in summary
     assert all(map(workload.is_voting, fleet.names))
@@ -90,6 +91,7 @@ def test_fleet_without_archive_space_waits_for_a_prune(start_small_fleet, peer_c
         assert len(fleet.clients[fleet.names[0]].get_holders(round_number)) >= 3
     parse_lines(run_as_admin(fleet, fleet.names[0], "members", "update", "--hub-count", 3, "--json"))
     prune_and_resume(workload)
+    assert last_round / 2 < int(re.search(r"full in (\d+) rounds", forecast)[1]) < 2 * last_round
 
 
 def test_one_full_disk_keeps_voting_and_stops_nothing(start_small_fleet) -> None:
@@ -103,16 +105,28 @@ def test_one_full_disk_keeps_voting_and_stops_nothing(start_small_fleet) -> None
     workload.verify_history()
 
 
+def mark_as_version_2(path: Path) -> None:
+    """Change the store version in the trailer of an update, which a start must then migrate."""
+    data = path.read_bytes()
+    start = DELTA_SIZE + 4
+    stop = start + int.from_bytes(data[DELTA_SIZE:start], "little")
+    body = bytes([2]) + data[start + DIGEST_SIZE + 1 : stop]
+    path.write_bytes(data[:start] + compute_digest(body) + body)
+
+
 def test_prune_works_on_disks_without_a_free_byte(start_small_fleet) -> None:
     """So are the disks that release 0.2.4, or another program, has filled."""
     workload = start_small_fleet([100] * 5)
     fleet = workload.fleet
     last_round = workload.run_rounds(30)
-    workload.submit_update(fleet.names[0], last_round)
+    for name in fleet.names[:-1]:
+        workload.submit_update(name, last_round)
     fleet.kill(*fleet.names)
     for name in fleet.names:
         for path in fleet.stores[name].path.glob("**/*.tmp"):  # A start would free these.
             path.unlink()
+        for path in fleet.stores[name].path.glob("updates/*"):
+            mark_as_version_2(path)
         fill_disk(fleet.stores[name].path / "filler")
 
     fleet.start(*fleet.names)

@@ -33,7 +33,6 @@ from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
     is_damage,
-    replace_file,
     seal_value,
     unseal_value,
 )
@@ -200,7 +199,8 @@ class Inbox:
                 disk.remove(path)
                 return None
             if trailer[4 + DIGEST_SIZE] < STORE_VERSION:  # Earlier versions named a file before its fsync.
-                replace_file(disk, path, disk.read(path))
+                disk.write(path, 0, [disk.read(path)])  # In place, since the disk may be full.
+                disk.sync_file(path)
             return manifest, digests
 
         if original := await disk.run(read_original):
