@@ -64,6 +64,7 @@ Keeping each update's original window was rejected: the oldest open base round w
 - Five removed peers can be all the holders of a round, and so can five removals in a row that outrun the repair. So
   leaving peers hand over first. Waiting for all 5 new holders would copy a box's whole archive (10 GB after a year)
   before each removal, so 3 are enough. The record of the change does not advance the archive count.
+  [update-durability.md](update-durability.md) has the later hand-over of updates, and the refusal of a change that loses data.
 - The archive ring was entered at `hash % size`, so one new peer would have moved every round. It now uses consistent hashing.
 
 ## What failed
@@ -82,7 +83,6 @@ verified (`tests/simulation/test_membership.py`).
 - The command cannot cancel a change, and does not resume after an interruption. It says where the new directories are.
 - If the peer that the command talks to restarts in mid-round, a refusal for lack of a live majority may be reported
   although an earlier coordinator of that round still commits the change. `members replace` then issues the lost directory.
-- Updates whose two copies are both removed, as with a whole site, are not handed over.
 
 ## A change after a healed partition
 The cut-off minority had promised higher ballots, so it could not promise the coordinator's. The coordinator had a quorum without it, and never raised its ballot.

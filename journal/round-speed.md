@@ -25,7 +25,7 @@ mostly election caches, adverts and pulses, cost about as much as the bulk trans
 | Spare files for all of a relay's copies: 10 instead of 2 | 400 peers: 2.58, 2.70, 2.59 s against 2.91, 2.98, 3.02 s | yes |
 | A site tree with fan-in 4 instead of 8, which needs fewer spare files | 300 peers: 2.26, 2.26, 2.07 s against 2.02, 2.25, 2.26 s | no |
 | Renames only within one directory, and `fdatasync` | 500 peers: an update could leave its peer 40 ms after the trainer, not 750 ms. The round got **slower**: 3.9 to 4.6 s against 3.6, 3.7 and 5.1 s. | yes |
-| A trainer's update leaves during its own fsync, with fsyncs waiting for the plan | 500 peers: 3.55, 3.84, 3.21 s against 3.63, 3.59, 3.78 s | yes |
+| A trainer's update leaves during its own fsync, with fsyncs waiting for the plan | 500 peers: 3.55, 3.84, 3.21 s against 3.63, 3.59, 3.78 s | [removed later](update-durability.md#superseded-after-a-power-loss) |
 | That, and the plan waiting for the whole roll call, against neither | 100 peers: 0.85, 0.76, 0.78 s against 0.92, 0.95, 0.86 s. 1,000 peers: 14.9, 14.7, 17.1 s against 12.6, 17.3, 14.5 s. 500 peers, on a VM whose disk was throttled: 6.2, 5.5, 6.5 s against 4.9, 5.6, 3.9 s. | yes |
 | Importers linked in a tree, and hubs dialled ahead of the upload | Not separated from the noise in the median. See below. | yes |
 | Signatures verified in a thread | Not timed alone. At 4,000 peers they took 0.74 s of the coordinator's event loop. | yes |

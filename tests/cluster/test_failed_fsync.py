@@ -12,6 +12,7 @@ from hubfleet.model.files import encode_weights
 from tests.cluster import fsync_faults
 from tests.cluster.operated_fleet import OperatedFleet
 from tests.cluster.workload import TIMEOUT_SECONDS, create_tensors, wait_until
+from tests.compatibility.stored_fleet import FIXTURE_DIRECTORY, copy_fixture, open_fleet
 
 OWNER, HOLDER, STOPPED = "north-1", "north-2", "north-3"
 
@@ -59,3 +60,13 @@ def test_file_is_written_again_after_a_failed_fsync(fleet, name, fault, restarts
 
     inode = (directory / "data" / "updates" / update_id).stat().st_ino
     assert not (directory / f"{fsync_faults.LOST_PREFIX}{inode}").exists()
+
+
+def test_update_in_a_store_of_version_2_is_written_again(tmp_path):
+    """That version named a file before its fsync."""
+    copy_fixture(FIXTURE_DIRECTORY / "store-v2", tmp_path / "fleet")
+    [path] = (tmp_path / "fleet" / "peers" / "a" / "data" / "updates").iterdir()
+    with path.open("rb") as stored_file, open_fleet(tmp_path / "fleet") as fleet:
+        fleet.start("a")
+        assert wait_until(fleet.clients["a"].list_held_updates, "the store is open") == [path.name]
+        assert path.stat().st_ino != os.fstat(stored_file.fileno()).st_ino

@@ -12,6 +12,7 @@ from typer.testing import CliRunner
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.main import create_application
 from hubfleet.errors import HubfleetError
+from hubfleet.peer.views import RoundView
 from testbed.fleet import Fleet
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, Workload, WorkloadFactory
 
@@ -119,34 +120,59 @@ def test_lower_max_staleness_is_refused_while_it_would_expire_an_update(
     run_command(fleet, others[-1], "members", "update", "--max-staleness", 1)
 
 
-def test_removal_of_the_holders_of_a_round_needs_intact_copies_or_an_accepted_loss(
+def list_holders(fleet: Fleet, view: RoundView) -> list[str]:
+    return [
+        name for name in fleet.list_running() if fleet.stores[name].has_model(view.round, view.model_hash)
+    ]
+
+
+def archive_first_round(workload: Workload) -> tuple[RoundView, list[str], str]:
+    """Return round 1, its 5 holders and another peer. The long round period then delays every repair."""
+    fleet = workload.fleet
+    workload.run_rounds()
+    view = fleet.clients[fleet.names[0]].get_round(1)
+    workload.run_rounds_until(lambda: len(list_holders(fleet, view)) == 5, "only the archive has round 1")
+    run_command(fleet, fleet.names[0], "members", "update", "--round-period", 300)
+    time.sleep(2 * fleet.settings.failure_timeout)  # The checks that were due by the old period.
+    holders = list_holders(fleet, view)
+    return view, holders, next(name for name in fleet.names if name not in holders)
+
+
+def test_only_intact_copy_of_a_round_is_handed_over(create_workload: WorkloadFactory) -> None:
+    workload = create_workload(7, 7, collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet = workload.fleet
+    view, (intact_holder, *damaged_holders), via = archive_first_round(workload)
+    for name in damaged_holders:
+        assert fleet.stores[name].flip_bit("archive/0000000001-*", random.Random(0))
+
+    run_command(fleet, via, "members", "remove", intact_holder)
+
+    fleet.kill(intact_holder)
+    assert len(list_holders(fleet, view)) >= 3
+    fleet.kill(damaged_holders[0])
+    run_command(fleet, via, "members", "remove", damaged_holders[0])  # A dead box needs no option.
+    assert len(list_holders(fleet, view)) >= 3
+
+
+def test_holders_that_are_off_are_removed_only_with_the_accepted_loss_of_their_round(
     create_workload: WorkloadFactory,
 ) -> None:
     workload = create_workload(11, 11, collect_timeout=NO_COLLECT_TIMEOUT)
     fleet = workload.fleet
-    workload.run_rounds(2)
-    views = [fleet.clients[fleet.names[0]].get_round(number) for number in (1, 2)]
+    _, holders, via = archive_first_round(workload)
+    fleet.kill(*holders)
+    command = "members", "remove", *holders
 
-    def list_holders(round_number: int) -> list[str]:
-        model_hash = views[round_number - 1].model_hash
-        return [
-            name for name in fleet.list_running() if fleet.stores[name].has_model(round_number, model_hash)
-        ]
+    refusal = get_refusal(fleet, via, *command)
 
-    workload.run_rounds_until(
-        lambda: len(list_holders(1)) == len(list_holders(2)) == 5, "only the archive has rounds 1 and 2"
-    )
-
-    # Round 2 has one intact copy, and its holder leaves.
-    intact_holder, *damaged_holders = list_holders(2)
-    via = next(name for name in fleet.names if name not in list_holders(1) + list_holders(2))
-    fleet.pause(*damaged_holders)
-    for name in damaged_holders:
-        assert fleet.stores[name].flip_bit("archive/0000000002-*", random.Random(0))
-    fleet.resume(*damaged_holders)
-    run_command(fleet, via, "members", "remove", intact_holder)
-    fleet.kill(intact_holder)
-    assert len(list_holders(2)) >= 3
+    round_option, rounds, *update_option = parse_options(refusal)
+    assert round_option == "--accept-round-loss" and "1" in rounds.replace("0-", "1,").replace(
+        "-", ","
+    ).split(",")
+    assert "would lose data" in get_refusal(fleet, via, *command, "--skip-hand-over", *update_option)
+    assert "does not lose" in get_refusal(fleet, via, *command, round_option, "0-99", *update_option)
+    run_command(fleet, via, *command, round_option, rounds, *update_option)
+    run_command(fleet, via, "members", "remove", next(name for name in fleet.list_running() if name != via))
 
 
 def test_export_replaces_only_a_file_that_the_fleet_can_restore(

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 from functools import partial
 
 import msgspec
@@ -15,6 +16,7 @@ from hubfleet.distribution import ledger_transfer
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.round_ranges import contains_round, parse_ranges
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.transport.channel import RefusedError
 from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store
@@ -214,11 +216,13 @@ def test_change_of_max_staleness_keeps_the_state_of_an_update_right(first, secon
         via = simulation.list_other_hosts(holders)[0]
         for host in holders:
             host.kill()
-        commit_change(simulation, via, settings=msgspec.structs.replace(SETTINGS, max_staleness=second))
+        owners = tuple(host.id for host in simulation.hosts)
+        commit_setting = partial(commit_change, simulation, via, abandoned_update_owners=owners)
+        commit_setting(settings=msgspec.structs.replace(SETTINGS, max_staleness=second))
         run_rounds(simulation, 4)
         simulation.heal_all()
         run_rounds(simulation, 3)
-        commit_change(simulation, via, settings=msgspec.structs.replace(SETTINGS, max_staleness=first))
+        commit_setting(settings=msgspec.structs.replace(SETTINGS, max_staleness=first))
         run_rounds(simulation, 1)
         assert simulation.call_peer(via, lambda peer: peer.get_update(update_id)).state == expected_state
 
@@ -241,13 +245,20 @@ def test_new_heartbeat_interval_reaches_every_timeout():
 
 
 @pytest.mark.parametrize("skips_hand_over", [False, True])
-def test_removing_all_holders_of_a_round_loses_it_only_without_the_hand_over(skips_hand_over):
+def test_removing_all_holders_of_a_round_loses_it_only_if_the_operator_accepts_that(skips_hand_over):
     with run_fleet(*[1] * 11, is_audited=not skips_hand_over) as simulation:
         run_rounds(simulation, 5)
         holders = simulation.list_round_holders(1)
         assert len(holders) == 5
         via = simulation.list_other_hosts(holders)[0]
-        commit_change(simulation, via, removed=holders, skips_hand_over=skips_hand_over)
+        fields = {"removed": holders, "skips_hand_over": skips_hand_over}
+        if skips_hand_over:
+            request = submit_change(simulation, via, **fields)
+            simulation.run_until(lambda: request.error, 60, "the refusal")
+            ranges = parse_ranges(re.search(r"--accept-round-loss (\S+)", str(request.error))[1])
+            assert contains_round(ranges, 1)
+            fields["abandoned_rounds"] = tuple(ranges)
+        commit_change(simulation, via, **fields)
         assert (len(simulation.list_round_holders(1)) >= 3) != skips_hand_over
         run_rounds(simulation, 1)
         retire_hosts(holders)

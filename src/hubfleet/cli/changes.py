@@ -14,6 +14,7 @@ from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.peer.hand_over import HAND_OVER_STEP
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.peer_directory import PeerDirectory
 
@@ -36,7 +37,12 @@ OutputOption: TypeAlias = Annotated[
     ),
 ]
 TimeoutOption: TypeAlias = Annotated[
-    float, typer.Option("--timeout", metavar="SECONDS", help="How long to wait for the commit.")
+    float,
+    typer.Option(
+        "--timeout",
+        metavar="SECONDS",
+        help="How long to wait for the commit, or for progress of a hand-over.",
+    ),
 ]
 
 
@@ -70,6 +76,7 @@ def commit_change(
     except ValueError as error:
         raise ChangeRefusedError(str(error)) from None
     deadline, shown = time.monotonic() + timeout, None
+    hand_over_states: set[str] = set()
     while (remaining_seconds := deadline - time.monotonic()) > 0:
         try:
             view = client.submit_change(signed, min(POLL_SECONDS, remaining_seconds), skips_hand_over)
@@ -79,6 +86,10 @@ def commit_change(
         except UnavailableError as error:
             waiting_for = f"the peer: {error}"
             time.sleep(min(POLL_SECONDS, remaining_seconds))
+        if waiting_for.startswith(HAND_OVER_STEP) and waiting_for not in hand_over_states:
+            # A large archive needs longer than any fixed timeout, and a new command would verify it again.
+            hand_over_states.add(waiting_for)
+            deadline = time.monotonic() + timeout
         if waiting_for != shown:
             print(f"Waiting for {escape_text(waiting_for)}", file=sys.stderr, flush=True)
             shown = waiting_for

@@ -86,8 +86,11 @@ class Archive:
             ]
         )
 
-    def start_hand_over(self) -> RoundHandOver:
-        """Begin to secure the rounds of peers that a change removes. Only later verifications count."""
+    def start_hand_over(self, skipped: frozenset[int] = frozenset()) -> RoundHandOver:
+        """Begin to secure the rounds of peers that a change removes. Only later verifications count.
+
+        The peers in skipped count as unreachable.
+        """
         return RoundHandOver(
             self._context,
             self._history,
@@ -95,6 +98,7 @@ class Archive:
             self._placement,
             self._spread,
             self._is_left_to_holders,
+            skipped,
         )
 
     async def _serve_round_list(self, sender: int, request: ListRounds, payload: Buffer) -> Reply:

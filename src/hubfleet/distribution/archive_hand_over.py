@@ -57,6 +57,7 @@ class RoundHandOver:
         placement: Placement,
         spread: ModelSpread,
         is_left_to_holders: Callable[[int], bool],
+        skipped: frozenset[int],
     ) -> None:
         self._context = context
         self._history = history
@@ -68,7 +69,7 @@ class RoundHandOver:
         self._start_time = get_time()
         self._next_placement: Placement | None = None
         self._leaving: set[int] = set()
-        self._unreachable: set[int] = set()
+        self._unreachable = set(skipped)
         self._stored_by: dict[int, list[int]] = {}
         """For each round, the peers that have listed it."""
         self._affected: set[int] = set()
@@ -83,7 +84,7 @@ class RoundHandOver:
             # The record and the model of the latest round may not have reached the disks yet.
             self._last_round = max(0, self._spread.held_round, self._context.ledger.round - 1)
             self._leaving = roster.by_id.keys() - next_roster.by_id.keys()
-            await self._list_rounds(roster.by_id)
+            await self._list_rounds(sorted(roster.by_id.keys() - self._unreachable))
             self._next_placement = Placement(next_roster)
             self._add_rounds(
                 filter(self._is_at_risk, range(roster.oldest_record_round, self._last_round + 1))

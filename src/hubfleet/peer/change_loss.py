@@ -3,11 +3,11 @@
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
+from hubfleet.distribution.placement import MIN_COPY_COUNT
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.change import Change
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.ledger.roster import MIN_QUORUM_SIZE
 from hubfleet.ledger.round_ranges import build_ranges, contains_round, format_ranges, list_abandoned_ranges
 
 MAX_LISTED_COUNT = 10
@@ -98,7 +98,7 @@ def _describe_loss(ledger: Ledger, loss: Loss, unavailable_rounds: Collection[in
         )
     if loss.unplaced_rounds:
         clauses.append(
-            f"fewer than {MIN_QUORUM_SIZE} staying peers have the disk space for {_format_rounds(loss.unplaced_rounds)}"
+            f"fewer than {MIN_COPY_COUNT} staying peers have the disk space for {_format_rounds(loss.unplaced_rounds)}"
         )
     if loss.expiring_keys:
         keys = [

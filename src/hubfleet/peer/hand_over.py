@@ -80,7 +80,7 @@ class HandOver:
         self._signed = signed
         self._change = signed.decode()
         self._skipped = frozenset(self._change.removed if skips_leaving_peers else ())
-        self._rounds = parts.archive.start_hand_over()
+        self._rounds = parts.archive.start_hand_over(self._skipped)
         self._drained: set[int] = set()
         self._finish_time = -math.inf
 
@@ -94,10 +94,11 @@ class HandOver:
     async def advance(self, roster: Roster) -> str | None:
         """Return what remains to be done for the next roster, or None. Raises ChangeRefusedError."""
         leaving, rounds = self._change.removed, Loss()
-        if leaving and not self._skipped:
+        if leaving:
             report = await self._rounds.advance(roster)
             if report.pending_count:
                 return f"{HAND_OVER_STEP} of saved rounds: {report.pending_count} left"
+            rounds = Loss(report.unavailable_rounds, report.unplaced_rounds)
         queried = self._context.roster.by_id if self._get_expiring_base_rounds() else leaving
         states = await self._request_step(queried, Step.QUERY)
         await self._check_loss(rounds, states)

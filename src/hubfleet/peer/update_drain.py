@@ -137,6 +137,8 @@ class UpdateDrain:
         """Only the first copy crosses this site's uplink. Its holder makes the second."""
         update = entry.manifest.updates[0]
         await self._inbox.changed.wait_until(lambda: entry.is_complete)
+        if self._is_round_faster_than_copies(leaving):
+            await self._context.ledger_changed.wait()
         while True:
             is_left_to_owner = await self._is_left_to_owner(entry, leaving)
             holder = await self._repair.ensure_other_copy(entry, leaving, may_copy=not is_left_to_owner)
@@ -145,6 +147,15 @@ class UpdateDrain:
                     if (await self._history.call(holder, EnsureOtherCopy(update.id, leaving), bool))[0]:
                         return
             await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
+
+    def _is_round_faster_than_copies(self, leaving: frozenset[int]) -> bool:
+        """A round takes a leaving site's updates as one batch, whose uplink their separate copies would use up."""
+        context, settings = self._context, self._context.settings
+        if not leaving.issuperset(context.site_peer_ids):
+            return False  # The copies stay in the site.
+        site_bytes = len(context.site_peer_ids) * self._inbox.geometry.vector_size
+        copy_seconds = site_bytes / context.member.uplink_bytes_per_second
+        return copy_seconds > max(settings.round_period, settings.collect_timeout)
 
     async def _is_left_to_owner(self, entry: Entry, leaving: frozenset[int]) -> bool:
         """Return whether another leaving peer owns entry and has it, and so sends it too."""

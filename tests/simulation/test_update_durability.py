@@ -1,0 +1,103 @@
+"""The copies of an acknowledged update at the real model size: their repair, their hand-over and their cost."""
+
+import contextlib
+
+import pytest
+
+from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.transfer import Piece
+from hubfleet.ledger.roster import Settings
+from simulator import FleetConfig, Simulation, Site, store
+from simulator.large_fleet import scale_flow_control
+from simulator.traffic import record_frames
+
+FAST_SITE = Site(3, uplink_mbit=1000.0, downlink_mbit=1000.0)
+
+
+@contextlib.contextmanager
+def run_fleet(slow_site_size=3):
+    """Yield a fleet whose updates of base round 1 are acknowledged, minutes before round 2 opens."""
+    config = FleetConfig(
+        (Site(slow_site_size, uplink_mbit=10.0, downlink_mbit=100.0), FAST_SITE, FAST_SITE),
+        Settings(),
+        irregular_update_probability=0.0,
+        chunk_count=20,
+        scaled_model_bytes=80e6,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        simulation.run_for(15.0)
+        yield simulation
+
+
+def find_update(simulation, owner):
+    return next(
+        key for key in simulation.monitor.exactly_once.acknowledgements if key.startswith(f"{owner.id}-1-")
+    )
+
+
+def list_holders(hosts, update_id):
+    return [host for host in hosts if host.disk.files.read_durable(store.get_update_path(update_id))]
+
+
+def test_no_copy_of_an_update_leaves_its_site_without_a_fault():
+    with run_fleet() as simulation:
+        frames = record_frames(simulation)
+        simulation.wait_for_round(2, simulation.hosts)
+        simulation.run_for(30.0)
+        copies = [
+            frame
+            for frame in frames
+            if isinstance(frame.request, Piece) and frame.request.purpose == Purpose.ORIGINAL
+        ]
+        assert copies and not any(frame.is_wan for frame in copies)
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_lone_holder_makes_one_copy_in_its_site(is_silent):
+    with run_fleet() as simulation:
+        owner, *others = simulation.hosts
+        update_id = find_update(simulation, owner)
+        owner.lose_power() if is_silent else owner.kill()
+
+        simulation.run_until(lambda: len(list_holders(others, update_id)) == 2, 30, "the second copy")
+        simulation.run_for(60.0)
+
+        assert list_holders(others, update_id) == others[:2]
+
+
+def test_drain_survives_a_restart_and_ends_with_the_next_round():
+    with run_fleet() as simulation:
+        via, leaving = simulation.hosts[-1], simulation.hosts[0]
+        simulation.operator.submit(via, simulation.operator.sign_change(via, removed=simulation.hosts[:3]))
+        simulation.run_until(lambda: leaving.disk.files.read_durable("draining") is not None, 60, "the drain")
+        via.kill()
+        leaving.lose_power()
+        leaving.start()
+        simulation.run_for(60.0)
+        assert leaving.peer.parts.drain.is_active
+
+        simulation.wait_for_round(2, [leaving])
+        simulation.run_for(1.0)
+        assert not leaving.peer.parts.drain.is_active
+        assert leaving.get_status().roster_version == 0
+
+
+@pytest.mark.parametrize("site_size", [2, 5], ids=["copied", "left to the round"])
+def test_slow_site_is_removed_with_all_its_updates_within_a_round_period(site_size):
+    with run_fleet(site_size) as simulation:
+        leaving, staying = simulation.hosts[:site_size], simulation.hosts[site_size:]
+        update_ids = [find_update(simulation, owner) for owner in leaving]
+        signed = simulation.operator.sign_change(staying[0], removed=leaving)
+
+        async def remove_site(peer):
+            while (await peer.changes.submit(signed, 1.0)).round is None:
+                pass
+
+        staying[0].loop.spawn_task(remove_site(staying[0].peer), "operator")
+        simulation.run_until(lambda: staying[0].get_status().roster_version, 300, "the removal")
+        for host in leaving:
+            host.kill()
+        simulation.wait_for_round(simulation.history.latest_round + 1, staying)
+        assert set(update_ids) <= simulation.monitor.exactly_once.included_rounds.keys()
