@@ -25,7 +25,7 @@ survivor's own update and the site's batch needed the same uplink. In a second s
 
 ### Both copies in one site
 A site that is destroyed between the 202 and its upload still loses its updates. A copy in another site before the 202 costs one model per box on the
-uplink: 64 s each at 10 Mbit/s, so 832 s a round for the mean site of 13 boxes, against a period of 300 s (computed). The site's batch is
+uplink: 64 s each at 10 Mbit/s, so 832 s a round for a site of 13 boxes, against a period of 300 s (computed). The site's batch is
 the least that can leave it, and it leaves as early as the round allows. An isolated site could also acknowledge nothing.
 
 ## Removing peers
