@@ -38,4 +38,4 @@ def prepare_move(peer_directory: PeerDirectoryArgument) -> None:
     name = directory.config.name  # Fails before LocalDisk creates data/ in a wrong directory.
     with directory.lock(), closing(LocalDisk(directory.data_path)) as disk:
         mark_portable(disk)
-    print(f"Move {peer_directory} now. Start {name} at the destination only, and keep no other copy.")
+    print(f"Move {peer_directory} now. Once {name} starts at the destination, any other copy is fenced.")
