@@ -1,0 +1,188 @@
+"""When the archive repairs, verifies and hands over its copies (rule S9), in virtual time."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from hubfleet.distribution import archive_holders
+from hubfleet.errors import PrunedError
+from hubfleet.ledger.roster import Settings
+from simulator import Simulation, store
+from tests.simulation.test_membership import commit_change
+from tests.simulation.test_retention import flip_last_bit
+from tests.simulation.test_scenarios import create_config, start_fleet
+
+SETTINGS = Settings(round_period=20.0, collect_timeout=15.0)
+REPAIR_SECONDS = 60.0
+
+
+@contextmanager
+def run_fleet(*site_sizes, round_count=6):
+    """Yield a fleet in which the rounds up to round_count are on their 5 holders only."""
+    with Simulation(create_config(*site_sizes, settings=SETTINGS)) as simulation:
+        start_fleet(simulation, round_count + 3)
+        simulation.run_until(
+            lambda: {len(hosts) for hosts in list_holders(simulation, round_count)} == {5}, 600, "the archive"
+        )
+        yield simulation
+
+
+def list_holders(simulation, round_count=6):
+    return [simulation.list_round_holders(number) for number in range(1, round_count + 1)]
+
+
+def corrupt_model(simulation, host, round_number):
+    for path in store.get_model_paths(round_number, simulation.history.reports[round_number].model_hash):
+        if inode := host.disk.files.find_inode(path):
+            host.corrupt_file(path, flip_last_bit(inode.data))
+
+
+def has_intact_model(simulation, host, round_number):
+    model_hash = simulation.history.reports[round_number].model_hash
+    return store.has_durable_model(host.disk.files, round_number, model_hash)
+
+
+def test_sites_that_lose_the_wan_copy_nothing_during_the_outage_or_after_it():
+    with run_fleet(*[4] * 5) as simulation:
+        holders, written_paths = list_holders(simulation), []
+        for host in simulation.hosts:
+            host.disk.on_write = lambda path, size: written_paths.append(path)
+
+        simulation.partition(*(simulation.hosts[start : start + 4] for start in range(0, 20, 4)))
+        simulation.run_for(16 * SETTINGS.round_period)
+        simulation.heal_all()
+        simulation.run_for(REPAIR_SECONDS)
+
+        assert list_holders(simulation) == holders
+        assert not [path for path in written_paths if path.startswith("rounds/") and int(path[7:17]) <= 6]
+
+
+def test_round_with_two_reachable_copies_gets_a_third_at_once_and_no_fourth():
+    with run_fleet(*[1] * 11) as simulation:
+        holders = simulation.list_round_holders(1)
+
+        for host in holders[:3]:
+            host.kill()
+        simulation.run_until(
+            lambda: len(simulation.list_round_holders(1)) > 5, REPAIR_SECONDS, "a third copy"
+        )
+
+        simulation.run_for(2 * REPAIR_SECONDS)
+        assert len(simulation.list_round_holders(1)) == 6
+        simulation.heal_all()
+        simulation.run_until(lambda: simulation.list_round_holders(1) == holders, 600, "the release")
+
+
+def test_holder_is_replaced_only_after_its_grace_period(monkeypatch):
+    assert archive_holders.compute_grace_period(Settings()) == 6 * 3600
+    monkeypatch.setattr(archive_holders, "MAX_GRACE_SECONDS", 300.0)
+    with run_fleet(*[1] * 7) as simulation:
+        simulation.list_round_holders(1)[0].wipe_disk()
+
+        seconds = simulation.run_until(lambda: len(simulation.list_round_holders(1)) == 5, 600, "the repair")
+
+        assert 300 < seconds < 300 + REPAIR_SECONDS
+
+
+def test_scrub_finds_every_damaged_copy_in_one_cycle():
+    with run_fleet(*[1] * 5, round_count=12) as simulation:
+        host, rounds = simulation.hosts[0], range(1, 13)
+        for number in rounds:
+            corrupt_model(simulation, host, number)
+        step_count = 2 * (simulation.history.latest_round + 2)  # The archive grows by one round in two steps.
+
+        simulation.run_until(
+            lambda: all(has_intact_model(simulation, host, number) for number in rounds),
+            step_count * SETTINGS.round_period / 2,
+            "the scrub",
+        )
+
+
+def test_concurrent_requests_share_a_hash_that_begins_after_them():
+    with run_fleet(*[1] * 5) as simulation:
+        host, read_paths = simulation.hosts[0], []
+        read = host.disk.read
+        host.disk.read = lambda path, *arguments: (
+            read_paths.append((path, *arguments)) or read(path, *arguments)
+        )
+        host.disk.latency = 0.1
+
+        tasks = [item.loop.create_task(item.peer.get_holders(1)) for item in simulation.hosts * 2]
+        simulation.run_until(lambda: all(task.done() for task in tasks), 60, "the answers")
+
+        assert all(host.name in task.result() for task in tasks)
+        hash_count = sum(
+            path.startswith("archive/0000000001-") and start == 0 for path, start, _ in read_paths
+        )
+        assert 1 <= hash_count <= 3
+        corrupt_model(simulation, host, 1)
+        assert host.name not in simulation.call_peer(host, lambda peer: peer.get_holders(1))
+
+
+def run_hand_over(simulation, leaving):
+    via = next(host for host in simulation.list_other_hosts(leaving) if host.is_running)
+    roster = via.ledger.build_roster(simulation.operator.sign_change(via, removed=leaving))
+
+    async def advance_to_end(peer):
+        hand_over = peer.parts.archive.start_hand_over()
+        while (report := await hand_over.advance(roster)).pending_count:
+            pass
+        return report
+
+    return simulation.call_peer(via, advance_to_end)
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_hand_over_verifies_the_copies_that_stay(is_running):
+    with run_fleet(*[1] * 9) as simulation:
+        leaving, *others = simulation.list_round_holders(1)
+        for host in others:
+            corrupt_model(simulation, host, 1)
+        if not is_running:
+            leaving.kill()
+
+        report = run_hand_over(simulation, [leaving])
+
+        intact_count = sum(
+            has_intact_model(simulation, host, 1) for host in simulation.list_other_hosts([leaving])
+        )
+        assert (report.unavailable_rounds, report.unplaced_rounds) == ([] if is_running else [1], [])
+        assert intact_count >= 3 if is_running else intact_count == 0
+
+
+def test_hand_over_names_the_rounds_whose_holders_are_all_off():
+    with run_fleet(*[1] * 11) as simulation:
+        leaving = simulation.list_round_holders(1)
+        for host in leaving:
+            host.kill()
+
+        report = run_hand_over(simulation, leaving)
+
+        counts = [len(set(hosts) - set(leaving)) for hosts in list_holders(simulation)]
+        assert {number for number, count in enumerate(counts, 1) if count < 3} <= set(
+            report.unavailable_rounds
+        )
+        assert 1 in report.unavailable_rounds and not any(
+            counts[n - 1] for n in report.unavailable_rounds if n
+        )
+
+
+def test_records_of_a_pruned_staleness_window_are_repaired_like_any_copy():
+    with run_fleet(*[1] * 9) as simulation:
+        holders, via = simulation.list_round_holders(1), simulation.hosts[0]
+        update = simulation.history.views[1].updates[0]
+        commit_change(simulation, via, pruned_round_count=6)
+        simulation.run_for(10.0)
+
+        for host in holders:
+            host.wipe_disk()
+            host.start()
+            simulation.run_until(
+                lambda host=host: store.has_durable_record(host.disk.files, 1), 600, "the repair"
+            )
+            simulation.run_until(lambda host=host: host.is_intact, 600, "the end of the fence")
+
+        assert not any(has_intact_model(simulation, host, 1) for host in simulation.hosts)
+        assert simulation.call_peer(via, lambda peer: peer.get_update(update.update_id)).round == 1
+        with pytest.raises(PrunedError):
+            simulation.call_peer(via, lambda peer: peer.get_round(1))
