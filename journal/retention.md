@@ -4,14 +4,16 @@
 
 The watermark is a field of the signed roster, so a peer that was off learns it with the ledger, and needs no message of its own.
 
-- **Records go with their models.** Keeping the records would keep every update's state, for roughly a five-hundredth of the space at 4,000
+- **Records go with their models**, outside the staleness window. Keeping the records would keep every update's state, for roughly a five-hundredth of the space at 4,000
   peers and 80 MB. But it needs a second kind of archive copy with its own repair, and the round routes must answer 410 anyway.
 - **An update's state is then 410, not `expired`.** The scan for a settled key ends in `expired` when no record lists it. Skipping pruned records
   would have reported committed updates as rejected.
-- **The staleness window cannot be pruned**, so every open key keeps its base model and all records that can settle it.
+- **Up to 0.2.4 the staleness window could not be pruned.** See [full disks](archive-space.md) for why it now can.
 - **A peer keeps the round that it holds**, even if pruned, until it has a later one. Otherwise a restart before catching up would fence it.
 
 ## Placement
+
+This is the ring of 0.2.x. [Its load limit, and the repair rules](archive-repair.md), came later.
 
 A round entered the ring at `hash % peer_count`, so one added peer would have moved nearly every copy: 10 GB per box and year.
 
@@ -41,7 +43,7 @@ whether it is lost. Searches for it back off, since each asks the whole fleet.
 | A set of declined rounds per peer | Each neighbour must probe every round. |
 | **One number: the peer holds only rounds below a limit** | Chosen. It gives up just enough of its newest copies, and needs no stored state. |
 
-If too few nearby peers have space, the low peer is asked again and accepts: 5 copies matter more than the reserve. The simulation with 2, 6 and 9 low
+If too few nearby peers have space, the low peer is asked again and accepts unless it is [full](archive-space.md): 5 copies matter more than the reserve. The simulation with 2, 6 and 9 low
 disks of 9 never sees fewer than 5 copies.
 
 The reserve is not configurable. It follows the model's size, and a percentage of the disk would be wrong on a disk that other programs share.
