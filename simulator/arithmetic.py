@@ -38,16 +38,17 @@ class ArithmeticFault:
 
 
 class FaultyKernels:
-    def __init__(self, find_fault: Callable[[str], ArithmeticFault | None]) -> None:
+    def __init__(self, find_fault: Callable[[str], ArithmeticFault | None], patches: ExitStack) -> None:
         """find_fault takes the name of a host."""
         self._find_fault = find_fault
-        self._patches: ExitStack | None = None
+        self._patches = patches
+        self._is_installed = False
 
     def install(self) -> None:
-        """Replace the kernels until close. A run without this fault does not pay for the indirection."""
-        if self._patches is not None:
+        """Replace the kernels until patches closes. A run without this fault does not pay for the indirection."""
+        if self._is_installed:
             return
-        self._patches = patches = ExitStack()
+        self._is_installed, patches = True, self._patches
         patches.enter_context(mock.patch.object(Layout, "sum_weighted", self._wrap_sum(Layout.sum_weighted)))
         patches.enter_context(mock.patch.object(Layout, "apply_delta", self._wrap_apply(Layout.apply_delta)))
         # The checkers run on the hosts' loops too, and keep the true hashlib.
@@ -55,11 +56,6 @@ class FaultyKernels:
         for name, module in list(sys.modules.items()):
             if name.startswith("hubfleet.") and vars(module).get("hashlib") is hashlib:
                 patches.enter_context(mock.patch.object(module, "hashlib", faulty_hashlib))
-
-    def close(self) -> None:
-        if self._patches is not None:
-            self._patches.close()
-            self._patches = None
 
     def _draw_fault(self, *kinds: ErrorKind) -> ArithmeticFault | None:
         """Return the fault of the running host, if it is of one of kinds and affects this call."""

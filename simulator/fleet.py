@@ -3,6 +3,7 @@
 import hashlib
 import random
 from collections.abc import Callable, Iterable
+from contextlib import ExitStack
 from functools import partial
 from typing import TextIO
 
@@ -42,7 +43,9 @@ class Fleet:
         self._timeline = timeline
         self._timeline_hash = hashlib.sha256()
         self._loops: list[VirtualLoop] = []
-        self.kernels = FaultyKernels(self._find_arithmetic_fault)
+        self.patches = ExitStack()
+        """What a fault has replaced in the production modules. close undoes it."""
+        self.kernels = FaultyKernels(self._find_arithmetic_fault, self.patches)
 
         self.initial_model = safetensors.numpy.save(
             {TENSOR_NAME: np.zeros(config.coordinate_count, np.float32)}
@@ -81,6 +84,14 @@ class Fleet:
     @property
     def quorum_size(self) -> int:
         return self.membership.versions[-1].quorum_size
+
+    @property
+    def is_founded(self) -> bool:
+        """Whether any peer has joined, or knows of one that may have."""
+        return any(
+            host.has_joined or (hasattr(host, "peer") and not host.peer.parts.recovery.is_unfounded)
+            for host in self.hosts
+        )
 
     def install_roster(self, version: RosterVersion) -> None:
         self.membership.versions.append(version)
@@ -152,6 +163,8 @@ class Fleet:
 
     def record_fault(self, source: str, text: str) -> None:
         """Add a fault, or its end, to the timeline."""
+        if host := self.hosts_by_name.get(source):
+            host.has_had_hardware_fault |= host.has_hardware_fault
         self._update_conditions()
         self.record_event(source, text)
 
@@ -179,7 +192,7 @@ class Fleet:
         self._timeline = None
         for loop in self._loops:
             loop.close()
-        self.kernels.close()
+        self.patches.close()
 
     def _find_arithmetic_fault(self, name: str) -> ArithmeticFault | None:
         host = self.hosts_by_name.get(name)

@@ -5,6 +5,7 @@ import random
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
+from hubfleet.consensus.state import mark_portable
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
 from hubfleet.ledger.ledger import Ledger
@@ -16,6 +17,7 @@ from simulator import store
 from simulator.arithmetic import ArithmeticFault, ErrorKind
 from simulator.backup import Backup, RestoreMethod
 from simulator.disk import DiskFault, VirtualDisk, flip_random_bit
+from simulator.inode import Inode
 from simulator.keyring import SimulatedKeyring
 from simulator.loop import VirtualLoop
 from simulator.network import NetworkInterface
@@ -58,6 +60,7 @@ class Host:
         self.keyring = SimulatedKeyring(member.id)
         """Like the credentials, it is outside the store and survives every disk fault."""
         self.arithmetic_fault: ArithmeticFault | None = None
+        self.has_had_hardware_fault = False
         self._misreads_files = False
         """Whether a read fault can make an intact file look damaged."""
         self.is_running = False
@@ -68,6 +71,13 @@ class Host:
         """False from a destructive disk fault until the peer has been a voter for a whole round again."""
         self.has_joined = False
         """Whether the peer has been a founder or has joined. Until then it is part of no quorum (rule S10)."""
+        self._has_voted = False
+        """Like has_joined, but a move of the store does not reset it."""
+        self.published_round = 0
+        """A lower bound of the round at the stable path, since a round without updates repeats the model."""
+        self.rollback_count = 0
+        self._displaced_states: set[Inode] = set()
+        """The state files that an operator took out of the store, so that the peer could not retire them."""
         self.damage_count = 0
         self.erased_round = -1
         """The latest saved round when the store was last wiped or restored."""
@@ -299,8 +309,6 @@ class Host:
 
     def restore_unused_bundle(self) -> None:
         self._replace_store({UNUSED_MARKER: b""}, "is restored to its unused bundle")
-        # Until a quorum answers, the peer cannot tell this from its first start, and may report round 0.
-        self.reported_round = -1
 
     def create_backup(self, uses_hard_links: bool = False) -> Backup:
         self._fleet.record_event(self.name, f"is backed up with cp {'-al' if uses_hard_links else '-r'}")
@@ -311,15 +319,31 @@ class Host:
     ) -> None:
         """Kill the peer, and put back paths of backup, by default all."""
         self.kill()
-        self._mark_damaged()
         files, paths = self.disk.files, None if paths is None else list(paths)
         state, old_inode = files.copy_files().get(store.STATE_PATH), backup.inodes.get(store.STATE_PATH)
+        keeps_inode = method in ("move", "merge") and store.STATE_PATH in (paths or backup.inodes)
         # While the store has a link to the old state, the peer has not acted on a newer one.
-        is_current = method in ("move", "merge") and old_inode is not None and old_inode.link_count > 0
+        is_current = keeps_inode and old_inode is not None and old_inode.link_count > 0
+        if keeps_inode and old_inode in self._displaced_states:
+            self._roll_back()
+            is_current = True
+        self._mark_damaged()
+        self._displaced_states.update(store.list_state_inodes(files))
         backup.restore(method, paths)
-        if method == "copy" or not (is_current or files.copy_files().get(store.STATE_PATH) == state):
-            self.erased_round = self._fleet.history.latest_round
+        if not is_current and (method == "copy" or files.copy_files().get(store.STATE_PATH) != state):
+            self._mark_erased()
+        self._displaced_states.difference_update(store.list_state_inodes(files))
         self._fleet.record_fault(self.name, f"has {paths or 'its store'} restored from a backup ({method})")
+
+    def move_store(self) -> Backup:
+        """Run `hubfleet prepare-move`, and go on with a copy, which is returned too. Raises ConfigurationError."""
+        self.kill()
+        self.disk.run_now(lambda: mark_portable(self.disk))
+        backup = self.create_backup()
+        backup.restore("copy")
+        self.has_joined = False
+        self._fleet.record_fault(self.name, "has its store moved")
+        return backup
 
     def overwrite_stable_path(self, data: bytes) -> None:
         """Write data in place to the published model, as cp does. The store still counts as intact."""
@@ -337,7 +361,7 @@ class Host:
     def track_repair(self, status: StatusView) -> None:
         """Set is_intact once the damage is gone. The extra round lets the end of the fence reach the disk."""
         if status.is_voter and not self.has_joined:
-            self.has_joined = True
+            self.has_joined = self._has_voted = True
             self._fleet.record_fault(self.name, "has joined")
         if self.is_intact or status.round is None:
             return
@@ -383,6 +407,16 @@ class Host:
         self.damage_count += 1
         self.destroyed_paths.update(self.disk.files.get_files())
 
+    def _mark_erased(self) -> None:
+        if self._has_voted:
+            self.erased_round = self._fleet.history.latest_round
+
+    def _roll_back(self) -> None:
+        """The original store is back, untouched. Only a quorum can tell it that another has voted meanwhile."""
+        self.erased_round = self._fleet.history.latest_round if self.is_intact and self.has_joined else -1
+        self.reported_round, self.published_round = -1, 0
+        self.rollback_count += 1
+
     def _mark_misread(self, path: str) -> None:
         """The peer may discard a file that it has read wrongly."""
         self.destroyed_paths.add(path)
@@ -395,6 +429,7 @@ class Host:
     def _replace_store(self, files: dict[str, bytes], description: str) -> None:
         self.kill()
         self._mark_damaged()
-        self.erased_round = self._fleet.history.latest_round
+        self._mark_erased()
+        self._displaced_states.update(store.list_state_inodes(self.disk.files))
         self.disk.files.replace_files(files)
         self._fleet.record_fault(self.name, description)

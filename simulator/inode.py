@@ -4,6 +4,7 @@ import random
 from dataclasses import dataclass
 from functools import lru_cache
 
+PAGE_BYTES = 4096
 TORN_BLOCK_BYTES = 64
 """Far below a real sector, so that the small files of a simulation tear too."""
 
@@ -22,7 +23,7 @@ class Inode:
     change_time: int = 0
     """Like st_ctime, it advances with each write, link, unlink and rename."""
     lost_ranges: tuple[range, ...] = ()
-    """The bytes that a failed fsync marked clean without writing them. Only a new write makes them dirty."""
+    """The bytes that a failed fsync marked clean without writing them. A write makes its pages dirty again."""
 
     @property
     def is_durable(self) -> bool:
@@ -31,12 +32,13 @@ class Inode:
     def write(self, offset: int, data: bytes) -> None:
         stop = offset + len(data)
         self.data = self.data[:offset].ljust(offset, b"\0") + data + self.data[stop:]
-        if self.lost_ranges:
+        if self.lost_ranges and data:
+            start, stop = offset - offset % PAGE_BYTES, stop + -stop % PAGE_BYTES
             parts = (
                 part
                 for lost in self.lost_ranges
                 for part in (
-                    range(lost.start, min(lost.stop, offset)),
+                    range(lost.start, min(lost.stop, start)),
                     range(max(lost.start, stop), lost.stop),
                 )
             )

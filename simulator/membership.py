@@ -14,6 +14,8 @@ class RosterVersion:
     first_round: int = 0
     """The first round that this version decides."""
     pruned_round_count: int = 0
+    abandoned_owners: frozenset[str] = frozenset()
+    """The names of the peers whose unsettled updates the operator accepted to lose through this change."""
 
     @cached_property
     def names(self) -> frozenset[str]:

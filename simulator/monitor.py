@@ -6,12 +6,15 @@ from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.peer.views import RoundView
 from simulator import store
 from simulator.checkers.base import Checker
+from simulator.checkers.blame import BlameChecker
 from simulator.checkers.fencing import FencingChecker
 from simulator.checkers.p1_agreement import AgreementChecker
 from simulator.checkers.p2_durability import DurabilityChecker
 from simulator.checkers.p3_exactly_once import ExactlyOnceChecker
 from simulator.checkers.p4_catch_up import CatchUpChecker
 from simulator.checkers.p5_progress import ProgressChecker
+from simulator.checkers.removal import RemovalChecker
+from simulator.checkers.stable_path import StablePathChecker
 from simulator.fleet import Fleet
 from simulator.history import RoundReport
 from simulator.host import Host
@@ -28,6 +31,9 @@ class Monitor:
             CatchUpChecker(fleet),
             self.progress,
             FencingChecker(fleet),
+            RemovalChecker(fleet, self.exactly_once),
+            StablePathChecker(fleet),
+            BlameChecker(fleet),
         ]
         self._fleet = fleet
         fleet.start_callbacks.append(lambda host: host.loop.spawn_task(self._watch_rounds(host), "monitor"))

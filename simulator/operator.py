@@ -10,6 +10,8 @@ from hubfleet.errors import HubfleetError
 from hubfleet.ledger.change import SignedChange, sign_change
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import Member, Settings
+from hubfleet.peer.founding import sign_start_order
+from hubfleet.peer.peer import Peer
 from simulator.fleet import Fleet
 from simulator.host import Host
 from simulator.keyring import sign_as_admin
@@ -30,6 +32,16 @@ class Request:
     waiting_for: str | None = None
     heard_time: float = 0.0
     """When the peer last answered, or else when the request was made."""
+    outlasts_heal: bool = False
+    """It is offered even once Operator.is_waiting is False."""
+
+
+async def send_start_order(peer: Peer, is_confirmed: Callable[[], bool] = lambda: True) -> None:
+    """Do what `hubfleet start` does. is_confirmed is asked between the survey and the order."""
+    await peer.wait_for_start()
+    survey = await peer.founding.survey_fleet()
+    if survey.process_ids and is_confirmed():
+        await peer.founding.found_fleet(sign_start_order(survey, sign_as_admin))
 
 
 class Operator:
@@ -38,6 +50,7 @@ class Operator:
         """Once False, no change is offered any more."""
         self.commit_callbacks: list[Callable[[list[Host], list[Host]], None]] = []
         """Called with the added and the removed hosts, in the instant after a change is first adopted."""
+        self.refusal_callbacks: list[Callable[[Request], None]] = []
         self.requests: list[Request] = []
         self._fleet = fleet
         self._rounds: dict[bytes, int] = {}
@@ -46,6 +59,13 @@ class Operator:
     def list_spares(self) -> list[Host]:
         """Return the hosts that were never enrolled, in the order in which they can be added."""
         return [host for host in self._fleet.all_hosts if not host.was_enrolled]
+
+    def list_current_hosts(self) -> list[Host]:
+        """Return the responsive members that have the latest roster, through which a change can be signed."""
+        version = len(self._fleet.membership.versions) - 1
+        return [
+            host for host in self._fleet.hosts if host.is_responsive and host.ledger.roster.version == version
+        ]
 
     def sign_change(
         self,
@@ -83,22 +103,25 @@ class Operator:
         genesis: Genesis = msgspec.structs.replace(fleet.genesis, checkpoint=checkpoint)
         for host in added:
             host.genesis = host.genesis or genesis
+        change = signed.decode()
         hosts = (*fleet.list_other_hosts(removed), *added)
         fleet.membership.pending[signed.data] = RosterVersion(
             hosts,
             settings or fleet.settings,
             pruned_round_count=pruned_round_count or fleet.membership.versions[-1].pruned_round_count,
+            abandoned_owners=frozenset(fleet.all_hosts[item].name for item in change.abandoned_update_owners),
         )
-        change = signed.decode()
         fleet.record_event(
             "operator",
             f"signs: add {added}, remove {removed}, {change.settings}, "
-            f"key generations {change.key_generations}, prune below {pruned_round_count}",
+            f"key generations {change.key_generations}, prune below {pruned_round_count}, {accepted_loss}",
         )
         return signed
 
-    def submit(self, via: Host, signed: SignedChange, skips_hand_over: bool = False) -> Request:
-        request = Request(signed, heard_time=self._fleet.now)
+    def submit(
+        self, via: Host, signed: SignedChange, skips_hand_over: bool = False, outlasts_heal: bool = False
+    ) -> Request:
+        request = Request(signed, heard_time=self._fleet.now, outlasts_heal=outlasts_heal)
         self.requests.append(request)
         via.loop.spawn_task(self._wait_for_outcome(via, request, skips_hand_over), "operator")
         return request
@@ -123,7 +146,7 @@ class Operator:
     async def _wait_for_outcome(self, via: Host, request: Request, skips_hand_over: bool) -> None:
         fleet, start_time = self._fleet, self._fleet.now
         try:
-            while request.round is None and self.is_waiting:
+            while request.round is None and (self.is_waiting or request.outlasts_heal):
                 view = await via.peer.changes.submit(request.signed, POLL_SECONDS, skips_hand_over)
                 request.round, request.waiting_for, request.heard_time = (
                     view.round,
@@ -133,6 +156,8 @@ class Operator:
                 self._check_progress(via, request, start_time)
         except HubfleetError as error:
             request.error = error
+            for callback in self.refusal_callbacks:
+                fleet.scheduler.call_later(POLL_SECONDS, callback, request)
         fleet.record_event("operator", f"hears from {via}: {request.error or request.round}")
         self._check_outcome(request)
 

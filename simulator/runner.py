@@ -5,25 +5,27 @@ import random
 import time
 import traceback
 from collections.abc import Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import TextIO
-
-import msgspec
 
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import add_spares, generate_config
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
+from simulator.faults.founding import found_without_minority
 from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_weights
 from simulator.faults.links import drop_large_frames
 from simulator.faults.restores import erase_majority
+from simulator.faults.retention import RetentionFaults
 from simulator.operator import CHANGE_TIMEOUT_SECONDS
 from simulator.simulation import Simulation
 from simulator.violation import Violation
 
 CHANGE_PROBABILITY = 0.5
 MAINTENANCE_PROBABILITY = 0.5
-ERASED_MAJORITY_PROBABILITY = 0.0
+ABSENT_FOUNDER_PROBABILITY = 0.15
+ERASED_MAJORITY_PROBABILITY = 0.15
+SMALL_DISK_PROBABILITY = 0.2
 MAX_DEFERRED_ROUNDS = 2
 
 
@@ -72,11 +74,6 @@ def run_seed(
         config = add_spares(config, change_rng)
     maintenance_rng = random.Random(f"{seed}/maintenance")
     has_maintenance = bool(config.spare_site_indexes) and maintenance_rng.random() < maintenance_probability
-    if has_maintenance:  # Only rounds before the staleness window can be pruned.
-        max_staleness = min(config.settings.max_staleness, maintenance_rng.choice((1, 2, 4, 288)))
-        config = replace(
-            config, settings=msgspec.structs.replace(config.settings, max_staleness=max_staleness)
-        )
     violation: Exception | None = None
     with Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
@@ -84,15 +81,18 @@ def run_seed(
             simulation.workload.faulty_host = rng.choice(simulation.hosts)
         context = FaultContext(simulation)
         injectors = [FaultInjector(context, FAULT_WEIGHTS, fault_names)]
+        retention = RetentionFaults(context, simulation.operator)
         if config.spare_site_indexes:
             change_context = FaultContext(simulation, "changes")
-            weights = get_change_weights(ChangeFaults(change_context, simulation.operator), has_maintenance)
+            weights = get_change_weights(
+                ChangeFaults(change_context, simulation.operator), retention, has_maintenance
+            )
             injectors.append(FaultInjector(change_context, weights, fault_names))
         if has_black_holes:
             simulation.network.has_large_handshakes = simulation.create_rng("handshakes").random() < 0.5
             injectors.append(FaultInjector(FaultContext(simulation, "black holes"), {drop_large_frames: 1}))
         try:
-            _run_phases(simulation, context, injectors)
+            _run_phases(simulation, context, injectors, retention)
         except Exception as error:
             violation = error
             simulation.write_host_states()
@@ -122,13 +122,17 @@ def run_seed(
         )
 
 
-def _run_phases(simulation: Simulation, context: FaultContext, injectors: list[FaultInjector]) -> None:
+def _run_phases(
+    simulation: Simulation, context: FaultContext, injectors: list[FaultInjector], retention: RetentionFaults
+) -> None:
     """Inject faults; then leave the last ones in effect and require progress despite them; then heal."""
     duration = max(5 * context.round_time, context.rng.uniform(40, 100) * context.heartbeat)
     injectors[0].start(mean_interval=duration / context.rng.choice((4, 8, 16)))
     for injector in injectors[1:]:
         injector.start_faults(mean_interval=duration / 8)
+    injectors[0].start_once(found_without_minority, ABSENT_FOUNDER_PROBABILITY, 0.0)
     injectors[0].start_once(erase_majority, ERASED_MAJORITY_PROBABILITY, 0.7 * duration)
+    injectors[0].start_once(retention.shrink_disks, SMALL_DISK_PROBABILITY, 0.2 * duration)
     simulation.run_for(duration)
     for injector in injectors:
         injector.freeze()

@@ -5,11 +5,10 @@ import gc
 import itertools
 import logging
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Self, TextIO, TypeVar
 
-from hubfleet.errors import NotFoundError, PrunedError, UnavailableError
-from hubfleet.peer.founding import sign_start_order
+from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import RoundView, UpdateView
 from hubfleet.runtime.buffers import Buffer
@@ -18,10 +17,9 @@ from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import FleetConfig
 from simulator.fleet import Fleet
 from simulator.host import Host
-from simulator.keyring import sign_as_admin
 from simulator.logs import capture_logs
 from simulator.monitor import Monitor
-from simulator.operator import Operator
+from simulator.operator import Operator, send_start_order
 from simulator.violation import Violation
 from simulator.workload import Workload
 
@@ -70,14 +68,7 @@ class Simulation(Fleet):
 
     def found_fleet(self, via: Host) -> None:
         """Run `hubfleet start` through via."""
-
-        async def send_order(peer: Peer) -> None:
-            await peer.wait_for_start()
-            survey = await peer.founding.survey_fleet()
-            if survey.process_ids:
-                await peer.founding.found_fleet(sign_start_order(survey, sign_as_admin))
-
-        self.call_peer(via, send_order)
+        self.call_peer(via, send_start_order)
 
     def run_for(self, seconds: float) -> None:
         deadline = self.now + seconds
@@ -132,6 +123,7 @@ class Simulation(Fleet):
         if self.has_lost_stores:
             self._finish_without_progress()
             return
+        self._found_damaged_fleet()
         self.wait_for_round(self.history.latest_round + 2)
         self.workload.is_submitting = False
         self.wait_for_round(self.history.latest_round, self.hosts)
@@ -139,6 +131,14 @@ class Simulation(Fleet):
         self.record_event("scenario", "the audit begins")
         self._audit_history()
         self.scheduler.run_until(self.now)
+
+    def _found_damaged_fleet(self) -> None:
+        """A new fleet founds itself once all its peers run, unless one of them has lost its unused store."""
+        deadline = self.now + CATCH_UP_TIMEOUT_SECONDS
+        while not self.is_founded and not all(host.is_intact for host in self.hosts) and self.now < deadline:
+            with suppress(HubfleetError):
+                self.found_fleet(next(host for host in self.hosts if host.is_intact))
+            self.run_for(self.settings.heartbeat_interval)
 
     def _finish_without_progress(self) -> None:
         """Give a fork the time to show, and check the weights of the rounds that were seen."""
@@ -185,7 +185,9 @@ class Simulation(Fleet):
             try:
                 return await peer.get_update(update_id)
             except PrunedError:
-                if exactly_once.is_outcome_pruned(exactly_once.acknowledgements[update_id].submission):
+                submission = exactly_once.acknowledgements[update_id].submission
+                are_records_kept = submission.base_round >= peer.parts.context.roster.oldest_record_round
+                if exactly_once.is_outcome_pruned(submission) and not are_records_kept:
                     return None
                 raise
 

@@ -4,10 +4,8 @@ import hashlib
 import re
 from functools import lru_cache
 
-from hubfleet.ledger.bitmap import decode_bitmap
-from hubfleet.ledger.ledger import StoredCommit
-from hubfleet.storage.durable import unseal_value
 from simulator.filesystem import FileSystem
+from simulator.inode import Inode
 
 STATE_PATH = "state"
 STABLE_PATH = "model.safetensors"
@@ -37,6 +35,11 @@ def parse_model_path(path: str) -> tuple[int, str] | None:
     return (int(match[1]), match[2]) if match else None
 
 
+def list_state_inodes(files: FileSystem) -> list[Inode]:
+    """Return the state file, and its predecessor until the peer has retired that."""
+    return [inode for path, inode in files.get_files().items() if path.startswith(STATE_PATH)]
+
+
 def list_archive_paths(files: FileSystem) -> list[str]:
     return [path for path in files.get_files() if path.startswith("archive/")]
 
@@ -62,11 +65,3 @@ def has_durable_model(files: FileSystem, round_number: int, model_hash: str) -> 
 def has_durable_record(files: FileSystem, round_number: int) -> bool:
     paths = get_record_paths(round_number)
     return any(files.read_durable(path) and not files.get_file(path).is_corrupt for path in paths)
-
-
-def read_started_bitmap(files: FileSystem, round_number: int) -> int:
-    """Return the peers that the record of round_number lists as started, or 0 without an intact copy."""
-    for path in get_record_paths(round_number):
-        if (data := files.read_durable(path)) and not files.get_file(path).is_corrupt:
-            return decode_bitmap(unseal_value(data, StoredCommit).to_commit().record.body.started)
-    return 0

@@ -13,6 +13,8 @@ class AgreementChecker(Checker):
 
     def check_status(self, host: Host, status: StatusView) -> None:
         self._check_model_hash(host, status.round, status.model_hash)
+        if status.fork is not None:
+            self.report_violation(f"{host} reports a fork: {status.fork}")
 
     def check_new_round(self, round_number: int) -> None:
         since = self.fleet.connectivity.quorum_impossible_since

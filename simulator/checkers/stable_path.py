@@ -11,9 +11,7 @@ class StablePathChecker(Checker):
 
     def __init__(self, fleet: Fleet) -> None:
         super().__init__(fleet)
-        self._published_rounds: dict[Host, int] = {}
-        """A lower bound, since a round without updates repeats the model."""
-        self._unchecked: list[tuple[Host, str]] = []
+        self._unchecked: list[tuple[Host, str, int]] = []
         """A restarted peer may publish a round that it has stored and that nobody has reported yet."""
         fleet.rename_callbacks.append(self._note_publication)
 
@@ -26,21 +24,23 @@ class StablePathChecker(Checker):
                 rounds_by_hash.setdefault(known.model_hash, []).append(round_number)
         publications, self._unchecked = self._unchecked, []
         waiting_hosts = set()
-        for host, model_hash in publications:
-            rounds, published_round = rounds_by_hash.get(model_hash), self._published_rounds.get(host, 0)
+        for host, model_hash, rollback_count in publications:
+            rounds, published_round = rounds_by_hash.get(model_hash), host.published_round
             if rounds is None or host in waiting_hosts:
                 waiting_hosts.add(host)
-                self._unchecked.append((host, model_hash))
+                self._unchecked.append((host, model_hash, rollback_count))
+            elif rollback_count < host.rollback_count:
+                continue
             elif max(rounds) < published_round:
                 self.report_violation(f"{host} publishes round {max(rounds)} after round {published_round}")
             else:
-                self._published_rounds[host] = max(published_round, min(rounds))
+                host.published_round = max(published_round, min(rounds))
 
     def list_pending_conditions(self) -> list[str]:
         self.check_deadlines()
         conditions = [
             f"{self.name}: {host} has published {model_hash}, which is the model of no round"
-            for host, model_hash in self._unchecked
+            for host, model_hash, _ in self._unchecked
         ]
         for host in self.fleet.hosts:
             inode = host.disk.files.find_inode(store.STABLE_PATH)
@@ -50,4 +50,6 @@ class StablePathChecker(Checker):
 
     def _note_publication(self, host: Host, path: str) -> None:
         if path == store.STABLE_PATH:
-            self._unchecked.append((host, store.hash_model(host.disk.files.get_file(path).data)))
+            self._unchecked.append(
+                (host, store.hash_model(host.disk.files.get_file(path).data), host.rollback_count)
+            )

@@ -1,27 +1,40 @@
-"""Changes of the roster, the settings, the keys and the retention, also concurrent, replayed and forged ones."""
+"""Changes of the roster, the settings and the keys, also concurrent, replayed and forged ones."""
 
-import itertools
+import re
 from typing import Any
 
 import msgspec
 
 from hubfleet.ledger.change import Change, SignedChange
-from simulator import store
 from simulator.faults import links, processes
 from simulator.faults.context import FaultContext, Steps
 from simulator.host import Host
-from simulator.operator import Operator
+from simulator.operator import Operator, Request
 
 MIN_MEMBER_COUNT = 4
+UPDATE_LOSS_PATTERN = re.compile(r"with --accept-update-loss (\S+)$")
+"""A refusal that names only updates. The operator never accepts the loss of a round."""
+
+
+def disturb_change(context: FaultContext) -> Steps:
+    """Half of the time, stop or partition hosts while a change is being decided."""
+    if context.rng.random() < 0.5:
+        yield context.rng.uniform(0.0, 1.5 * context.heartbeat)
+        disturb = context.rng.choice(
+            (processes.stop_first_holders, processes.stop_targets, links.split_bare_majority)
+        )
+        yield from disturb(context)
 
 
 class ChangeFaults:
-    """Each public method is a fault. About half of the changes are disturbed while they are being decided."""
+    """Each public method is a fault."""
 
     def __init__(self, context: FaultContext, operator: Operator) -> None:
         self._context = context
         self._operator = operator
         operator.commit_callbacks.append(self._on_commit)
+        operator.refusal_callbacks.append(self._accept_update_loss)
+        self._fields: dict[SignedChange, dict[str, Any]] = {}
 
     def add_members(self, context: FaultContext) -> Steps:
         yield from self._submit(added_count=context.rng.choice((1, 1, 2, 4)))
@@ -74,21 +87,6 @@ class ChangeFaults:
         yield context.rng.choice((0.0, 3 * context.heartbeat * context.rng.random()))
         yield from self._submit(renewed=[host for host in renewed if host.is_enrolled])
 
-    def prune_rounds(self, context: FaultContext) -> Steps:
-        """Like `hubfleet prune`, spare the staleness window. Only rounds that the audit has copies of are pruned."""
-        fleet, history = context.fleet, context.fleet.history
-        limit = min((host.ledger.settled.oldest_base_round for host in self._list_current_hosts()), default=0)
-        copied_count = next(
-            number
-            for number in itertools.count()
-            if number not in history.models or number not in history.views
-        )
-        counts = range(fleet.membership.versions[-1].pruned_round_count + 1, min(limit, copied_count) + 1)
-        if counts:
-            yield from self._submit(
-                pruned_round_count=context.rng.choice((counts[-1], context.rng.choice(counts)))
-            )
-
     def race_changes(self, context: FaultContext) -> Steps:
         for fields in ({"added_count": 1}, {"removed": context.sample_hosts(1)}, {"added_count": 2}):
             self._submit_now(**fields)
@@ -106,48 +104,44 @@ class ChangeFaults:
         )
         yield 0.0
 
-    def _list_current_hosts(self) -> list[Host]:
-        return [host for host in self._context.fleet.hosts if host.is_responsive and self._is_current(host)]
-
     def _select_peer(self) -> Host | None:
-        hosts = self._list_current_hosts()
+        hosts = self._operator.list_current_hosts()
         return self._context.rng.choice(hosts) if hosts else None
 
-    def _is_current(self, host: Host) -> bool:
-        return host.ledger.roster.version == len(self._context.fleet.membership.versions) - 1
-
     def _submit(self, **fields: Any) -> Steps:
-        context = self._context
-        if self._submit_now(**fields) and context.rng.random() < 0.5:
-            yield context.rng.uniform(0.0, 1.5 * context.heartbeat)
-            disturb = context.rng.choice(
-                (processes.stop_first_holders, processes.stop_targets, links.split_bare_majority)
-            )
-            yield from disturb(context)
+        if self._submit_now(**fields):
+            yield from disturb_change(self._context)
 
     def _submit_now(self, **fields: Any) -> bool:
         context, via = self._context, self._select_peer()
         added = self._operator.list_spares()[: fields.get("added_count", 0)]
         if via is None or not self._can_change(fields.get("removed", []), added):
             return False
-        self._operator.submit(via, self._operator.sign_change(via, **fields))
+        signed = self._operator.sign_change(via, **fields)
+        self._fields[signed] = fields
+        self._operator.submit(via, signed, skips_hand_over=context.rng.random() < 0.1)
         for host in added:
             if context.rng.random() < 0.3:
                 host.start()  # Before it is enrolled.
         return True
 
+    def _accept_update_loss(self, request: Request) -> None:
+        """Usually repeat a refused command with the option that the refusal names."""
+        context, fleet = self._context, self._context.fleet
+        match = UPDATE_LOSS_PATTERN.search(str(request.error))
+        is_current = request.signed.data in fleet.membership.pending
+        if match and is_current and context.is_active and context.rng.random() < 0.7:
+            owners = tuple(fleet.hosts_by_name[name].id for name in match[1].split(","))
+            self._submit_now(**self._fields[request.signed] | {"abandoned_update_owners": owners})
+
     def _can_change(self, removed: list[Host], added: list[Host]) -> bool:
-        """Stay within the budget of can_destroy_disk. A leaving host may be unable to hand anything over."""
+        """Keep a quorum of intact stores, since no peer knows of a flipped bit that it has not read yet.
+
+        Saved rounds and updates are not protected here: the fleet must hand them over, or refuse the change.
+        """
         staying = self._context.fleet.list_other_hosts(removed)
-        intact = [host for host in staying if host.is_intact]
-        return (
-            len(staying) >= MIN_MEMBER_COUNT
-            and 2 * len(intact) > max(5, len(staying) + len(added))
-            and all(
-                store.has_other_archive_copies(host.disk.files, [item.disk.files for item in intact])
-                for host in removed
-            )
-        )
+        intact_count = sum(host.is_intact and host.has_joined for host in staying)
+        return len(staying) >= MIN_MEMBER_COUNT and 2 * intact_count > max(5, len(staying) + len(added))
 
     def _on_commit(self, added: list[Host], removed: list[Host]) -> None:
         context, fleet = self._context, self._context.fleet

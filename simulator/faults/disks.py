@@ -1,6 +1,5 @@
-"""Full, slow, wiped, restored and corrupted disks, within the budget that the design assumes."""
+"""Full, slow, wiped and corrupted disks, within the budget that the design assumes."""
 
-from hubfleet.ledger.bitmap import has_bit
 from simulator import store
 from simulator.faults.context import FaultContext, Steps
 from simulator.fleet import Fleet
@@ -10,12 +9,17 @@ from simulator.host import Host
 def can_destroy_disk(fleet: Fleet, host: Host) -> bool:
     """Return whether a quorum of intact stores, and an archive copy of each archived round, survive host.
 
-    A host that is still fenced, or that has a flipped bit on its disk, is not intact. The condition must
-    also hold in each roster that a pending change would install, and in one that few peers know to be over.
+    A host that is still fenced, or that has a flipped bit on its disk, is not intact, and one that has not
+    joined is part of no quorum. The condition must also hold in each roster that a pending change would
+    install, and in one that few peers know to be over.
     """
-    membership = fleet.membership
+    membership, is_founded = fleet.membership, fleet.is_founded
     for roster in (membership.get_version(fleet.history.latest_round), *membership.list_possible_versions()):
-        others = [item.disk.files for item in roster.hosts if item is not host and item.is_intact]
+        others = [
+            item.disk.files
+            for item in roster.hosts
+            if item is not host and item.is_intact and (item.has_joined or not is_founded)
+        ]
         if len(others) < roster.quorum_size or not store.has_other_archive_copies(host.disk.files, others):
             return False
     return True
@@ -48,31 +52,6 @@ def wipe_disks(context: FaultContext) -> Steps:
     yield from restart_damaged_hosts(context, wiped)
 
 
-def restore_old_copy(context: FaultContext) -> Steps:
-    host = context.select_targets()[0]
-    files = host.disk.files.copy_files()
-    yield context.draw_duration()
-    # A copy without a state file is an unused bundle, which has a stricter precondition.
-    if store.STATE_PATH in files and can_destroy_disk(context.fleet, host):
-        host.restore_disk(files)
-        yield from restart_damaged_hosts(context, [host])
-
-
-def restore_unused_bundle(context: FaultContext) -> Steps:
-    """This can be told from a first start only if every quorum has a peer whose ledger lists it as started."""
-    fleet, host = context.fleet, context.select_targets()[0]
-    unaware = {
-        other
-        for other in fleet.all_hosts
-        if other is host or not _has_started_record(other, host.id, fleet.history.latest_round)
-    }
-    rosters = (*fleet.membership.versions, *fleet.membership.pending.values())
-    is_detectable = all(len(unaware.intersection(item.hosts)) < item.quorum_size for item in rosters)
-    if is_detectable and can_destroy_disk(fleet, host):
-        host.restore_unused_bundle()
-        yield from restart_damaged_hosts(context, [host])
-
-
 def flip_bit(context: FaultContext) -> Steps:
     """Flip a bit in a random directory's file, so that the state file is hit as often as the archive."""
     host = context.select_targets()[0]
@@ -85,14 +64,6 @@ def flip_bit(context: FaultContext) -> Steps:
         if context.rng.random() < 0.7:
             host.kill()
             yield from restart_damaged_hosts(context, [host])
-
-
-def _has_started_record(host: Host, peer_id: int, latest_round: int) -> bool:
-    """Return whether any record on host lists peer_id as started. A lagging host lacks latest_round."""
-    return any(
-        has_bit(store.read_started_bitmap(host.disk.files, round_number), peer_id)
-        for round_number in range(latest_round, -1, -1)
-    )
 
 
 def restart_damaged_hosts(context: FaultContext, hosts: list[Host]) -> Steps:

@@ -3,9 +3,10 @@
 import itertools
 from collections.abc import Collection
 
-from simulator.faults import disks, hardware, links, processes, restores
+from simulator.faults import disks, founding, hardware, links, processes, restores
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
+from simulator.faults.retention import RetentionFaults
 
 FAULT_WEIGHTS: dict[Fault, float] = {
     processes.stop_targets: 6,
@@ -28,20 +29,23 @@ FAULT_WEIGHTS: dict[Fault, float] = {
     disks.fill_disks: 1,
     disks.slow_disks: 1,
     disks.wipe_disks: 2,
-    disks.restore_old_copy: 1,
-    disks.restore_unused_bundle: 1,
     disks.flip_bit: 2,
-    hardware.corrupt_reads: 0,
-    hardware.corrupt_arithmetic: 0,
-    hardware.fail_syncs: 0,
-    restores.restore_backups: 0,
-    restores.reimage_hosts: 0,
+    hardware.corrupt_reads: 3,
+    hardware.corrupt_arithmetic: 3,
+    hardware.fail_syncs: 2,
+    restores.restore_backups: 2,
+    restores.reimage_hosts: 1,
+    restores.move_store: 1,
+    restores.return_original_store: 1,
+    founding.run_start_command: 1,
     restores.overwrite_stable_path: 1,
 }
 
 
-def get_change_weights(faults: ChangeFaults, has_maintenance: bool) -> dict[Fault, float]:
-    maintenance: dict[Fault, float] = {faults.renew_keys: 8, faults.prune_rounds: 12}
+def get_change_weights(
+    faults: ChangeFaults, retention: RetentionFaults, has_maintenance: bool
+) -> dict[Fault, float]:
+    maintenance: dict[Fault, float] = {faults.renew_keys: 8, retention.prune_rounds: 12}
     return {
         faults.add_members: 3,
         faults.remove_members: 3,
@@ -54,8 +58,12 @@ def get_change_weights(faults: ChangeFaults, has_maintenance: bool) -> dict[Faul
 
 
 def list_fault_names() -> list[str]:
-    names = [fault.__name__ for fault in (*FAULT_WEIGHTS, restores.erase_majority)]
-    return sorted(names + [name for name in vars(ChangeFaults) if not name.startswith("_")])
+    names = [
+        fault.__name__ for fault in (*FAULT_WEIGHTS, restores.erase_majority, founding.found_without_minority)
+    ]
+    return sorted(
+        names + [name for name in (*vars(ChangeFaults), *vars(RetentionFaults)) if not name.startswith("_")]
+    )
 
 
 class FaultInjector:
@@ -68,7 +76,6 @@ class FaultInjector:
         self._names = names
         self.started_faults: list[str] = []
         self._context = context
-        weights = {fault: weight or 1 for fault, weight in weights.items() if weight or names}
         share = context.rng.choice((0.15, 0.4, 1.0))
         faults = context.rng.sample(list(weights), max(min(2, len(weights)), round(share * len(weights))))
         if names:

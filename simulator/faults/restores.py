@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
+from hubfleet.errors import ConfigurationError
 from simulator import store
 from simulator.backup import Backup, RestoreMethod
 from simulator.faults import processes
@@ -24,6 +25,31 @@ def restore_backups(context: FaultContext) -> Steps:
 def reimage_hosts(context: FaultContext) -> Steps:
     restores = {host: host.restore_unused_bundle for host in context.select_targets()}
     yield from _erase_stores(context, restores)
+
+
+def move_store(context: FaultContext) -> Steps:
+    """Move a store to a new disk, which must not fence it. Later, restore the copy that the move was made from."""
+    host = context.select_targets()[0]
+    if not (host.is_intact and host.has_joined and can_destroy_disk(context.fleet, host)):
+        return
+    try:
+        backup = host.move_store()
+    except ConfigurationError:  # The disk is full or failing.
+        backup = None
+    yield from processes.restart_hosts(context, [host])
+    yield context.draw_duration()
+    if backup and host.has_joined:
+        yield from _erase_stores(context, {host: partial(host.restore_backup, backup, "copy")})
+
+
+def return_original_store(context: FaultContext) -> Steps:
+    """Move a data directory away, run on a copy, and later move the original back."""
+    host = context.select_targets()[0]
+    if can_destroy_disk(context.fleet, host):
+        original = host.create_backup(uses_hard_links=True)
+        yield from _erase_stores(context, {host: partial(host.restore_backup, original, "copy")})
+        yield 3 * context.round_time + context.draw_duration()
+        yield from _erase_stores(context, {host: partial(host.restore_backup, original, "move")})
 
 
 def erase_majority(context: FaultContext) -> Steps:

@@ -12,9 +12,10 @@ from simulator import FleetConfig, Simulation, create_sites
 from simulator.arithmetic import SUM_ERRORS
 from simulator.backup import Backup
 from simulator.disk import DiskFault, VirtualDisk
+from simulator.inode import PAGE_BYTES
 
-OLD_CONTENT = b"o" * 300
-NEW_CONTENT = b"n" * 300
+OLD_CONTENT = b"o" * 2 * PAGE_BYTES
+NEW_CONTENT = b"n" * 2 * PAGE_BYTES
 
 
 @pytest.fixture
@@ -57,7 +58,7 @@ def test_pages_of_a_failed_fsync_are_readable_until_they_are_dropped(disk, loses
         disk.files.lose_power(random.Random(0))
     else:
         disk.files.evict_clean_pages()
-    assert read_file(disk) == b"x" * 100 + OLD_CONTENT[100:]
+    assert read_file(disk) == b"x" * 100 + NEW_CONTENT[100:PAGE_BYTES] + OLD_CONTENT[PAGE_BYTES:]
 
 
 def test_writing_again_after_a_failed_fsync_is_durable(disk):
@@ -67,7 +68,7 @@ def test_writing_again_after_a_failed_fsync_is_durable(disk):
 
 
 def test_write_beyond_the_capacity_fails_until_a_file_is_removed(disk):
-    disk.capacity_bytes = 401
+    disk.capacity_bytes = len(OLD_CONTENT) + 101
     assert disk.run_now(disk.get_free_bytes) == 100
     write_and_sync(disk, NEW_CONTENT)
     with pytest.raises(OSError, match="No space"):

@@ -9,8 +9,6 @@ from hubfleet.distribution.history import History
 from hubfleet.errors import PrunedError
 from hubfleet.ledger.roster import Settings
 from simulator import Violation
-from simulator.faults.changes import ChangeFaults
-from simulator.faults.context import FaultContext
 from simulator.runner import run_seed
 from tests.simulation.test_membership import commit_change, run_fleet
 
@@ -30,9 +28,7 @@ def test_seeds_that_prune_and_renew_have_no_violation():
 def run_prune():
     with run_fleet(3, 3, settings=SETTINGS) as simulation:
         simulation.wait_for_round(6, simulation.hosts)
-        context = FaultContext(simulation)
-        next(ChangeFaults(context, simulation.operator).prune_rounds(context), None)
-        simulation.run_until(lambda: simulation.membership.is_pruned(0), 60, "the prune")
+        commit_change(simulation, simulation.hosts[0], pruned_round_count=4)
 
 
 def test_prune_passes_the_audit():

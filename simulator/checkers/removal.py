@@ -1,0 +1,42 @@
+"""P3 under removals: an update leaves the fleet with its holders only if the operator has accepted that."""
+
+from simulator import store
+from simulator.checkers.base import Checker
+from simulator.checkers.p3_exactly_once import Acknowledgement, ExactlyOnceChecker
+from simulator.fleet import Fleet
+
+
+class RemovalChecker(Checker):
+    name = "removal"
+
+    def __init__(self, fleet: Fleet, exactly_once: ExactlyOnceChecker) -> None:
+        super().__init__(fleet)
+        self._exactly_once = exactly_once
+
+    def list_pending_conditions(self) -> list[str]:
+        checker = self._exactly_once
+        settled_keys = {_get_key(update_id) for update_id in (*checker.included_rounds, *checker.rejections)}
+        return [
+            f"{self.name}: update {update_id} was lost with {list(item.damage_counts)}, without a refusal"
+            for update_id, item in checker.acknowledgements.items()
+            if _get_key(update_id) not in settled_keys and self._is_lost_by_removal(update_id, item)
+        ]
+
+    def _is_lost_by_removal(self, update_id: str, acknowledgement: Acknowledgement) -> bool:
+        """A damaged copy is an excuse: a peer that cannot be reached does not say that it has the last one."""
+        submission, path = acknowledgement.submission, store.get_update_path(update_id)
+        holders = [host for host in self.fleet.all_hosts if path in host.synced_paths]
+        if any(host.is_enrolled or path in host.destroyed_paths for host in holders):
+            return False
+        membership = self.fleet.membership
+        removal = next(
+            version
+            for index, version in enumerate(membership.versions)
+            if all(set(holders).isdisjoint(later.hosts) for later in membership.versions[index:])
+        )
+        is_accepted = any(submission.peer in version.abandoned_owners for version in membership.versions)
+        return not is_accepted and removal.first_round <= membership.get_last_round(submission.base_round)
+
+
+def _get_key(update_id: str) -> str:
+    return update_id.rpartition("-")[0]
