@@ -23,6 +23,8 @@ def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
     sum_weighted, apply_delta = Layout.sum_weighted, Layout.apply_delta
     compute_block_digests = record.compute_block_digests
 
+    computed_models = set()
+
     def has_fault(kind):
         return fault_path.exists() and fault_path.read_text() == kind
 
@@ -34,6 +36,8 @@ def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
 
     def apply_wrongly(layout, model, delta, *arguments):
         result = apply_delta(layout, model, delta, *arguments)
+        if has_fault("chunk digest"):
+            computed_models.add(bytes(result))
         return apply_delta(layout, result, delta, *arguments) if has_fault("applied twice") else result
 
     def hash_wrongly(data=b""):
@@ -44,7 +48,8 @@ def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
 
     def digest_wrongly(data, block_size):
         digests = compute_block_digests(data, block_size)
-        return [*digests[:-1], flip_bit(digests[-1])] if has_fault("chunk digest") else digests
+        is_wrong = has_fault("chunk digest") and bytes(data) in computed_models
+        return [*digests[:-1], flip_bit(digests[-1])] if is_wrong else digests
 
     Layout.sum_weighted, Layout.apply_delta = sum_wrongly, apply_wrongly
     record.compute_block_digests = digest_wrongly

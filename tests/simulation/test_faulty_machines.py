@@ -112,6 +112,21 @@ def test_wrong_8_bit_coding_is_not_committed(kernel, role, monkeypatch):
     assert (len(view.updates), list_accused(timeline)) == (12, [host.name])
 
 
+def test_parent_that_changes_in_the_memory_of_the_coordinator_is_not_built_on():
+    timeline = io.StringIO()
+    with Simulation(create_config(create_sites(3, 3, 3, 3)), 1, timeline, True) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1.0)
+        host = find_host(simulation, "coordinator", base_round=1)
+        cached_model = simulation.call_peer(host, lambda peer: peer.get_model(1)).obj
+        np.frombuffer(cached_model, np.uint8)[-1] ^= 0x20
+
+        view = run_to_round(simulation, 2)
+
+        simulation.finish()
+    assert (len(view.updates), list_accused(timeline)) == (12, [host.name])
+
+
 def measure_round_with_faulty_hub(seed, role, inject_fault):
     """Return the duration of the round, and the number of other peers' updates in it."""
     sites, settings = create_sites(*[2] * 10), Settings(round_period=60.0, collect_timeout=60.0, hub_count=6)

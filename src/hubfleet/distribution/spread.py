@@ -117,8 +117,12 @@ class ModelSpread:
 
     async def read_model(self, round_number: int, manifest: ModelManifest) -> Buffer | None:
         """Return the verified model if it is in memory or on disk."""
-        if self._cached and self._cached.manifest.sha256 == manifest.sha256:
-            return self._cached.data.toreadonly()
+        if (cached := self._cached) and cached.manifest == manifest:
+            if await self._context.disk.run(lambda: manifest.matches(cached.data)):
+                return cached.data.toreadonly()
+            self._context.faults.report_own_fault("a model has changed in its memory")
+            if self._cached is cached:
+                self._cached = None
         return await self._store.read_model(round_number, manifest)
 
     async def wait_for_download(self) -> None:

@@ -8,12 +8,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from hubfleet.aggregation.eight_bit import is_correctly_rounded
 from hubfleet.aggregation.manifest import Geometry
 from hubfleet.integrity.checksum import WEIGHT_PERIOD, Checksum, Projector, combine_checksums
 from hubfleet.integrity.model_check import compute_model_checksum, find_model_error
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout
+from hubfleet.model.quantization import dequantize, quantize
 from hubfleet.overlay.plan import Plan
 
 DTYPES = [get_dtype(code) for code in DTYPE_NAMES]
@@ -82,6 +84,23 @@ def test_correct_sums_and_models_always_pass(weights, data):
     assert projector.is_well_formed(checksum)
     assert projector.matches(projector.measure_range(0, delta), checksum)
     assert check_model(projector, parent, delta, checksum, model) is None
+
+
+@settings(deadline=None)
+@given(st.lists(st.integers(1, 300), min_size=1, max_size=3), st.data())
+def test_correct_8_bit_rounding_of_any_range_passes_and_a_wrong_value_does_not(lengths, data):
+    weights = {f"tensor{index}": np.zeros(length, np.float32) for index, length in enumerate(lengths)}
+    layout = create_projector(weights | {"counter": np.zeros(2, np.int64)}, ["tensor1"]).layout
+    vector = draw_vector(data, layout)
+    offset = 8 * data.draw(st.integers(0, (layout.vector_size - 1) // 8))
+    size = min(8 * data.draw(st.integers(3, 200)), layout.vector_size - offset)
+
+    rounded = dequantize(layout, offset, size, quantize(layout, offset, size, 0, vector))
+
+    assert is_correctly_rounded(layout, offset, rounded, 0, vector)
+    values, peak = layout.split_range(offset, rounded)[1], np.abs(layout.split_range(0, vector)[1]).max()
+    values[-1] -= np.copysign(peak / 50 + 1e-30, values[-1])
+    assert not is_correctly_rounded(layout, offset, rounded, 0, vector)
 
 
 def test_rounding_errors_that_all_move_the_projection_in_one_direction_pass():
