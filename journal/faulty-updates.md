@@ -85,11 +85,4 @@ their weights are not in proportion to their counts. A site whose boxes all misc
 - **A majority that has stopped training** still holds the median, since the rest look exactly like a faulty minority. Removing those peers, or turning the limits off and on, clears it.
 
 ## Wrong sums
-A mean cannot have a larger norm than its largest term. A relay checks its own sum, and the coordinator checks the final
-delta, at about 0.1 ms per million floats each. A relay that fails the check sends its inputs on one by one. The
-coordinator bisects the batches with the ordinary reduce request, and commits the intact ones. One case remains: if a
-relay's sum is wrong every time and its own check passes every time, that site's updates of that base round expire.
-
-A hub with wrong sums used to empty its round, and the test expected that. Updates in their last round then expired. The coordinator
-now replaces the hub whose slice has the largest norm, and collects again: 15 of 15 updates instead of 0 (simulated). My first version did
-so only when the bisection found no intact batch, and never ran: a single batch is passed through without a sum, so every one looks intact.
+The norm check and the bisection of batches are replaced by [checksums](checked-sums.md).

@@ -201,12 +201,6 @@ class Layout:
             raise InvalidUpdateError(f"tensor {name!r} contains a NaN or an infinity")
         return tuple(min(math.hypot(*group), arithmetic.FLOAT64_MAX) for group in norms)
 
-    def measure_range_norm(self, offset: int, data: Buffer) -> float:
-        """Return the L2 norm of data, the range of a vector from offset, or NaN unless every value is finite."""
-        wide, narrow = self.split_range(offset, data)
-        norms = arithmetic.measure_float64_norm(wide), arithmetic.measure_float32_norm(narrow)
-        return math.hypot(*norms) if all(map(math.isfinite, norms)) else math.nan
-
     def count_range_values(self, offset: int, size: int) -> tuple[int, int]:
         """Return the numbers of float64 and float32 values in a range of a vector. Raises ValueError."""
         wide_size = min(size, max(0, self.wide_size - offset))

@@ -120,8 +120,8 @@ def test_sum_saturates():
     vector = np.float64(1e308).tobytes() + np.float32(-3e38).tobytes()
     total = layout.decode_vector(layout.sum_weighted(0, [(2.0, vector)]))
     assert (total["wide"][0], total["narrow"][0]) == (FLOAT64_MAX, -FLOAT32_MAX)
-    assert math.isfinite(
-        layout.measure_range_norm(0, layout.sum_weighted(0, [(9.0, vector), (-9.0, vector)]))
+    assert all(
+        map(math.isfinite, layout.measure_norms(layout.sum_weighted(0, [(9.0, vector), (-9.0, vector)])))
     )
 
 
