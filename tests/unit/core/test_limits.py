@@ -10,6 +10,7 @@ import pytest
 from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.collector import Collector, compute_weighting
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, merge_metrics
+from hubfleet.integrity.checksum import Checksum
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.record import Commit, EncodedRecord, Update
 from hubfleet.ledger.size_history import LegacyScale, decode_table, encode_table
@@ -28,7 +29,7 @@ class Fleet:
     def create_manifest(self, peer, norms, count=100, age=0, metrics=None):
         update = Update(peer, self.ledger.round - age, count, bytes(16))
         return Manifest.from_update(
-            update, metrics or {}, norms if isinstance(norms, tuple) else (norms, 0, 0)
+            update, metrics or {}, norms if isinstance(norms, tuple) else (norms, 0, 0), Checksum(bytes(16))
         )
 
     def commit(self, *manifests):
