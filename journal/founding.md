@@ -60,4 +60,5 @@ Simulated, with the default 2 s heartbeat. Median and maximum seconds, from 10 s
   found one when all of them run.
 - `hubfleet start` with every started peer out of reach sees the same as in a new fleet. That is why it needs the admin key.
 - Two started peers and two unused ones, of 5, cannot form a quorum: the unused ones may be re-imaged boxes that committed
-  rounds with the fifth. `hubfleet recover` is the way out if the fifth is lost.
+  rounds with the fifth. `hubfleet recover` is the way out if the fifth is lost. With an even number of peers, half of them
+  would be enough to show that a single unused one never started. Rule S10 asks for a quorum there too.

@@ -9,7 +9,7 @@ from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.founding import sign_start_order
 from hubfleet.storage.durable import seal_value, unseal_value
-from simulator import Simulation
+from simulator import Simulation, store
 from simulator.keyring import sign_as_admin
 from tests.simulation.test_scenarios import create_config, start_fleet
 
@@ -186,8 +186,36 @@ def test_state_file_that_was_moved_away_from_a_running_peer_is_fenced_when_it_re
         simulation.wait_for_round(5, simulation.hosts)
         assert host.get_status().is_voter
 
-        host.restore_backup(backup, "move")
+        host.restore_backup(backup, "merge", [STATE_PATH])
         host.start()
 
-        simulation.run_until(lambda: host.get_status().fence_reason, 10, "the fence")
+        simulation.run_until(lambda: "old copy" in (host.get_status().fence_reason or ""), 10, "the fence")
+        simulation.finish()
+
+
+def test_start_is_refused_while_only_the_rounds_of_a_damaged_store_show_the_history():
+    with Simulation(create_config(3, 2, 2)) as simulation:
+        start_fleet(simulation, 8)
+        for host in simulation.hosts:
+            host.kill()
+        damaged, *reimaged = simulation.hosts[:5]
+        damaged.corrupt_file(STATE_PATH, b"damaged")
+        for path in store.get_record_paths(1):  # The ledger cannot be replayed from round 0.
+            damaged.disk.files.remove(path)
+        for host in reimaged:
+            host.restore_unused_bundle()
+        start_hosts(simulation, [damaged, *reimaged])
+        assert damaged.ledger.round == 0
+
+        with pytest.raises(ConflictError, match="already started"):
+            simulation.found_fleet(reimaged[0])
+
+
+def test_box_without_a_data_directory_joins_a_fleet_that_start_has_founded():
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        simulation.hosts[0].wipe_disk()
+        start_hosts(simulation, simulation.hosts)
+
+        simulation.found_fleet(simulation.hosts[1])
+
         simulation.finish()

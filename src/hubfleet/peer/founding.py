@@ -169,6 +169,7 @@ class Founding:
             can_vote=state.fence is None and state.storage_error is None,
             is_claimed=state.is_claim_saved,
             started=encode_bitmap(recovery.known_started),
-            highest_round=recovery.highest_round,
+            # A store whose state file is damaged has no ledger, but may still hold rounds.
+            highest_round=max(recovery.highest_round, self._parts.spread.held_round),
         )
         return report, b""
