@@ -96,6 +96,7 @@ def test_fleet_wide_change_of_scale_includes_everybody_in_each_round(sites):
 
 
 def corrupt_sums(host, monkeypatch, value):
+    host.has_had_hardware_fault = True
     sum_weighted = host.peer.layout.sum_weighted
 
     def sum_wrongly(offset, terms):
