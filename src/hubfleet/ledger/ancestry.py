@@ -13,7 +13,6 @@ from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
 
 BLOCK_ROUND_COUNT = 256
 """Full blocks are shared between ledgers and hashed once, so a round's cost does not grow with the history."""
-_BLOCK_BYTES = BLOCK_ROUND_COUNT * DIGEST_SIZE
 
 
 @dataclass(frozen=True)
@@ -40,9 +39,9 @@ class Ancestry:
 
     def extend(self, hashes: bytes) -> Self:
         """Return the list with hashes, the concatenated record hashes from stop_round on."""
-        data, digest = self.tail + hashes, self.blocks_digest
-        full_size = len(data) - len(data) % _BLOCK_BYTES
-        blocks = tuple(data[start : start + _BLOCK_BYTES] for start in range(0, full_size, _BLOCK_BYTES))
+        data, digest, block_size = self.tail + hashes, self.blocks_digest, BLOCK_ROUND_COUNT * DIGEST_SIZE
+        full_size = len(data) - len(data) % block_size
+        blocks = tuple(data[start : start + block_size] for start in range(0, full_size, block_size))
         for block in blocks:
             digest = compute_digest(digest + block)
         return type(self)(self.first_round, self.blocks + blocks, digest, data[full_size:])
@@ -52,9 +51,10 @@ class Ancestry:
         start, stop = (
             max(0, number - self.first_round) * DIGEST_SIZE for number in (start_round, stop_round)
         )
-        first_index, last_index = start // _BLOCK_BYTES, stop // _BLOCK_BYTES
+        block_size = BLOCK_ROUND_COUNT * DIGEST_SIZE
+        first_index, last_index = start // block_size, stop // block_size
         data = b"".join(self.blocks[first_index : last_index + 1])
         if first_index <= len(self.blocks) <= last_index:
             data += self.tail
-        offset = first_index * _BLOCK_BYTES
+        offset = first_index * block_size
         return data[start - offset : max(start, stop) - offset]
