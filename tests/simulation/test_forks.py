@@ -71,7 +71,7 @@ def run_rounds(simulation, hosts, round_count):
 
 def commit_change(simulation, via, **fields):
     signed = sign_change(via.ledger.roster, via.ledger.round, sign_as_admin, **fields)
-    view = simulation.call_peer(via, lambda peer: peer.changes.submit(signed, 120.0, True))
+    view = simulation.call_peer(via, lambda peer: peer.changes.submit(signed, 120.0, False))
     assert view.state == "committed"
 
 
@@ -98,7 +98,7 @@ def create_fork(simulation, round_counts, on_start=lambda hosts: None, hosts=Non
         on_start(side)
         run_rounds(simulation, side, round_count)
         if side is not majority:
-            stop_hosts(side)
+            stop_hosts(simulation.hosts)
             restore_snapshot()
     return minority, majority
 

@@ -204,3 +204,20 @@ def test_two_holders_fail() -> None:
     client.holders = ["a", "b", "b"]
 
     assert list_failed_checks(client) == {"holders"}
+
+
+def test_update_that_is_rejected_after_it_has_left_the_window_fails() -> None:
+    rounds = create_rounds()
+    rounds[5] = replace(rounds[5], rejected=[RejectedUpdate("1-0-ab", "norm")])
+
+    assert [violation.check for violation in check_ledger(rounds, MEMBERS, MAX_STALENESS)] == ["staleness"]
+
+
+def test_violations_beyond_the_limit_are_only_counted(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("hubfleet.audit.live.MAX_VIOLATION_COUNT", 2)
+    client = FakeClient()
+    client.holders = []
+
+    report = run_audit({"a": client})
+
+    assert (len(report.violations), report.omitted_violation_count) == (2, 3)
