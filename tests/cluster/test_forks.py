@@ -60,6 +60,8 @@ class LoopDisk:
 def loop_disk(tmp_path: Path) -> Iterator[LoopDisk]:
     if os.geteuid() != 0:
         pytest.skip("mounting a disk image needs root")
+    if not Path("/dev/loop-control").exists() and os.environ.get("CI") != "true":
+        pytest.skip("mounting a disk image needs loop devices")
     disk = LoopDisk(tmp_path)
     yield disk
     disk.close()

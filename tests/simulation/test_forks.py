@@ -161,6 +161,19 @@ def test_only_the_branch_with_a_quorum_continues_whichever_is_longer(round_count
             simulation.call_peer(minority[0], lambda peer: peer.submit_update(0, 1, b""))
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_poll_of_a_restarted_majority_takes_no_answer_from_a_longer_branch(seed):
+    with open_simulation(6, 4, 1, seed=seed) as simulation:
+        minority, majority = create_fork(simulation, (6, 0))
+        stop_hosts(majority)
+
+        start_hosts(simulation.hosts)
+
+        wait_until_reported(simulation, simulation.hosts)
+        run_rounds(simulation, majority, 1)
+        assert_sides(minority, majority)
+
+
 def test_fork_is_found_after_its_rounds_are_pruned_and_every_source_was_wiped():
     with open_simulation(*[1] * 7) as simulation:
         minority, majority = create_fork(simulation, (0, 6))
@@ -340,6 +353,7 @@ def test_wiped_member_that_followed_a_lost_majority_rejoins_without_a_report():
         simulation.partition([wiped, *survivors], lost)
         simulation.run_for(20.0)
         recover_fleet(simulation, survivors[0])
+        run_rounds(simulation, [wiped, *survivors], 1)
         wiped.wipe_disk()
         simulation.heal_all()
         simulation.partition(survivors, [wiped, *lost])

@@ -120,7 +120,7 @@ class Poller:
         while True:
             await self._progress.wait_until(self._list_waiting_nonces)
             await self.changed.wait(context.heartbeat_interval * context.rng.uniform(0.02, 0.15))
-            if self._list_waiting_nonces() and not self._is_poll_running():
+            if self._list_waiting_nonces() and not self._is_poll_running() and not context.is_stopped_by_fork:
                 await self._originate()
 
     async def _originate(self) -> None:
@@ -130,7 +130,8 @@ class Poller:
         self._generation = Generation(1, frozenset(self._list_waiting_nonces()), registry)
         self._next_nonces = set()
         sequence, result = 0, None
-        while self._own_id == poll_id:
+        # The endless poll of a stopped branch would cross each new link, and displace the other branch's.
+        while self._own_id == poll_id and not context.is_stopped_by_fork:
             sequence += 1
             generation = self._generation
             heard_peer_count = self.heard.get_bitmap(get_time()).bit_count()
@@ -221,6 +222,8 @@ class Poller:
         self._echo_path.add(echo, ECHO_DELAY)
 
     def _on_echo(self, channel: Channel, echo: PollEcho) -> None:
+        if channel not in self._links.channels:
+            return  # The link may have been retired because its peer is on another branch (rule S11).
         if self._poll and (echo.id, echo.generation) == (self._poll.id, self._poll.generation):
             self._echo_path.add(echo, ECHO_DELAY)
 

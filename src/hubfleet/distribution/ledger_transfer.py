@@ -27,6 +27,8 @@ class GetLedger(Message, frozen=True):
     known_version: RoundNumber
     must_skip: bool = False
     received_hash_count: RoundNumber = 0
+    known_hash: Digest | None = None
+    """That of known_round. It spares a peer on another branch the snapshot, which it could not adopt."""
 
 
 class LedgerUpdate(Message, frozen=True):
@@ -69,7 +71,11 @@ class LedgerTransfer:
         hashes = bytearray()
         while True:
             request = GetLedger(
-                ledger.round, ledger.roster.version + len(changes), must_skip, len(hashes) // DIGEST_SIZE
+                ledger.round,
+                ledger.roster.version + len(changes),
+                must_skip,
+                len(hashes) // DIGEST_SIZE,
+                ledger.record.hash,
             )
             update, _ = await source.call(request, LedgerUpdate, context.settings.request_timeout)
             if update.commit:
@@ -90,7 +96,7 @@ class LedgerTransfer:
                     await self._check_migrated_round(source, ledger)
                 return later
             if not update.changes and not update.hashes:
-                raise ValueError(f"peer {source.peer_id} has no round after {ledger.round}")
+                raise ValueError(f"peer {source.peer_id} has no descendant of round {ledger.round}")
 
     async def _check_migrated_round(self, source: Channel, ledger: Ledger) -> None:
         """Store versions 1 and 2 kept no list of hashes, so source looks this one round up in its archive."""
@@ -113,7 +119,8 @@ class LedgerTransfer:
 
     async def _serve_ledger(self, sender: int, request: GetLedger, payload: Buffer) -> Reply:
         ledger = self._context.ledger
-        if ledger.round <= request.known_round:
+        is_conflicting = request.known_hash and ledger.is_conflicting(request.known_round, request.known_hash)
+        if ledger.round <= request.known_round or is_conflicting:
             return LedgerUpdate(), b""
         outvoting = list_outvoting_branches(self._context.branches, ledger)
         if any(request.known_round < branch.first_round for branch in outvoting):

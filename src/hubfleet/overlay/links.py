@@ -118,7 +118,12 @@ class Links:
             ):
                 search_time = get_time()
                 self._dial_in_turn(self._search.list_absent_peers(), SEARCH_WIDTH)
-            await self._changed.wait(context.heartbeat_interval / 2)
+            if (
+                context.is_stopped_by_fork
+            ):  # Each link to the other branch ends at once, and must not cause the next.
+                await asyncio.sleep(context.heartbeat_interval / 2)
+            else:
+                await self._changed.wait(context.heartbeat_interval / 2)
         self._sweep.set_running(False)
 
     def _dial_in_turn(self, peer_ids: Iterable[int], count: int) -> None:

@@ -104,6 +104,9 @@ class ForkMonitor:
             await self._freezer.abandon_rounds(first_round, other_ids[-1])
         elif other_ids[-1] not in own_ids[:-1] and not divergence.is_other_frozen:
             self._add_branches((divergence.own_branch, divergence.other_branch))
+            if divergence.other_branch.round > ledger.round and not self._parts.recovery.is_polled:
+                # The other peer's ancestry starts after this round, so it kept the link and may have answered the poll.
+                self._parts.recovery.poller.ask_again()
 
     def _add_branches(self, branches: Iterable[Branch]) -> None:
         context, known = self._context, self._context.branches
