@@ -51,7 +51,11 @@ class LoopDisk:
         subprocess.run(["mount", "-o", "loop", self._image_path, self._mount_path], check=True)
 
     def _copy_unmounted(self, source: Path, target: Path) -> None:
+        # Another process's mount namespace can keep the file system alive after umount. It then flushes
+        # nothing, and mounting the same inode again would find the old loop device with its cache.
+        subprocess.run(["sync", "--file-system", self._mount_path], check=True)
         subprocess.run(["umount", self._mount_path], check=True)
+        target.unlink(missing_ok=True)
         subprocess.run(["cp", "--sparse=always", source, target], check=True)
         self._mount_image()
 
@@ -99,6 +103,7 @@ def create_fork(
         workloads.append(side := Workload(fleet))
         side.acknowledged = dict(workload.acknowledged)
         side.wait_until_voting(*names, restored)
+        assert side.wait_for_round(0, *names, restored) == first_round - 1
         rounds = range(first_round, side.run_rounds(round_count) + 1)
         hashes.append([fleet.clients[restored].get_round(number).record_hash for number in rounds])
         if names is minority:

@@ -272,7 +272,8 @@ def test_damage_is_no_fork_and_hides_none(path):
         wait_until_reported(simulation, [minority[0], *majority])
         assert minority[0].ledger.round <= stored_round
         expected_hashes = list_hashes(majority[0])
-        recover_fleet(simulation, majority[0])
+        draft, _ = recover_fleet(simulation, majority[0])
+        assert draft.survey.plan.fork.rejoining == [minority[0].id]
         assert_one_history(simulation, [minority[0], *majority], expected_hashes)
 
 
@@ -343,7 +344,8 @@ def test_fork_from_before_the_migration_is_found(end_old_release, round_counts):
         assert_sides(minority, majority)
         assert minority[0].ledger.record.hash == stored_hash
         expected_hashes = list_hashes(majority[0])
-        recover_fleet(simulation, majority[0])
+        draft, _ = recover_fleet(simulation, majority[0])
+        assert draft.survey.plan.fork.rejoining == [host.id for host in minority]
         assert_one_history(simulation, simulation.hosts, expected_hashes)
 
 

@@ -59,6 +59,11 @@ class StoreReport(msgspec.Struct, frozen=True):
     """Those of stored_rounds that are not archive copies."""
     is_on_other_branch: bool = False
 
+    @property
+    def latest_round(self) -> int:
+        """After damage to the state file, held_round is ahead of round."""
+        return max(self.round, self.held_round or 0)
+
 
 class ForkPlan(msgspec.Struct, frozen=True):
     """What a recovery abandons of a fork."""

@@ -6,7 +6,7 @@ import logging
 import msgspec
 
 from hubfleet.errors import ConflictError, UnavailableError
-from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit, list_bits
 from hubfleet.ledger.fork import Branches, find_own_branch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
@@ -73,14 +73,14 @@ async def survey_fleet(parts: Parts, genesis: Genesis, order: FreezeOrder | None
     reports = list(filter(None, await run_concurrently(map(ask_for_report, ledger.roster.by_id))))
     if context.peer_id not in (report.peer_id for report in reports):
         raise ConflictError("this peer is not enrolled, or cannot save its state; ask another survivor")
-    rejoining = [report for report in reports if _is_on_other_branch(report, ledger)]
+    rejoining = [report for report in reports if _is_on_other_branch(report, ledger, branches)]
     fork = _plan_fork(branches, ledger, reports, rejoining) if own else None
     if rejoining and not fork:
         raise ConflictError(
             f"peer {ledger.roster.get_name(rejoining[0].peer_id)} is on another branch of the history; "
             "run the command again once it has rejoined, or `hubfleet status` reports the fork"
         )
-    on_branch = [report for report in reports if not _is_on_other_branch(report, ledger)]
+    on_branch = [report for report in reports if not _is_on_other_branch(report, ledger, branches)]
     newest = max(on_branch, key=lambda report: report.roster_version)
     if newest.roster_version > ledger.roster.version:
         raise ConflictError(
@@ -105,10 +105,20 @@ async def survey_fleet(parts: Parts, genesis: Genesis, order: FreezeOrder | None
     )
 
 
-def _is_on_other_branch(report: StoreReport, ledger: Ledger) -> bool:
+def _is_on_other_branch(report: StoreReport, ledger: Ledger, branches: Branches) -> bool:
+    """Only the gossip has the branch of a round before ledger's ancestry, or of a peer with a damaged state file."""
+    listings = [
+        branch.contains(ledger)
+        for branch in branches
+        if has_bit(decode_bitmap(branch.peers), report.peer_id) and report.latest_round >= branch.first_round
+    ]
+    is_verified = (
+        report.round == report.latest_round and ledger.find_record_hash(report.round) == report.record_hash
+    )
     is_newer = report.roster_version > ledger.roster.version
     return (
         report.is_on_other_branch
+        or (bool(listings) and not any(listings) and not is_verified)
         or ledger.is_conflicting(report.round, report.record_hash)
         or not (is_newer or is_compatible(report, ledger.roster.lineage))
     )
@@ -123,7 +133,7 @@ def _plan_fork(
         first_round=min(branch.first_round for branch in branches),
         branch_hash=next(branch.record_hash for branch in branches if branch.contains(ledger)),
         rejoining=[report.peer_id for report in rejoining],
-        last_abandoned_round=max((report.round for report in rejoining), default=None),
+        last_abandoned_round=max((report.latest_round for report in rejoining), default=None),
         unreachable=sorted(known_peers.difference(report.peer_id for report in reports)),
     )
 
