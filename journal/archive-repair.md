@@ -30,7 +30,8 @@ No protocol can keep a round whose every copy is destroyed before one transfer e
 
 Smaller requests would still fail on a slow enough disk, or with 20 neighbours asking at once. So a request now hashes nothing. It queues the work and reports the state of each copy,
 and names the age that a verification may have. A repeated request finds the finished work, which also makes the hand-over before a removal incremental.
-Each queue pauses for twice the duration of a job, so it needs no knowledge of the disk's or the link's rate.
+A hash is followed by a pause of twice its duration, which needs no knowledge of the disk's rate. The same rule for fetches counted round trips and the waits for a new round's
+download as load: on idle 100 Mbit/s links, 60 models of 100 KB were not done after 120 s (simulated). A fetch now counts only the model's time at the stated link rates.
 
 The answer per round (kept, pending, no source, declined, refused) replaced the limits that each requester cached for low, lagging and leaving peers, and their probes.
 

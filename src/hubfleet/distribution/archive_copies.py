@@ -44,7 +44,7 @@ class ArchiveCopies:
         self._pruner = pruner
         self._hears_quorum = hears_quorum
         self._checks = PacedQueue(context, self._check_round)
-        self._fetches = PacedQueue(context, self._fetch_round)
+        self._fetches = PacedQueue(context, self._fetch_round, self._compute_link_seconds)
         self._changed = Signal(spread.held_changed)
         self._failed_fetches: dict[int, dict[int, tuple[float, float]]] = {}
         """For each round and source that did not deliver it, the time of the failure and the delay of a retry."""
@@ -202,6 +202,11 @@ class ArchiveCopies:
         except OSError as error:
             self._report_write_failure(round_number, error)
         self._failed_fetches.pop(round_number, None)
+
+    def _compute_link_seconds(self, job: Job) -> float:
+        """The rest of a fetch's duration is latency, or time that it has already left to other traffic."""
+        model_size = self._context.ledger.record.body.model.size
+        return model_size / self._history.get_link_rate(job.source)
 
     def _report_write_failure(self, round_number: int, error: OSError) -> None:
         logger.warning("cannot write round %d to the archive: %s", round_number, error)

@@ -10,7 +10,7 @@ from hubfleet.runtime.tasks import Signal, get_time
 MAX_JOB_COUNT = 1024
 """Of jobs that are not urgent. The requester of a job that does not fit repeats its request."""
 PAUSE_FACTOR = 2
-"""A job that is not urgent is followed by a pause of this multiple of its duration."""
+"""A job that is not urgent is followed by a pause of this multiple of the time that it used its resource."""
 EXPIRY_HEARTBEATS = 16
 """A job that nobody requests again expires after this time plus one round_period."""
 
@@ -28,11 +28,18 @@ class Job:
 class PacedQueue:
     """Runs one job at a time: the urgent ones first, and otherwise in the order of their first request."""
 
-    def __init__(self, context: PeerContext, run_job: Callable[[int, Job], Awaitable[None]]) -> None:
+    def __init__(
+        self,
+        context: PeerContext,
+        run_job: Callable[[int, Job], Awaitable[None]],
+        get_max_busy_seconds: Callable[[Job], float] = lambda job: math.inf,
+    ) -> None:
+        """A job counts as busy for its duration, and at most for get_max_busy_seconds."""
         self.jobs: dict[int, Job] = {}
         """By round, including the running job."""
         self._context = context
         self._run_job = run_job
+        self._get_max_busy_seconds = get_max_busy_seconds
         self._changed = Signal()
 
     def add_job(self, round_number: int, job: Job) -> None:
@@ -59,6 +66,7 @@ class PacedQueue:
             if start_time - job.request_time < max_age:
                 await self._run_job(round_number, job)
                 if not job.is_urgent:  # The duration includes any pause of this process, so it needs a bound.
-                    resume_time = get_time() + min(PAUSE_FACTOR * (get_time() - start_time), max_age)
+                    busy_seconds = min(get_time() - start_time, self._get_max_busy_seconds(job))
+                    resume_time = get_time() + min(PAUSE_FACTOR * busy_seconds, max_age)
             del self.jobs[round_number]
             finished.notify()

@@ -218,14 +218,18 @@ class History:
         self.check_retained(round_number)
         raise UnavailableError(f"no holder of the model of round {round_number} can be reached")
 
+    def get_link_rate(self, source: int) -> float:
+        """Return the stated bytes per second from source to this peer."""
+        member = self._context.member
+        uplink_rate = self._context.roster.all_by_id.get(source, member).uplink_bytes_per_second
+        return min(uplink_rate, member.downlink_bytes_per_second)
+
     async def _copy_chunks(
         self, round_number: int, buffer: ModelBuffer, holder: int, is_repair: bool
     ) -> None:
         """Request one chunk at a time until buffer is complete. Raises OSError."""
         context = self._context
-        source = context.roster.all_by_id.get(holder, context.member)
-        rate = min(source.uplink_bytes_per_second, context.member.downlink_bytes_per_second)
-        chunk_seconds = buffer.manifest.chunk_size / rate
+        chunk_seconds = buffer.manifest.chunk_size / self.get_link_rate(holder)
         # Every peer of this site may be reading, and every upload slot of the holder may be taken.
         extra_timeout = chunk_seconds * max(len(context.site_peer_ids), UPLOAD_SLOT_COUNT)
         if is_repair:
