@@ -43,6 +43,8 @@ Simulated, with the default 2 s heartbeat. Median and maximum seconds, from 10 s
 | From the start of a wiped peer until it reports | 5 | 0.35, 0.5 | 0.8, 1.0 |
 | | 200 | 0.3, 0.3 | 0.85, 0.9 |
 
+One run with 1,000 peers took 1.7 s and 1.0 s.
+
 ## What the model found
 - **A unanimous poll is not a snapshot.** A re-imaged peer heard a founder that knew nothing yet. That founder then
   registered and voted, and the last other witness was re-imaged and answered as unused. Now a unanimous generation counts
