@@ -19,6 +19,7 @@ DATA_PATH_PREFIXES = ("scratch/", "updates/")
 
 
 def corrupt_sums(host, monkeypatch, error):
+    host.has_had_hardware_fault = True
     sum_weighted = host.peer.layout.sum_weighted
 
     def sum_wrongly(offset, terms):
@@ -36,6 +37,7 @@ def corrupt_sums(host, monkeypatch, error):
 
 
 def corrupt_reads(host, monkeypatch, error):
+    host.has_had_hardware_fault = True
     read = host.disk.read
 
     def read_wrongly(path, offset=0, size=None):
@@ -91,6 +93,7 @@ def test_wrong_8_bit_coding_is_not_committed(kernel, role, monkeypatch):
         run_to_round(simulation, 1)
         simulation.run_for(1.0)
         host = find_host(simulation, role, base_round=1)
+        host.has_had_hardware_fault = True
 
         def return_zeros(*arguments):
             result = function(*arguments)
@@ -118,6 +121,7 @@ def test_parent_that_changes_in_the_memory_of_the_coordinator_is_not_built_on():
         run_to_round(simulation, 1)
         simulation.run_for(1.0)
         host = find_host(simulation, "coordinator", base_round=1)
+        host.has_had_hardware_fault = True
         cached_model = simulation.call_peer(host, lambda peer: peer.get_model(1)).obj
         np.frombuffer(cached_model, np.uint8)[-1] ^= 0x20
 
