@@ -13,7 +13,7 @@ from hubfleet.model.arithmetic import iterate_blocks
 from hubfleet.model.header import Tensor, is_float_dtype, parse_header
 from hubfleet.runtime.buffers import Buffer, compute_digest
 
-_STATISTIC_NAME = re.compile(r"(running|moving)_.*|_?(mean|var|variance|min_val|max_val)")
+_STATISTIC_NAME = re.compile(r"(.*_)?(running|moving)_.*|_?(mean|var|variance|min_val|max_val)")
 _PARAMETER_NAME = re.compile(r"w|(.*_)?(weights?|bias|kernel|gamma|beta|scale|embedding)(_.*)?")
 
 

@@ -32,6 +32,7 @@ def classify_list(arrays, has_values=True):
         (["bn.weight", "bn.bias"], ["bn.running_mean", "bn.running_var"]),
         (["bn/gamma:0", "bn/beta:0"], ["bn/moving_mean:0", "bn/moving_variance:0"]),
         (["params/bn/scale", "params/bn/bias"], ["batch_stats/bn/mean", "batch_stats/bn/var"]),
+        (["embedding_bn_gamma"], ["embedding_bn_moving_mean", "embedding_bn_moving_var"]),
         (["mean.weight", "running_head.in_proj_bias", "w", "logit_scale"], []),
     ],
 )
