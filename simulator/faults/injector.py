@@ -49,6 +49,7 @@ def get_change_weights(
     return {
         faults.add_members: 3,
         faults.remove_members: 3,
+        faults.remove_holders: 3,
         faults.replace_members: 3,
         faults.update_members: 2,
         faults.change_settings: 3,

@@ -1,0 +1,116 @@
+"""Each hardware, restore, capacity and operator fault of the random seeds exposes a planted bug."""
+
+import errno
+import re
+
+import pytest
+
+from hubfleet.consensus.recovery import Recovery
+from hubfleet.distribution import latest_model, spread
+from hubfleet.distribution.archive_space import ArchiveSpace
+from hubfleet.integrity.checksum import Projector
+from hubfleet.integrity.faults import FaultTable
+from hubfleet.peer import combination
+from hubfleet.peer.hand_over import HandOver
+from hubfleet.peer.peer import Peer
+from hubfleet.storage import durable
+from simulator.disk import VirtualDisk
+from simulator.runner import run_seed
+
+PEER_RANGE = (6, 7)
+MAX_SEED_COUNT = 60
+
+
+def plant_enomem_taken_for_damage(monkeypatch):
+    monkeypatch.setattr(durable, "_DAMAGE_ERRORS", (*durable._DAMAGE_ERRORS, errno.ENOMEM))
+
+
+def plant_unchecked_sums(monkeypatch):
+    monkeypatch.setattr(Projector, "matches", lambda *args: True)
+    for module in (combination, spread):
+        monkeypatch.setattr(module, "find_model_error", lambda *args: None)
+
+
+def plant_blame_of_the_next_peer(monkeypatch):
+    report_fault = FaultTable.report_fault
+    monkeypatch.setattr(
+        FaultTable,
+        "report_fault",
+        lambda table, peer_id, reason: report_fault(table, int(not peer_id), reason),
+    )
+
+
+def plant_repeated_fsync(monkeypatch):
+    sync_file = VirtualDisk.sync_file
+
+    def sync_twice(disk, path):
+        try:
+            sync_file(disk, path)
+        except OSError:
+            disk.files.sync_file(path)
+
+    monkeypatch.setattr(VirtualDisk, "sync_file", sync_twice)
+
+
+def plant_unseen_hard_links(monkeypatch):
+    monkeypatch.setattr(VirtualDisk, "is_shared", lambda disk, path: False)
+
+
+def plant_trust_in_unused_bundles(monkeypatch):
+    monkeypatch.setattr(Recovery, "_check_store", lambda recovery: None)
+
+
+def plant_publication_before_catch_up(monkeypatch):
+    monkeypatch.setattr(Peer, "_get_published", lambda peer: peer.parts.spread.held)
+
+
+def plant_stable_path_linked_to_the_store(monkeypatch):
+    def link_model(disk, model):
+        path = next(
+            path for path, inode in disk.files.get_files().items() if "/" in path and inode.data == model
+        )
+        disk.remove(latest_model.LATEST_MODEL_PATH)
+        disk.link(path, latest_model.LATEST_MODEL_PATH)
+
+    monkeypatch.setattr(latest_model, "_write_model", link_model)
+
+
+def plant_deletion_to_free_space(monkeypatch):
+    measure_space = ArchiveSpace.measure_space
+
+    async def delete_when_full(space):
+        await measure_space(space)
+        for round_number in list(space._store.archived_rounds) if space.is_full else ():
+            await space._store.remove_round(round_number)
+
+    monkeypatch.setattr(ArchiveSpace, "measure_space", delete_when_full)
+
+
+def plant_removal_without_hand_over(monkeypatch):
+    monkeypatch.setattr(HandOver, "is_needed", lambda hand_over: False)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "fault_name", "message_pattern"),
+    [
+        (plant_enomem_taken_for_damage, "corrupt_reads", "fencing .* is fenced with an undamaged store"),
+        (plant_unchecked_sums, "corrupt_arithmetic", "P3 .* weight"),
+        (plant_blame_of_the_next_peer, "corrupt_arithmetic", "blame"),
+        (plant_repeated_fsync, "fail_syncs", "P2 .* is durable only on|P3 .* stored only on"),
+        (plant_unseen_hard_links, "restore_backups", "fencing .* is a voter|publication|P4 .* after round"),
+        (plant_trust_in_unused_bundles, "reimage_hosts", "fencing .* is a voter"),
+        (plant_trust_in_unused_bundles, "erase_majority", "fencing .* is a voter"),
+        (plant_publication_before_catch_up, "reimage_hosts", "publication .* after round"),
+        (plant_stable_path_linked_to_the_store, "overwrite_stable_path", "P2|fencing"),
+        (plant_deletion_to_free_space, "shrink_disks", "P2 .* removes archive/"),
+        (plant_removal_without_hand_over, "remove_holders", "removal"),
+    ],
+)
+def test_random_fault_exposes_the_planted_bug(monkeypatch, plant_bug, fault_name, message_pattern):
+    """The seeds run until the first match, so the test survives a change of the random numbers."""
+    plant_bug(monkeypatch)
+    violations = (
+        run_seed(seed, PEER_RANGE, change_probability=1.0, fault_names=[fault_name]).violation or ""
+        for seed in range(MAX_SEED_COUNT)
+    )
+    assert any(re.match(message_pattern, violation) for violation in violations)
