@@ -55,7 +55,7 @@ The same rule removed a caveat: a wiped member that had followed a lost majority
 - **Polls crossed between the branches** (1 of 200 simulated seeds). A restarted peer of the majority answered the minority's poll over a link
   that the other end had already retired. It took that poll's result, and waited for ever for a round of the other branch. Echoes now count
   only over a live link, and a stopped peer starts no poll.
-- **`get_round` returned the other branch's record** (6 of 200), until the archive's requests named the branch.
+- **`get_round` returned the other branch's record** (at least 5 of 200), until the archive's requests named the branch.
 - **A fork written by release 0.2.4** was found on real processes, but `recover` listed the minority as continuing, since neither side could
   look the other's round up in its list. The survey now also uses the gossiped bitmaps.
 - A peer on another branch fetched a whole snapshot over each new link. Found by reading. The request now carries its record's hash.
@@ -69,8 +69,8 @@ After the first two fixes, 200 seeds passed (`HUBFLEET_FORK_SEED_COUNT=200 pytes
 - A round of store version 1 or 2 that was pruned, or whose holders are all silent, has no hash on any reachable peer. Refusing to catch up
   would break P4 for every honest peer that was off during the upgrade, so the peer logs a warning and goes on.
 - Votes are not signed, so a removed peer cannot prove a fork, and believing it would let a stolen box stop the fleet.
-- A peer whose state file is damaged knows its branch only by its stored rounds. If the other branch is the shorter one, the peer follows it up
-  to the round before the one that it holds, and reports the fork only then. Its own copies of those rounds can be replaced meanwhile.
+- A peer whose state file is damaged knows its branch only by its stored rounds. If the other branch is shorter and ends in a round that the peer
+  does not store, it follows that branch until they meet a stored round, and its archive copies of earlier forked rounds can be replaced (by reading).
 - Until the first link shows the fork, which is normally the first exchange after a start, a pending update can pass to a site's peer on the
   other branch.
 

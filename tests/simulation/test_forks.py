@@ -277,6 +277,18 @@ def test_damage_is_no_fork_and_hides_none(path):
         assert_one_history(simulation, [minority[0], *majority], expected_hashes)
 
 
+def test_peer_with_a_damaged_state_does_not_follow_a_shorter_branch():
+    with open_simulation(2, 1, 2) as simulation:
+        (damaged, _), _ = create_fork(simulation, (8, 0))
+        for path in ("state", "archive/0000000001.record"):  # The second stops the replay of its records.
+            damaged.flip_bit(path)
+
+        damaged.start()
+
+        simulation.run_until(lambda: damaged.get_status().fork, 10, "the report")
+        assert damaged.ledger.round == 0
+
+
 def test_flipped_bit_in_a_ledger_in_memory_is_no_fork():
     with open_simulation(*[1] * 5) as simulation:
         damaged, returning, *others = simulation.hosts

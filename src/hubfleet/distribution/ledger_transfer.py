@@ -66,6 +66,14 @@ class LedgerTransfer:
 
     async def fetch_ledger(self, source: Channel, must_skip: bool = False) -> Ledger:
         """Return a descendant of this peer's ledger. Raises OSError, or ValueError if source has none."""
+        later = await self._receive_ledger(source, must_skip)
+        # After damage to the state file, the stored records are ahead of the ledger, and show this peer's branch.
+        stored = await self._store.read_commit(later.round)
+        if stored and stored.record.hash != later.record.hash:
+            raise ValueError(f"peer {source.peer_id} has another record of round {later.round}")
+        return later
+
+    async def _receive_ledger(self, source: Channel, must_skip: bool) -> Ledger:
         context, ledger = self._context, self._context.ledger
         changes: list[CommittedChange] = []
         hashes = bytearray()
