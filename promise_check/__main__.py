@@ -75,7 +75,7 @@ def select_scenarios(parser: argparse.ArgumentParser, options: argparse.Namespac
             parser.error(f"one of the patterns {options.patterns} matches no scenario")
         names = list(dict.fromkeys(name for match in matches for name in match))
     if not options.old_command and any(SCENARIOS[name][1].starts_on_old_release for name in names):
-        parser.error("rolling_upgrade needs --old-source or --old-command")
+        parser.error("upgrade needs --old-source or --old-command")
     return names
 
 

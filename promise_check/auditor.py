@@ -5,13 +5,19 @@ import hashlib
 import time
 
 from promise_check.clients import RETRY_CODES, Clients, wait_until
-from promise_check.dtypes import INITIAL_TENSORS, list_tensor_errors, load_weights
+from promise_check.dtypes import INITIAL_TENSORS, list_tensor_errors, load_weights, measure_rounding
+from promise_check.running_variance import STATISTIC_NAME, list_statistic_errors
 from promise_check.workload import compute_formula_error, create_initial_weights, hash_weights
 
 RECORD_SOURCE_COUNT = 3
 FINAL_STATE_SAMPLE_SIZE = 3000
 AUDIT_TIMEOUT = 60
 AUDIT_CONCURRENCY = 32
+
+
+def _add_limit_fields(update: dict) -> dict:
+    """Release 0.2.4 neither caps nor clips, and lists neither field."""
+    return {"capped_sample_count": update["sample_count"], "clip_factor": 1.0, **update}
 
 
 class Auditor:
@@ -30,6 +36,8 @@ class Auditor:
                 path = f"rounds/{number}{suffix}"
                 code, body = await self.clients.send_request(self.random.choice(peers), path, timeout=timeout)
                 if code == 200:
+                    if not suffix and self.clients.settings.starts_on_old_release:
+                        body["updates"] = list(map(_add_limit_fields, body["updates"]))
                     return body
             await asyncio.sleep(0.05)
 
@@ -47,6 +55,10 @@ class Auditor:
             models[number] = load_weights(content)
             previous_tensors = extra_tensors
             extra_tensors = {name: models[number].pop(name) for name in settings.extra_tensors}
+            statistics, statistic_errors = self.clients.statistics, []
+            if settings.has_statistic:
+                statistics[number] = models[number].pop(STATISTIC_NAME)
+                statistic_errors = list_statistic_errors(records[0], statistics)
             error = await asyncio.to_thread(
                 compute_formula_error, records[0], models, trainer_peers, eight_bit_peers
             )
@@ -62,6 +74,8 @@ class Auditor:
                 weights_hash=hash_weights(models[number]),
                 formula_error=error,
                 tensor_errors=list_tensor_errors(records[0], previous_tensors, extra_tensors),
+                rounding=measure_rounding(records[0], previous_tensors, extra_tensors),
+                statistic_errors=statistic_errors,
             )
             for update in records[0]["updates"]:
                 self.clients.rounds_by_id[update["update_id"]] = number

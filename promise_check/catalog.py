@@ -4,12 +4,40 @@ from functools import partial
 
 from promise_check import scenarios
 from promise_check.dtypes import INITIAL_TENSORS, UNQUANTIZED_TENSORS
-from promise_check.feature_scenarios import disks, monitoring, recovery, trainers, updates
+from promise_check.feature_scenarios import (
+    archive,
+    disks,
+    monitoring,
+    odd_training,
+    operators,
+    recovery,
+    restores,
+    trainers,
+    updates,
+)
 from promise_check.settings import Settings
 
 create_settings = partial(Settings, is_observed=True)
+create_odd_settings = partial(Settings, has_statistic=True, is_started_by_scenario=True)
 
 SCENARIOS = {
+    "upgrade": (restores.run_upgrade, Settings(starts_on_old_release=True, has_trainers=True)),
+    "mistakes": (operators.run_mistakes, create_odd_settings((5, 3, 2, 1))),
+    "mistakes_with_disks": (operators.run_mistakes, create_odd_settings((3, 3, 3), has_own_disks=True)),
+    "odd_training": (odd_training.run_each_oddity, create_odd_settings((5, 3, 1), is_observed=True)),
+    "odd_training_random": (
+        partial(odd_training.run_with_odd_training, run_steps=scenarios.run_random_faults),
+        create_odd_settings((4, 2, 1), is_observed=True),
+    ),
+    "founding": (restores.run_founding, create_settings((2, 2, 1), is_started_by_scenario=True)),
+    "restores": (restores.run_restores, create_settings((2, 1, 2), is_started_by_scenario=True)),
+    "remove_sites": (operators.run_site_removals, Settings((4, 3, 3, 2))),
+    "remove_holders": (operators.run_holder_removals, Settings((4, 3, 3, 2, 1))),
+    "archive_repair": (archive.run_archive_repair, Settings((3, 3, 3, 3), collect_timeout=1)),
+    "archive_full": (
+        archive.run_full_archive,
+        Settings((2, 2, 1), 1_000_000, collect_timeout=5, has_own_disks=True),
+    ),
     **scenarios.SCENARIOS,
     "recover_vote": (recovery.run_kept_vote, create_settings()),
     "recover_partition": (recovery.run_abandoned_majority, create_settings()),

@@ -10,12 +10,14 @@ from pathlib import Path
 from urllib.parse import quote, urljoin
 
 import aiohttp
+import numpy as np
 import safetensors.numpy
 
 from promise_check.dtypes import create_extra_delta
 from promise_check.record import Recorder
+from promise_check.running_variance import STATISTIC_NAME, create_statistic_delta
 from promise_check.settings import Settings
-from promise_check.workload import SAMPLE_COUNTS, create_delta, create_metrics
+from promise_check.workload import SAMPLE_COUNTS, Weights, compute_rms, create_delta, create_metrics
 
 DOWN_STATUS = {"state": "down", "round": None, "model_hash": None, "is_voter": False, "fence_reason": None}
 RETRY_CODES = (None, 503)
@@ -42,6 +44,8 @@ class Clients:
         self.trainer_peers: set[str] = set()
         self.lost_peers: set[str] = set()  # A recovery may abandon what these report.
         self.override_sample_count: Callable[[str, int], int | None] = lambda peer, base_round: None
+        self.lateness: dict[str, int] = {}  # By peer: the rounds by which its updates' base rounds lag.
+        self.statistics: dict[int, np.ndarray] = {}  # By round. Filled by the auditor.
         self.latest_round = 0
         self.on_new_round: Callable[[dict], None] = lambda status: None
         self.base_rounds: dict[str, int] = {}  # By the id of each acknowledged update.
@@ -147,12 +151,15 @@ class Clients:
             unsettled_ids = [
                 update_id for update_id in unsettled_ids if not self.is_settled(update_id, number)
             ]
+            number -= self.lateness.get(peer, 0)
             if number <= base_round or len(unsettled_ids) >= MAX_UNSETTLED_COUNT:
+                continue
+            if self.settings.has_statistic and number not in self.statistics:
                 continue
             base_round = number
             sample_count = self.override_sample_count(peer, base_round) or self.random.choice(SAMPLE_COUNTS)
             key = {"peer": peer, "base_round": base_round, "sample_count": sample_count}
-            self.recorder.append("send", **key)
+            self.recorder.append("send", **key, rms=self._measure_delta(key))
             while (answer := await self._post_update(key))["code"] in RETRY_CODES and self.is_submitting:
                 await asyncio.sleep(2 * self.settings.poll_interval)
                 await wait_until(
@@ -163,9 +170,21 @@ class Clients:
                 if self.random.random() < REPETITION_SHARE:
                     await self._post_update(key)
 
+    def _create_tensor_groups(self, key: dict) -> dict[str, Weights]:
+        """Return the float32 deltas of an update, by the kind of tensor whose norm is limited."""
+        groups = {"parameters": create_delta(self.settings.parameter_count, **key)}
+        if self.settings.has_statistic:
+            base = self.statistics[key["base_round"]]
+            groups["statistics"] = {STATISTIC_NAME: create_statistic_delta(key, base)}
+        return groups
+
+    def _measure_delta(self, key: dict) -> dict[str, float]:
+        return {kind: compute_rms(group.values()) for kind, group in self._create_tensor_groups(key).items()}
+
     async def _post_update(self, key: dict) -> dict:
         start = time.monotonic()
-        delta = create_delta(self.settings.parameter_count, **key)
+        groups = self._create_tensor_groups(key)
+        delta = groups["parameters"] | groups.get("statistics", {})
         delta |= {name: create_extra_delta(name, key) for name in self.settings.extra_tensors}
         path = f"updates?base_round={key['base_round']}&sample_count={key['sample_count']}"
         if self.settings.is_observed:

@@ -122,7 +122,7 @@ def list_update_ids(fleet: Fleet, peers: Iterable[str]) -> set[str]:
     return {path.name.split(".")[0] for path in list_files(fleet, peers, "updates/*")}
 
 
-def _record_disk_loss(fleet: Fleet, peer: str) -> None:
+def record_disk_loss(fleet: Fleet, peer: str) -> None:
     update_ids = list_update_ids(fleet, [peer])
     last_copy_ids = update_ids - list_update_ids(fleet, fleet.list_other_members([peer]))
     fleet.recorder.append(
@@ -131,7 +131,7 @@ def _record_disk_loss(fleet: Fleet, peer: str) -> None:
 
 
 def wipe_disk(fleet: Fleet, peer: str) -> None:
-    _record_disk_loss(fleet, peer)
+    record_disk_loss(fleet, peer)
     shutil.rmtree(fleet.get_data_directory(peer))
 
 
@@ -148,7 +148,7 @@ def back_up_disk(fleet: Fleet, peer: str) -> None:
 
 def damage_disk(fleet: Fleet, peer: str) -> None:
     """Flip a bit in the state file, and in about half of the records, models and updates."""
-    _record_disk_loss(fleet, peer)
+    record_disk_loss(fleet, peer)
     data_directory, random = fleet.get_data_directory(peer), fleet.clients.random
     paths = [path for path in data_directory.glob("*/*") if path.is_file() and random.random() < 0.5]
     for path in [data_directory / "state", *paths]:

@@ -5,12 +5,16 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+import numpy as np
+
+from promise_check.limits import is_limited
 from promise_check.liveness import DETECTION_TIME
-from promise_check.record import History, get_update_key
+from promise_check.record import History, get_update_key, is_outlier
 from promise_check.safety import FORMULA_TOLERANCE
-from promise_check.workload import OUTLIER_SAMPLE_COUNTS, create_metrics
+from promise_check.workload import create_metrics
 
 STABLE_MODEL_LIMIT = 10  # Seconds for the manual's "moments after the peer holds a round".
+MAX_ROUNDING_BIAS = 6  # Standard deviations.
 RESTART_MARGIN = 20  # Seconds for `fit_timeout`, the trainer's import and the next round.
 RESTART_FAILURES = ("raise", "exit", "crash", "hang", "memory", "shape", "count", "metric")
 
@@ -62,12 +66,12 @@ def check_outliers(history: History) -> Iterator[str]:
         if reasons[update_id] != ["outlier"]:
             yield f"the outlier {update_id} has the rejections {reasons[update_id]}"
     for update in history.included:
-        if update["sample_count"] in OUTLIER_SAMPLE_COUNTS:
+        if is_outlier(history.sends.get(get_update_key(update), {"rms": {}})):
             yield f"round {update['round']} includes the outlier {get_update_key(update)}"
 
 
 def check_outlier_sites(history: History) -> Iterator[str]:
-    """Without a fault, the round that rejects an outlier includes the earlier updates of its site."""
+    """Without a fault, the round that rejects, caps or clips an update includes the earlier updates of its site."""
     sites, answers = (
         history.settings.assign_sites(),
         {answer["update_id"]: answer for answer in history.acknowledgements},
@@ -77,7 +81,12 @@ def check_outlier_sites(history: History) -> Iterator[str]:
         rejected_ids = history.outlier_ids.intersection(
             rejection["update_id"] for rejection in record["rejected"]
         )
-        for outlier, answer in itertools.product(map(answers.get, rejected_ids), answers.values()):
+        limited_ids = answers.keys() & {
+            update["update_id"] for update in record["updates"] if is_limited(update)
+        }
+        for outlier, answer in itertools.product(
+            map(answers.get, rejected_ids | limited_ids), answers.values()
+        ):
             if (
                 history.rounds_by_id.get(answer["update_id"], 0) > number
                 and sites.get(answer["peer"]) == sites.get(outlier["peer"])
@@ -86,15 +95,15 @@ def check_outlier_sites(history: History) -> Iterator[str]:
                 < history.sends[get_update_key(outlier)]["time"]
                 and history.get_members(number) == set(condition["intact"])
             ):
-                yield f"round {number} rejects {get_update_key(outlier)}, and omits {get_update_key(answer)}"
+                yield f"round {number} limits {get_update_key(outlier)}, and omits {get_update_key(answer)}"
 
 
 def check_round_metrics(history: History) -> Iterator[str]:
     for number, record in history.rounds.items():
-        if history.settings.is_observed and (
-            counts := [update["sample_count"] for update in record["updates"]]
-        ):
-            expected = sum(count * create_metrics(count)["loss"] for count in counts) / sum(counts)
+        if history.settings.is_observed and record["updates"]:
+            counts = [update["capped_sample_count"] for update in record["updates"]]
+            losses = [create_metrics(update["sample_count"])["loss"] for update in record["updates"]]
+            expected = np.average(losses, weights=counts)
             if not math.isclose(record["metrics"].get("loss", math.nan), expected):
                 yield f"round {number} has the metrics {record['metrics']}, expected a loss of {expected}"
 
@@ -175,6 +184,22 @@ def check_durable_acknowledgement(history: History) -> Iterator[str]:
 def check_dtypes(history: History) -> Iterator[str]:
     for event in history.events["model"]:
         for error in event.get("tensor_errors", []):
+            yield f"round {event['round']}: {error}"
+
+
+def check_rounding(history: History) -> Iterator[str]:
+    totals = defaultdict(lambda: np.zeros(2))
+    for event in history.events["model"]:
+        for subject, sums in event.get("rounding", {}).items():
+            totals[subject] += sums
+    for subject, (error, variance) in totals.items():
+        if abs(error) > MAX_ROUNDING_BIAS * math.sqrt(variance):
+            yield f"the rounding errors of {subject} sum to {error:.1f} spacings, with a variance of {variance:.1f}"
+
+
+def check_statistics(history: History) -> Iterator[str]:
+    for event in history.events["model"]:
+        for error in event.get("statistic_errors", []):
             yield f"round {event['round']}: {error}"
 
 

@@ -8,6 +8,7 @@ import safetensors.numpy
 from promise_check.dtypes import INITIAL_TENSORS
 from promise_check.network import run_program
 from promise_check.record import Recorder
+from promise_check.running_variance import INITIAL_STATISTIC, STATISTIC_NAME
 from promise_check.settings import Settings
 from promise_check.workload import create_initial_weights
 
@@ -36,6 +37,8 @@ def provision_fleet(
     (directory / "peers.csv").write_text("\n".join([header, *rows, ""]))
     weights = create_initial_weights(settings.parameter_count)
     weights |= {name: INITIAL_TENSORS[name] for name in settings.extra_tensors}
+    if settings.has_statistic:
+        weights[STATISTIC_NAME] = INITIAL_STATISTIC
     safetensors.numpy.save_file(weights, directory / "initial.safetensors")
     run_program(
         *command,

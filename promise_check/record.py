@@ -8,7 +8,7 @@
 | disk_loss | The store of `peer` was wiped, restored or damaged, with its copies of `update_ids` |
 | slow_link | The link of `peer` needs more than a request timeout per update |
 | status | A change in a peer's `GET /v1/status`. The state is `down` if it does not answer |
-| send, answer, fit | An update's first request, the result of each request, and a call of a trainer |
+| send, answer, fit | An update's first request and `rms`, each request's result, and a call of a trainer |
 | round, model, copies | A round's record, its recomputed model, and its files when it was first reported |
 | update_state, archive | An answer of `GET /v1/updates/ID`, and a round's availability at the end |
 | freeze, recovery | The start of `hubfleet recover --yes`, and its result with the survivors' `held_update_ids` |
@@ -28,8 +28,8 @@ from collections import defaultdict
 from pathlib import Path
 
 from promise_check.settings import Settings
-from promise_check.workload import OUTLIER_SAMPLE_COUNTS
 
+REJECTED_RMS = {"parameters": 1e12, "statistics": 1e24}
 RECORD_NAME = "record.jsonl"
 RUN_DIRECTORY_VARIABLE = "PROMISE_CHECK_RUN_DIRECTORY"
 
@@ -51,6 +51,10 @@ def load_events(run_directory: Path) -> list[dict]:
 
 def get_update_key(update: dict) -> tuple[str, int, int]:
     return update["peer"], update["base_round"], update["sample_count"]
+
+
+def is_outlier(send: dict) -> bool:
+    return any(rms > REJECTED_RMS[kind] for kind, rms in send["rms"].items())
 
 
 def is_frozen(status: dict) -> bool:
@@ -76,7 +80,7 @@ class History:
         self.outlier_ids = {
             answer["update_id"]
             for answer in self.acknowledgements
-            if answer["sample_count"] in OUTLIER_SAMPLE_COUNTS
+            if is_outlier(self.sends.get(get_update_key(answer), {"rms": {}}))
         }
         self.recovered_rounds = {
             number
@@ -122,6 +126,14 @@ class History:
 
     def get_oldest_round(self) -> int:
         return max((event["oldest_round"] for event in self.events["prune"]), default=0)
+
+    def get_oldest_record(self) -> int:
+        """Return the first round whose record remains. A prune keeps those inside the staleness window."""
+        max_staleness = self.settings.max_staleness
+        prunes = self.events["prune"]
+        return max(
+            (min(event["oldest_round"], event["round"] - max_staleness) for event in prunes), default=0
+        )
 
     def is_recovery_pending(self, start: float, end: float) -> bool:
         """Whether `recover --yes` began before `end`, and no recovery had followed it by `start`."""

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from promise_check import features, liveness, safety
+from promise_check import features, limits, liveness, safety
 from promise_check.record import History
 
 PRINTED_VIOLATION_COUNT = 4
@@ -27,6 +27,7 @@ CHECKS = {
     for name, function in {
         **vars(safety),
         **vars(liveness),
+        **vars(limits),
         **vars(features),
         "check_scenario": check_scenario,
     }.items()
@@ -47,6 +48,7 @@ def create_report(events: list[dict]) -> dict:
         "empty_rounds": sum(not record["updates"] for number, record in history.rounds.items() if number),
         "acknowledged": len({answer["update_id"] for answer in history.acknowledgements}),
         "included": len(history.included),
+        "limited": sum(map(limits.is_limited, history.included)),
     }
     for name, measure in MEASUREMENTS.items():
         figures[name] = round(max([0, *(delay[0] for delay in measure(history))]), 1)

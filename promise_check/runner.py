@@ -33,8 +33,9 @@ async def run_scenario(directory: Path, seed: int, command: list[str], old_comma
             watcher = group.create_task(_watch_free_space(directory))
             for peer in fleet.members if settings.has_own_disks else []:
                 mount_disk(fleet, peer)
-            fleet.start_peers(fleet.members)
-            await fleet.wait_for_progress()
+            if not settings.is_started_by_scenario:
+                fleet.start_peers(fleet.members)
+                await fleet.wait_for_progress()
             await run_steps(fleet)
             watcher.cancel()
     except* Exception as errors:

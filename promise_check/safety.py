@@ -164,7 +164,7 @@ def check_update_states(history: History) -> Iterator[str]:
         expiry = base_round + 1 + history.settings.max_staleness, "expired"
         last_round, reason = rejections.get(event["update_id"], expiry)
         if event["code"] != 200:
-            is_correct = event["code"] == 410 and (number or base_round + 1) < history.get_oldest_round()
+            is_correct = event["code"] == 410 and (number or base_round + 1) < history.get_oldest_record()
         elif body["state"] == "committed":
             is_correct = body["round"] == number
         elif body["state"] == "deferred":
@@ -184,7 +184,7 @@ def check_answers(history: History) -> Iterator[str]:
         if not (
             answer["code"] in (None, 202, 503)
             or (answer["code"] == 422 and (is_expired or answer["peer"] in removed))
-            or (answer["code"] == 410 and answer["base_round"] + 1 < history.get_oldest_round())
+            or (answer["code"] == 410 and answer["base_round"] + 1 < history.get_oldest_record())
         ):
             yield f"{get_update_key(answer)} got status {answer['code']}: {answer['message']}"
 

@@ -342,26 +342,13 @@ async def run_prune(fleet: Fleet) -> None:
         await wait_until(
             lambda last_round=number + keep_count + 2: fleet.auditor.verified_round > last_round, 180
         )
-        oldest_round = (await fleet.run_command("prune", f"--keep={keep_count}", "--yes"))["oldest_round"]
-        fleet.recorder.append("prune", oldest_round=oldest_round)
+        result = await fleet.run_command("prune", f"--keep={keep_count}", "--yes")
+        oldest_round = result["oldest_round"]
+        fleet.recorder.append("prune", oldest_round=oldest_round, round=result["round"])
         require_condition(oldest_round > number, f"oldest_round {oldest_round} is not past round {number}")
         await hold_and_heal(fleet, 0)
         reported = {status.get("oldest_round") for status in fleet.clients.statuses.values()}
         require_condition(reported == {oldest_round}, f"oldest_round is {reported}, expected {oldest_round}")
-
-
-async def run_rolling_upgrade(fleet: Fleet) -> None:
-    async def switch_releases(peers: list[str]) -> None:
-        for peer in peers:
-            await faults.kill_peers(fleet, [peer], signal.SIGTERM)
-            fleet.old_release_peers ^= {peer}
-            fleet.start_peers([peer])
-            await fleet.wait_for_progress()
-
-    order = extend_sample(fleet, [], len(fleet.members))
-    await switch_releases([*order[:5], order[0]])  # The first peer is rolled back.
-    await run_random_faults(fleet)
-    await switch_releases(sorted(fleet.old_release_peers))
 
 
 async def run_failing_disks(fleet: Fleet, mode: str) -> None:
@@ -376,7 +363,6 @@ async def run_failing_disks(fleet: Fleet, mode: str) -> None:
 create_4_mb_settings = partial(Settings, parameter_count=1_000_000, round_period=5, collect_timeout=5)
 
 SCENARIOS = {
-    "rolling_upgrade": (run_rolling_upgrade, Settings(starts_on_old_release=True, has_trainers=True)),
     "random_5": (run_random_faults, Settings((1,) * 5, 1000, round_period=0, collect_timeout=0.5)),
     "random_7": (run_random_faults, Settings((4, 2, 1), 1_000_000, round_period=3, collect_timeout=5)),
     "random_16": (run_random_faults, Settings((10, 3, 2, 1))),

@@ -16,6 +16,8 @@ class Settings:
     has_trainers: bool = False  # Every second peer runs `--trainer` instead of an HTTP client.
     has_own_disks: bool = False  # Each `data/` is an ext4 mount that can be frozen or filled.
     starts_on_old_release: bool = False
+    is_started_by_scenario: bool = False  # Otherwise every peer runs and has an update included first.
+    has_statistic: bool = False  # The model has a running variance. Not with `has_trainers`.
     is_observed: bool = False  # Updates have a metric, and an `Observer` watches each peer.
     extra_tensors: tuple[str, ...] = ()  # Keys of `dtypes.INITIAL_TENSORS`, beside the float32 tensors.
     eight_bit_sites: tuple[str, ...] = ()

@@ -16,7 +16,14 @@ from pathlib import Path
 
 from hubfleet import FitResult
 from promise_check.record import RECORD_NAME, RUN_DIRECTORY_VARIABLE, Recorder
-from promise_check.workload import SAMPLE_COUNTS, Weights, create_delta, create_metrics, hash_weights
+from promise_check.workload import (
+    SAMPLE_COUNTS,
+    Weights,
+    compute_rms,
+    create_delta,
+    create_metrics,
+    hash_weights,
+)
 
 
 class RecordingTrainer:
@@ -31,8 +38,11 @@ class RecordingTrainer:
         key = {"peer": context.peer, "base_round": context.base_round, "sample_count": sample_count}
         with contextlib.suppress(FileNotFoundError):
             return self._inject_failure(self.failure_path.read_text(), weights, key)
-        self.recorder.append("fit", **key, process_id=os.getpid(), weights_hash=hash_weights(weights))
         delta = create_delta(sum(tensor.size for tensor in weights.values()), **key)
+        rms = {"parameters": compute_rms(delta.values())}
+        self.recorder.append(
+            "fit", **key, rms=rms, process_id=os.getpid(), weights_hash=hash_weights(weights)
+        )
         trained = {name: weights[name] + delta[name] for name in weights}
         metrics = create_metrics(sample_count) if self.has_metrics else {}
         return FitResult(weights=trained, sample_count=sample_count, metrics=metrics)

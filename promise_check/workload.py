@@ -4,7 +4,7 @@ import functools
 import hashlib
 import math
 import zlib
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 import numpy as np
 
@@ -16,8 +16,23 @@ SAMPLE_COUNTS = range(50, 1500)
 # A reserved sample count selects a multiple of the ordinary delta, so that a record still determines the delta.
 SAMPLE_COUNTS_BY_SCALE = {0: 40, 0.001: 41, 150: 42, 300: 43, 1e30: 44}
 SCALES_BY_SAMPLE_COUNT = {count: scale for scale, count in SAMPLE_COUNTS_BY_SCALE.items()}
+OVERSIZED_STATISTIC_SAMPLE_COUNT = 45
 MAX_SAMPLE_COUNT = 1 << 40
-OUTLIER_SAMPLE_COUNTS = (SAMPLE_COUNTS_BY_SCALE[300], SAMPLE_COUNTS_BY_SCALE[1e30], MAX_SAMPLE_COUNT)
+# Each of these counts selects the scale 2^(count mod 64 - 16).
+SCALED_SAMPLE_COUNTS = range(1536, MAX_SAMPLE_COUNT)
+EXPONENTS = range(-16, 48)
+
+
+def encode_exponent(sample_count: int, exponent: int) -> int:
+    """Return a count near `sample_count`, and at least 1,536, whose delta has the scale 2^`exponent`."""
+    sample_count = max(sample_count, SCALED_SAMPLE_COUNTS.start)
+    return sample_count - sample_count % len(EXPONENTS) + EXPONENTS.index(exponent)
+
+
+def get_scale(sample_count: int) -> float:
+    if sample_count in SCALED_SAMPLE_COUNTS:
+        return 2.0 ** EXPONENTS[sample_count % len(EXPONENTS)]
+    return SCALES_BY_SAMPLE_COUNT.get(sample_count, 1)
 
 
 @functools.cache
@@ -29,8 +44,8 @@ def create_delta(parameter_count: int, peer: str, base_round: int, sample_count:
     """Return a delta that depends only on fields which a round's record lists for the update."""
     offset = zlib.crc32(f"{peer}/{base_round}/{sample_count}".encode()) % OFFSET_COUNT
     values = _create_value_pool(parameter_count)[offset : offset + parameter_count]
-    if sample_count in SCALES_BY_SAMPLE_COUNT:
-        values = values * np.float32(SCALES_BY_SAMPLE_COUNT[sample_count])
+    if (scale := get_scale(sample_count)) != 1:
+        values = values * np.float32(scale)
     return {"bias": values[:BIAS_SIZE], "kernel": values[BIAS_SIZE:].reshape(-1, BIAS_SIZE)}
 
 
@@ -47,7 +62,14 @@ def hash_weights(weights: Weights) -> str:
 
 
 def compute_update_weight(round_number: int, update: dict) -> float:
-    return update["sample_count"] / math.sqrt(max(1, round_number - update["base_round"]))
+    """The check `limits` verifies the `clip_factor` and the `capped_sample_count` of `update`."""
+    staleness = max(0, round_number - 1 - update["base_round"])
+    return update["clip_factor"] * update["capped_sample_count"] / math.sqrt(1 + staleness)
+
+
+def compute_rms(tensors: Iterable[np.ndarray]) -> float:
+    values = np.concatenate([tensor.ravel() for tensor in tensors], dtype=np.float64)
+    return math.sqrt(np.einsum("i,i", values, values) / values.size)
 
 
 def compute_formula_error(
@@ -60,7 +82,7 @@ def compute_formula_error(
     """
     previous, actual = models[record["round"] - 1], models[record["round"]]
     parameter_count = sum(tensor.size for tensor in previous.values())
-    total_sample_count = sum(update["sample_count"] for update in record["updates"])
+    total_sample_count = sum(update["capped_sample_count"] for update in record["updates"])
     expected = {name: tensor.astype(np.float64) for name, tensor in previous.items()}
     quantization_bound = 0.0
     for update in record["updates"]:

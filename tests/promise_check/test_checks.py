@@ -7,19 +7,27 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from promise_check import dtypes, workload
+from promise_check import dtypes, running_variance, workload
 from promise_check.machines import convert_fault_log
+from promise_check.record import get_update_key
 from promise_check.report import CHECKS, create_report
 from promise_check.settings import Settings
 
 PEERS = ["a", "b", "c", "d", "e"]
 MAJORITY = PEERS[:4]
 LAST_ROUND = 30
+UNLIMITED_FIELDS = {"capped_sample_count": 7, "clip_factor": 1.0, "weight": 7.0}
+RMS = {"parameters": 0.05}
 
 
 def create_status(time, peer, number, state="active"):
     fields = {"state": state, "model_hash": f"model-{number}", "is_voter": True, "fence_reason": None}
     return {"kind": "status", "time": time, "peer": peer, "round": number, **fields}
+
+
+def create_update(peer, base_round, sample_count):
+    key = {"peer": peer, "base_round": base_round, "sample_count": sample_count}
+    return {**key, "capped_sample_count": sample_count, "clip_factor": 1.0}
 
 
 def create_events():
@@ -41,11 +49,13 @@ def create_events():
                 {"peer": peer, "base_round": number - 1, "sample_count": 7},
                 f"{peer}-{number - 1}",
             )
-            updates.append({**key, "update_id": update_id, "weight": 7.0})
+            updates.append({**key, **UNLIMITED_FIELDS, "update_id": update_id})
             if peer == "d":
-                append_event("fit", time - 8, **key, process_id=1, weights_hash=f"weights-{number - 1}")
+                append_event(
+                    "fit", time - 8, **key, rms=RMS, process_id=1, weights_hash=f"weights-{number - 1}"
+                )
             else:
-                append_event("send", time - 8, **key)
+                append_event("send", time - 8, **key, rms=RMS)
                 append_event(
                     "answer", time - 7, **key, code=202, update_id=update_id, message=None, duration=1
                 )
@@ -134,6 +144,32 @@ def fail_trainer(time, process_id, base_round=19):
     )
 
 
+def set_rms(peers, base_rounds, value, kind="parameters"):
+    def edit(events):
+        for peer in peers:
+            for event in select_events(
+                events, "fit" if peer == "d" else "send", {"peer": peer, "base_round": base_rounds}
+            ):
+                event["rms"] = {**event["rms"], kind: value}
+
+    return edit
+
+
+def limit_first_update(numbers, clip_factor=1.0, capped_sample_count=7):
+    fields = {"clip_factor": clip_factor, "capped_sample_count": capped_sample_count}
+    return edit_updates(
+        numbers, lambda updates: updates[0].update(fields, weight=clip_factor * capped_sample_count)
+    )
+
+
+def set_sample_count(sample_count):
+    selector = {"peer": "a", "base_round": 4}
+    return combine_edits(
+        *(set_fields(kind, selector, sample_count=sample_count) for kind in ("send", "answer")),
+        edit_updates(5, lambda updates: updates[0].update(sample_count=sample_count)),
+    )
+
+
 DROP_UPDATE = edit_updates(5, lambda updates: updates.pop(0))
 EDITS = [
     ("agreement", set_fields("status", {"peer": "a", "round": 5}, model_hash="fork")),
@@ -148,13 +184,16 @@ EDITS = [
     ("archive", set_fields("archive", {"round": 5}, holders=MAJORITY)),
     ("archive", set_fields("archive", {"round": 5}, code=410)),
     ("archive", remove_events("archive", round=5)),
-    ("archive", add_event(kind="prune", time=200, oldest_round=3)),
+    ("archive", add_event(kind="prune", time=200, oldest_round=3, round=20)),
     ("ledger", edit_updates(5, lambda updates: updates.append(updates[0]))),
     ("ledger", edit_updates(5, lambda updates: updates[0].update(weight=6.9))),
     ("ledger", remove_events("send", peer="a", base_round=4)),
     ("ledger", set_fields("round", {"round": 6}, rejected=[{"update_id": "a-4", "reason": "superseded"}])),
     ("formula", set_fields("model", {"round": 5}, formula_error=2e-7)),
     ("formula", set_fields("model", {"round": 5}, formula_error=float("nan"))),
+    ("limits", limit_first_update(5, clip_factor=0.99)),
+    ("limits", limit_first_update(5, capped_sample_count=6)),
+    ("statistics", set_fields("model", {"round": 5}, statistic_errors=["the variance is negative"])),
     ("acknowledged", DROP_UPDATE),
     ("acknowledged", set_fields("answer", {"update_id": "a-5"}, update_id="b-5")),
     ("trainers", edit_updates(5, lambda updates: updates.pop(3))),
@@ -189,10 +228,7 @@ OUTLIER_REJECTION = {"update_id": "a-4", "reason": "outlier: norm 812 exceeds th
 OUTLIER_STATE = {"state": "rejected", "reason": OUTLIER_REJECTION["reason"], "as_of_round": 5}
 REJECT_OUTLIER = combine_edits(
     DROP_UPDATE,
-    *(
-        set_fields(kind, {"peer": "a", "base_round": 4}, sample_count=workload.MAX_SAMPLE_COUNT)
-        for kind in ("send", "answer")
-    ),
+    set_rms("a", 4, 1e13),
     set_fields("round", {"round": 5}, rejected=[OUTLIER_REJECTION]),
     set_fields("update_state", {}, body=OUTLIER_STATE),
 )
@@ -238,13 +274,32 @@ FEATURE_EDITS = {
         ("outlier_sites", set_fields("answer", {"update_id": "b-5"}, time=41)),
         ("outliers", set_fields("round", {"round": 5}, rejected=[])),
         ("outliers", set_fields("round", {"round": 6}, rejected=[OUTLIER_REJECTION])),
-        (
-            "outliers",
-            edit_updates(6, lambda updates: updates[0].update(sample_count=workload.MAX_SAMPLE_COUNT)),
-        ),
+        ("outliers", set_rms("a", 5, 1e13)),
         ("ledger", set_fields("round", {"round": 6}, rejected=[{**OUTLIER_REJECTION, "update_id": "e-10"}])),
         ("update_states", set_fields("update_state", {}, body={**OUTLIER_STATE, "state": "deferred"})),
         ("update_states", set_fields("update_state", {}, body={**OUTLIER_STATE, "reason": "expired"})),
+    ],
+    combine_edits(set_sample_count(701), limit_first_update(5, capped_sample_count=28)): [
+        ("limits", limit_first_update(5, capped_sample_count=700)),
+        ("limits", limit_first_update(5, capped_sample_count=701)),
+        ("limits", set_sample_count(700)),
+        ("outlier_sites", set_fields("answer", {"update_id": "b-5"}, time=41)),
+    ],
+    combine_edits(set_rms("a", 4, 0.8), limit_first_update(5, 1 / 16)): [
+        ("limits", limit_first_update(5, 1)),
+        ("limits", limit_first_update(5, 1 / 17)),
+        ("limits", set_rms("a", 4, 0.7)),
+        ("limits", set_rms("bc", 4, 0.8)),  # A majority has a new learning rate.
+        ("limits", set_rms("abcde", 0, 0.25)),  # The peak allows the update.
+    ],
+    combine_edits(set_rms("ab", range(4, 30), 0), set_rms("c", 6, 0.7)): [
+        ("limits", set_rms("c", 6, 0.8)),  # Zeros neither lower nor raise the median.
+    ],
+    combine_edits(set_rms("abcd", range(30), 0.1, "statistics"), set_rms("a", 4, 14, "statistics")): [
+        ("limits", set_rms("a", 4, 16, "statistics")),
+    ],
+    set_fields("model", {}, rounding={"F16 values": (0.5, 1)}): [
+        ("rounding", set_fields("model", {}, rounding={"F16 values": (-1.2, 1)})),
     ],
     add_observer_events: [
         ("stable_model", add_stable_model(55, "uncommitted")),
@@ -305,9 +360,13 @@ def test_missing_update_is_excused_only_by_the_loss_of_two_copies():
     assert "acknowledged" not in find_violations(DROP_UPDATE, lose_disk("a", []), lose_disk("b", ["a-4"]))
 
 
-@pytest.mark.parametrize(("oldest_round", "is_violation"), [(5, True), (6, False)])
-def test_410_is_accepted_only_if_the_settling_round_is_pruned(oldest_round, is_violation):
-    prune = add_event(kind="prune", time=55, oldest_round=oldest_round)
+@pytest.mark.parametrize(
+    ("oldest_round", "prune_round", "is_violation"), [(5, 9, True), (6, 7, True), (6, 8, False)]
+)
+def test_410_is_accepted_only_if_the_settling_round_is_pruned_outside_the_window(
+    oldest_round, prune_round, is_violation
+):
+    prune = add_event(kind="prune", time=55, oldest_round=oldest_round, round=prune_round)
     assert (
         "update_states" in find_violations(prune, set_fields("update_state", {}, code=410))
     ) == is_violation
@@ -353,12 +412,9 @@ def test_logged_fault_must_show_in_the_record(actions, host, is_violation):
 
 
 def test_formula_error_detects_a_missing_staleness_discount():
-    updates = [
-        {"peer": "a", "base_round": 4, "sample_count": 300},
-        {"peer": "b", "base_round": 1, "sample_count": 100},
-    ]
+    updates = [create_update("a", 4, 300), create_update("b", 1, 100)]
     previous = workload.create_initial_weights(100)
-    fresh, stale = (workload.create_delta(100, **update) for update in updates)
+    fresh, stale = (workload.create_delta(100, *get_update_key(update)) for update in updates)
 
     def compute_error(stale_factor):
         model = {
@@ -400,8 +456,11 @@ def test_only_a_frozen_peer_may_be_recovering_instead_of_isolated(fence_reason, 
     ("divisor", "eight_bit_peer", "is_violation"), [(255, "a", False), (250, "a", True), (255, "b", True)]
 )
 def test_formula_error_bounds_the_quantization(divisor, eight_bit_peer, is_violation):
-    update = {"peer": "a", "base_round": 0, "sample_count": 100}
-    previous, delta = workload.create_initial_weights(100), workload.create_delta(100, **update)
+    update = create_update("a", 0, 100)
+    previous, delta = (
+        workload.create_initial_weights(100),
+        workload.create_delta(100, *get_update_key(update)),
+    )
     model = {name: previous[name] + delta[name] * (1 + 1 / divisor) for name in previous}
     error = workload.compute_formula_error(
         {"round": 1, "updates": [update]}, {0: previous, 1: model}, set(), {eight_bit_peer}
@@ -429,7 +488,7 @@ def test_tensor_errors_follow_the_rule_of_each_dtype(monkeypatch, name, previous
     monkeypatch.setattr(dtypes, "create_extra_delta", lambda name, update: np.array(update["delta"]))
     record = {
         "round": 1,
-        "updates": [{"base_round": 0, "sample_count": 98, "delta": delta} for delta in deltas],
+        "updates": [{**create_update("a", 0, 98), "delta": delta} for delta in deltas],
     }
     previous, expected, wrong = (
         {name: np.array(value, dtypes.DTYPES[name])} for value in (previous, expected, wrong)
@@ -437,6 +496,48 @@ def test_tensor_errors_follow_the_rule_of_each_dtype(monkeypatch, name, previous
     assert not dtypes.list_tensor_errors(record, previous, expected)
     assert dtypes.list_tensor_errors(record, previous, wrong)
     assert dtypes.list_tensor_errors(record, previous, {name: expected[name].reshape(1)})
+
+
+def test_tensor_errors_cover_ties_and_the_bits_of_unchanged_values():
+    record = {"round": 1, "updates": [create_update("a", 0, 98)]}
+    previous = {name: dtypes.INITIAL_TENSORS[name] for name in ("constant", "tied", "tied_copy")}
+    assert not dtypes.list_tensor_errors(record, previous, previous)
+    assert dtypes.list_tensor_errors(record, previous, {**previous, "constant": previous["constant"] + 0})
+    assert dtypes.list_tensor_errors(record, previous, {**previous, "tied": previous["tied"] + 1e-3})
+
+
+@pytest.mark.parametrize("mode", ["unbiased", "nearest", "down", "towards_zero", "coin"])
+def test_only_unbiased_rounding_passes(mode):
+    generator, events = np.random.default_rng(0), create_events()
+    previous = {name: dtypes.INITIAL_TENSORS[name] for name in ("F16", "BF16")}
+    for event in select_events(events, "model", {"round": range(1, LAST_ROUND)}):
+        update, actual = create_update("a", event["round"] - 1, 98), {}
+        for name, tensor in previous.items():
+            delta = dtypes.create_extra_delta(name, update).astype(np.float64)
+            exact = tensor.astype(np.float64) + delta
+            low, high = (dtypes._add_mean(tensor, delta, sign).astype(np.float64) for sign in (-1, 1))
+            fraction = {"unbiased": generator.random(exact.size), "nearest": 0.5, "down": 1}.get(mode)
+            if fraction is None:
+                fraction = exact > 0 if mode == "towards_zero" else generator.integers(2, size=exact.size)
+            actual[name] = np.where(exact - low > fraction * (high - low), high, low).astype(tensor.dtype)
+        record = {"round": event["round"], "updates": [update]}
+        assert not dtypes.list_tensor_errors(record, previous, actual)
+        event["rounding"] = dtypes.measure_rounding(record, previous, actual)
+    assert ("rounding" in create_report(events)["violations"]) == (mode != "unbiased")
+
+
+@pytest.mark.parametrize("has_changed", [False, True])
+def test_late_update_counts_only_for_an_unchanged_statistic(has_changed):
+    base = running_variance.INITIAL_STATISTIC
+    previous, update = base / 2 if has_changed else base, create_update("a", 0, 100)
+    with_update = previous + running_variance.create_statistic_delta(update, base) / np.sqrt(2)
+    errors = [
+        running_variance.list_statistic_errors(
+            {"round": 2, "updates": [update]}, {0: base, 1: previous, 2: value}
+        )
+        for value in (previous, with_update)
+    ]
+    assert list(map(bool, errors)) == [not has_changed, has_changed]
 
 
 def test_only_the_trainer_imports_from_the_repository():
