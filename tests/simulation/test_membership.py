@@ -13,7 +13,7 @@ from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.aggregation.transfer import Offer
 from hubfleet.context import PeerContext
 from hubfleet.distribution import ledger_transfer
-from hubfleet.ledger.change import Change, SignedChange
+from hubfleet.ledger.change import Change, SignedChange, count_valid_rounds
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.round_ranges import contains_round, parse_ranges
@@ -262,6 +262,25 @@ def test_removing_all_holders_of_a_round_loses_it_only_if_the_operator_accepts_t
         assert (len(simulation.list_round_holders(1)) >= 3) != skips_hand_over
         run_rounds(simulation, 1)
         retire_hosts(holders)
+
+
+def test_copies_of_a_refused_removal_are_deleted_once_its_change_has_expired():
+    with run_fleet(*[1] * 13, settings=PERIODIC) as simulation:
+        run_rounds(simulation, 8)
+        holders, rounds = simulation.list_round_holders(1), range(1, 7)
+        via = simulation.list_other_hosts(holders)[0]
+        for host in holders:
+            host.kill()
+        request = submit_change(simulation, via, removed=holders)
+        simulation.run_until(lambda: request.error, 120, "the refusal")
+        for host in holders:
+            host.start()
+        assert max(len(simulation.list_round_holders(number)) for number in rounds) > 5
+
+        for _ in range(count_valid_rounds(PERIODIC) + 4):
+            run_rounds(simulation, 1)
+
+        assert {len(simulation.list_round_holders(number)) for number in rounds} == {5}
 
 
 def remove_old_majority(seed):

@@ -236,7 +236,7 @@ class Follower:
                 self.open_time = max(now, self.open_time + round_period)
             if context.ledger.record.body.batches and self._candidate_time <= now:
                 self.spread_seconds = now - self._candidate_time
-            self.quorum_time = self.commit_time = now
+            self.commit_time = now
             self.heard_peer_count = context.ledger.record.present.bit_count()
             self._roll_call_end_time = now + context.settings.request_timeout
         else:

@@ -13,6 +13,7 @@ from hubfleet.distribution.history import History
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.spread import ModelSpread
 from hubfleet.errors import PrunedError, UnavailableError
+from hubfleet.ledger.change import count_valid_rounds
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.transport.messenger import Reply
@@ -49,7 +50,8 @@ class ArchiveCopies:
         self._failed_fetches: dict[int, dict[int, tuple[float, float]]] = {}
         """For each round and source that did not deliver it, the time of the failure and the delay of a retry."""
         self._released: set[int] = set()
-        self._pinned: set[int] = set()
+        self._pinned: dict[int, int] = {}
+        """For each copy that a hand-over relies on, the last round in which its change can commit."""
         self._hand_over_end_time = -math.inf
         self._write_failure_time = -math.inf
         context.messenger.serve(KeepRounds, self._serve_keep_rounds)
@@ -89,7 +91,9 @@ class ArchiveCopies:
         A round that this peer confirms meanwhile stays. Peers that disagree on the holders, as after a
         roster change or with low disks, could otherwise each delete on the word of the other.
         """
-        self._released = set(rounds) - self._pinned
+        latest_round = self._context.ledger.round
+        self._pinned = {number: limit for number, limit in self._pinned.items() if limit > latest_round}
+        self._released = set(rounds).difference(self._pinned)
         for round_number in await collect_confirmations():
             await self._pruner.remove_round(round_number, lambda number: number in self._released)
 
@@ -102,7 +106,8 @@ class ArchiveCopies:
             return [CopyState.PENDING] * len(request.rounds), b""
         self._history.check_branch(request.branch)
         if request.is_pinned:
-            self._pinned.update(request.rounds)
+            last_round = context.ledger.round + count_valid_rounds(context.settings)
+            self._pinned.update(dict.fromkeys(request.rounds, last_round))
             self._released.difference_update(request.rounds)
         verified_since = start_time - (math.inf if request.max_age is None else request.max_age)
         jobs = {

@@ -65,6 +65,13 @@ class CommittedChange(msgspec.Struct, frozen=True, array_like=True):
     signed: SignedChange
 
 
+def count_valid_rounds(settings: Settings) -> int:
+    """Return for how many rounds after its signing a change can commit."""
+    return max(
+        MIN_VALID_ROUND_COUNT, math.ceil(VALID_SECONDS / max(settings.round_period, MIN_ROUND_SECONDS))
+    )
+
+
 def sign_change(
     roster: Roster, round_number: int, sign: Callable[[str, bytes], bytes], **fields: Any
 ) -> SignedChange:
@@ -72,8 +79,7 @@ def sign_change(
 
     sign takes a purpose and data. Raises ValueError if the change is invalid or too large.
     """
-    round_count = math.ceil(VALID_SECONDS / max(roster.settings.round_period, MIN_ROUND_SECONDS))
-    last_round = round_number + max(MIN_VALID_ROUND_COUNT, round_count)
+    last_round = round_number + count_valid_rounds(roster.settings)
     data = msgspec.msgpack.encode(Change(roster.version, roster.digest, last_round, **fields))
     if len(data) > MAX_CHANGE_BYTES:
         raise ValueError(f"the change has {len(data)} bytes, and the limit is {MAX_CHANGE_BYTES}; split it")
