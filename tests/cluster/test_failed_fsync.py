@@ -66,7 +66,8 @@ def test_update_in_a_store_of_version_2_is_written_again(tmp_path):
     """That version named a file before its fsync."""
     copy_fixture(FIXTURE_DIRECTORY / "store-v2", tmp_path / "fleet")
     [path] = (tmp_path / "fleet" / "peers" / "a" / "data" / "updates").iterdir()
-    with path.open("rb") as stored_file, open_fleet(tmp_path / "fleet") as fleet:
+    os.utime(path, (0, 0))
+    with open_fleet(tmp_path / "fleet") as fleet:
         fleet.start("a")
         assert wait_until(fleet.clients["a"].list_held_updates, "the store is open") == [path.name]
-        assert path.stat().st_ino != os.fstat(stored_file.fileno()).st_ino
+        assert path.stat().st_mtime > 0

@@ -93,7 +93,8 @@ def create_fork(
     disk.replace_directory(fleet.stores[restored].path)
     fleet.start(*fleet.names)
     workload.wait_until_voting(*fleet.names)
-    first_round = workload.run_rounds(2) + 1
+    workload.run_rounds(2)
+    first_round = len(workload.verify_history())  # A deferred update could start that round before the stop.
     fleet.stop(*fleet.names)
     disk.take_snapshot()
     hashes, workloads = [], []

@@ -111,7 +111,10 @@ def test_three_peers_continue_after_one_is_wiped(create_workload: WorkloadFactor
     assert (report["removed"], report["missing_rounds"], report["is_history_complete"]) == ([], [], True)
     workload.wait_until_voting(*fleet.names)
     workload.run_rounds(2)
-    wait_until(lambda: fleet.stores[wiped].has_model(1, views[1].model_hash), "the archive is repaired")
+    wait_until(
+        lambda: all(fleet.stores[wiped].has_model(view.round, view.model_hash) for view in views),
+        "the archive is repaired",
+    )
     assert_history_is_kept(workload, views)
 
 

@@ -52,7 +52,10 @@ def test_manual_has_exactly_the_options_of_the_commands():
     commands, options = [typer.main.get_command(create_application())], {"--help"}
     for command in commands:
         commands += getattr(command, "commands", {}).values()
-        options |= {name for parameter in command.params for name in parameter.opts if name.startswith("--")}
+        names = (
+            name for parameter in command.params for name in (*parameter.opts, *parameter.secondary_opts)
+        )
+        options |= {name for name in names if name.startswith("--")}
     assert set(re.findall(r"--[a-z][a-z-]+", CLI_GUIDE_PATH.read_text())) == options
 
 

@@ -59,7 +59,8 @@ class MonitoredFleet:
 def run_fleet(*site_sizes, seed=0, training_time=3.0, spares=(), **settings):
     config = FleetConfig(
         create_sites(*site_sizes),
-        Settings(**{"round_period": 10.0, "collect_timeout": 8.0} | settings),
+        # The workload's sample counts have a long tail, and a capped one would be named in every summary.
+        Settings(**{"round_period": 10.0, "collect_timeout": 8.0, "update_limits": False} | settings),
         training_time=training_time,
         irregular_update_probability=0.0,
         spare_site_indexes=spares,

@@ -13,7 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from hubfleet.api.certificate_client import CertificateClient
 from hubfleet.cluster.ports import reserve_ports
-from hubfleet.distribution.history import GetCommit
+from hubfleet.distribution.history import Branch, GetCommit
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.credentials import CertificateAuthority
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -51,7 +51,7 @@ def can_read_record(credentials_path, target_path):
         messenger = Messenger(-1, network, TaskOwner(), lambda _: target.listen_address, 30.0, keyring)
         await network.listen(messenger)
         try:
-            return bool(await messenger.call(target.peer_id, GetCommit(0, b""), msgspec.Raw))
+            return bool(await messenger.call(target.peer_id, GetCommit(Branch(0, None, b"")), msgspec.Raw))
         except ConnectionError:
             return False
         finally:
