@@ -7,6 +7,7 @@ from promise_check.dtypes import INITIAL_TENSORS, UNQUANTIZED_TENSORS
 from promise_check.feature_scenarios import (
     archive,
     disks,
+    forks,
     monitoring,
     odd_training,
     operators,
@@ -32,6 +33,11 @@ SCENARIOS = {
     "founding": (restores.run_founding, create_settings((2, 2, 1), is_started_by_scenario=True)),
     "restores": (restores.run_restores, create_settings((2, 1, 2), is_started_by_scenario=True)),
     "remove_sites": (operators.run_site_removals, Settings((4, 3, 3, 2))),
+    "remove_interrupted": (
+        operators.run_interrupted_removals,
+        Settings((4, 3, 2, 2, 2, 2), round_period=4, collect_timeout=4),
+    ),
+    "fork": (forks.run_fork, Settings((2, 1, 2), has_own_disks=True)),
     "remove_holders": (operators.run_holder_removals, Settings((4, 3, 3, 2, 1))),
     "archive_repair": (archive.run_archive_repair, Settings((3, 3, 3, 3), collect_timeout=1)),
     "archive_full": (

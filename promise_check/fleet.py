@@ -139,6 +139,11 @@ class Fleet:
         self.intact, self.cut_off = intact, cut_off
         self.recorder.append("condition", name=name, intact=sorted(intact), cut_off=sorted(cut_off))
 
+    def record_conditions(self, action: str, peers: Iterable[str] = ()) -> None:
+        """Record the fleet's attributes as conditions that are already in effect."""
+        with self.change_conditions(action, peers):
+            pass
+
     def start_peers(self, peers: Iterable[str]) -> None:
         peers = sorted(peers)
         self.stopped -= set(peers)

@@ -69,7 +69,10 @@ def measure_inclusion_delays(history: History) -> Iterator[Delay]:
 
 def measure_acknowledgement_delays(history: History) -> Iterator[Delay]:
     """Yield, for intact peers, the time from an update's first request to a final answer, with retries."""
-    final_answers = [answer for answer in history.events["answer"] if answer["code"] not in (None, 503)]
+    answers = sorted(
+        history.events["answer"] + history.events["lost_answer"], key=lambda answer: answer["time"]
+    )
+    final_answers = [answer for answer in answers if answer["code"] not in (None, 503)]
     answer_times = {get_update_key(answer): answer["time"] for answer in reversed(final_answers)}
     for send in history.events["send"]:
         key = get_update_key(send)

@@ -14,17 +14,16 @@ from promise_check.fleet import Fleet, require_condition
 from promise_check.scenarios import OUTAGES, extend_sample, hold_and_heal
 
 
-async def remove_peers(fleet: Fleet, peers: list[str], *options: str) -> dict:
+async def remove_peers(fleet: Fleet, peers: list[str], *options: str, source: str | None = None) -> dict:
     """Run `members remove`, and return its result. A peer that runs keeps running, and its client submitting."""
-    source = fleet.random.choice(sorted(fleet.intact - set(peers)))
+    source = source or fleet.random.choice(sorted(fleet.intact - set(peers)))
     fleet.impaired.update(peers)  # A leaving peer answers new updates with 503.
-    with fleet.change_conditions("members remove", peers):
-        result = await fleet.try_command(source, "members", "remove", *peers, *options, "--timeout=90")
+    fleet.record_conditions("members remove", peers)
+    result = await fleet.try_command(source, "members", "remove", *peers, *options, "--timeout=90")
     if not result["exit_code"]:
         fleet.members = fleet.list_other_members(peers)
         fleet.recorder.append("roster", round=result["round"], members=fleet.members, removed=peers)
-        with fleet.change_conditions("removed", peers):
-            pass
+        fleet.record_conditions("removed", peers)
     return result
 
 
@@ -53,6 +52,23 @@ async def run_site_removals(fleet: Fleet) -> None:
     await wait_until(lambda: set(second_site) <= set(fleet.clients.list_active_peers()), 60)
     await observe_removal(fleet, second_site)
     await hold_and_heal(fleet, 0)
+
+
+async def run_interrupted_removals(fleet: Fleet) -> None:
+    """A site's removal meets an outage of that site, or of the coordinator. It commits, or is refused for its loss."""
+    for site in fleet.random.sample(["s1", "s2", "s3", "s4", "s5"], 5):
+        peers, source = fleet.list_site_members(site), fleet.random.choice(fleet.list_site_members("s0"))
+        coordinator = (await faults.find_role(fleet, "coordinator"))["peer"]
+        candidates = [peers, peers, peers[:1], *([[coordinator]] if coordinator != source else [])]
+        removal = asyncio.create_task(remove_peers(fleet, peers, source=source))
+        await asyncio.sleep(fleet.random.uniform(0.5, 4))
+        await fleet.random.choice(OUTAGES)(fleet, fleet.random.choice(candidates))
+        result = await removal
+        is_refused = bool(result["exit_code"])
+        fleet.record_value(f"{result} names a loss", is_refused, "would lose data" in result["stderr"])
+        await fleet.wait_for_progress()
+        faults.heal_faults(fleet, expects_drops=is_refused)
+        await fleet.wait_for_progress()
 
 
 async def run_holder_removals(fleet: Fleet) -> None:

@@ -82,8 +82,7 @@ async def run_founding(fleet: Fleet) -> None:
     fleet.record_value("phase without two peers", "waiting_for_start", health["phase"])
     await observe_start(fleet, founders[0], 0, True)
     fleet.impaired.clear()
-    with fleet.change_conditions("hubfleet start"):
-        pass
+    fleet.record_conditions("hubfleet start")
     await hold_and_heal(fleet, 0)
     await observe_start(fleet, fleet.random.choice(fleet.members), 0, False)
     victims = sorted(extend_sample(fleet, [], 3))

@@ -248,7 +248,7 @@ RECOVER = combine_edits(
     add_event(kind="round", **RECOVERED_ROUND, is_recovered=True, voters=[], updates=[], rejected=[]),
     add_event(kind="model", **RECOVERED_ROUND, weights_hash="weights-30", formula_error=0),
     add_event(kind="copies", **RECOVERED_ROUND, copy_count=1),
-    add_event(kind="lost_answer", time=300, update_id="e-29", code=202),
+    add_event(kind="lost_answer", time=300, **create_update("e", 29, 7), update_id="e-29", code=202),
     add_event(kind="lost_status", time=300, round=30),
 )
 QUANTIZE = combine_edits(
