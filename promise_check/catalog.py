@@ -22,6 +22,7 @@ create_settings = partial(Settings, is_observed=True)
 create_odd_settings = partial(Settings, has_statistic=True, is_started_by_scenario=True)
 
 SCENARIOS = {
+    "remove_expired": (operators.run_expired_removal, Settings(round_period=2)),  # The longest starts first.
     "upgrade": (restores.run_upgrade, Settings(starts_on_old_release=True, has_trainers=True)),
     "mistakes": (operators.run_mistakes, create_odd_settings((5, 3, 2, 1))),
     "mistakes_with_disks": (operators.run_mistakes, create_odd_settings((3, 3, 3), has_own_disks=True)),

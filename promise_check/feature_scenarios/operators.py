@@ -13,6 +13,8 @@ from promise_check.feature_scenarios.odd_training import run_with_odd_training
 from promise_check.fleet import Fleet, require_condition
 from promise_check.scenarios import OUTAGES, extend_sample, hold_and_heal
 
+CHANGE_LIFETIME = 600  # Seconds, counted in round periods.
+
 
 async def remove_peers(fleet: Fleet, peers: list[str], *options: str, source: str | None = None) -> dict:
     """Run `members remove`, and return its result. A peer that runs keeps running, and its client submitting."""
@@ -80,7 +82,6 @@ async def run_holder_removals(fleet: Fleet) -> None:
     acceptance = f"--accept-update-loss={','.join(holders)}"
     await observe_removal(fleet, holders, acceptance, refusal="--accept-round-loss")
     await hold_and_heal(fleet, 0)
-    await fleet.observe_value("copies of round 2 after a refusal", 5, lambda: len(list_holders(fleet, 2)), 60)
     last_holder = fleet.random.choice(list_holders(fleet, 2))
     await faults.kill_peers(fleet, [last_holder])
     for path in faults.list_files(fleet, fleet.list_other_members([last_holder]), f"*/{2:010}-*.safetensors"):
@@ -94,6 +95,22 @@ async def run_holder_removals(fleet: Fleet) -> None:
     await hold_and_heal(fleet, 0)
     await observe_removal(fleet, list_holders(fleet, 3)[:5])
     await hold_and_heal(fleet, 0)
+
+
+async def run_expired_removal(fleet: Fleet) -> None:
+    """The copies that a refused removal has made stay while its signed change can commit, and no longer."""
+    await fleet.observe_value("holders of round 1", 5, lambda: len(list_holders(fleet, 1)), 60)
+    victims = list_holders(fleet, 1)[:4]  # With 3 sites, two of them share one.
+    await faults.kill_peers(fleet, victims)
+    last_round = fleet.clients.latest_round + round(CHANGE_LIFETIME / fleet.settings.round_period)
+    await observe_removal(fleet, victims, refusal="--accept-update-loss")
+    await hold_and_heal(fleet, 0)
+    await wait_until(lambda: fleet.clients.latest_round >= last_round - 1, 2 * CHANGE_LIFETIME)
+    copy_count = len(set(list_holders(fleet, 1)) - set(victims))
+    fleet.record_value("round 1 has 3 staying holders before the expiry", True, copy_count >= 3)
+    await fleet.observe_value(
+        "copies of round 1 after the expiry", 5, lambda: len(list_holders(fleet, 1)), 60
+    )
 
 
 async def overwrite_stable_paths(fleet: Fleet) -> None:
