@@ -53,6 +53,8 @@ class VirtualDisk:
         """The result of get_free_bytes unless is_full. Writes neither reduce it nor fail because of it."""
         self.capacity_bytes: int | None = None
         """If set, it replaces free_bytes, and a write fails when the files would exceed it."""
+        self.space_limit: int | None = None
+        """Like capacity_bytes, but a fault: what another program leaves of the disk."""
         self.read_fault: DiskFault | None = None
         self.sync_fault: DiskFault | None = None
         self.on_write: Callable[[str, int], None] = lambda path, size: None
@@ -62,6 +64,12 @@ class VirtualDisk:
         self._is_inside_run = False
         self._remaining_operations = 0
         self._crash_action: Callable[[], None] | None = None
+
+    @property
+    def max_bytes(self) -> int | None:
+        if self.capacity_bytes is None or self.space_limit is None:
+            return self.capacity_bytes if self.space_limit is None else self.space_limit
+        return min(self.capacity_bytes, self.space_limit)
 
     async def run(self, function: Callable[[], ResultT]) -> ResultT:
         loop = asyncio.get_running_loop()
@@ -113,9 +121,9 @@ class VirtualDisk:
         self._begin_read()
         if self.is_full:
             return 0
-        if self.capacity_bytes is None:
+        if (max_bytes := self.max_bytes) is None:
             return self.free_bytes
-        return max(0, self.capacity_bytes - self.files.count_used_bytes())
+        return max(0, max_bytes - self.files.count_used_bytes())
 
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         self._begin_change()
@@ -123,7 +131,7 @@ class VirtualDisk:
         if self.is_full and data:
             self.files.write(path, offset, data[: self._rng.randrange(len(data))])
             raise make_os_error(errno.ENOSPC, path)
-        if self.capacity_bytes is not None:
+        if self.max_bytes is not None:
             max_size = max(0, len(self.files.get_file(path).data) + self.get_free_bytes() - offset)
             if len(data) > max_size:
                 if max_size:

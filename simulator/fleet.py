@@ -137,6 +137,7 @@ class Fleet:
             host.repair_syncs()
             host.repair_arithmetic()
             host.set_disk_capacity(None)
+            host.set_space_limit(None)
             host.set_extra_disk_latency(0.0)
             host.resume()
             host.start()

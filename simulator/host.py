@@ -112,7 +112,8 @@ class Host:
     @property
     def is_healthy(self) -> bool:
         disk = self.disk
-        return self.is_responsive and not (disk.is_full or disk.extra_latency or self.has_hardware_fault)
+        lacks_space = disk.is_full or disk.space_limit is not None
+        return self.is_responsive and not (lacks_space or disk.extra_latency or self.has_hardware_fault)
 
     @property
     def has_hardware_fault(self) -> bool:
@@ -294,6 +295,12 @@ class Host:
         if byte_count != self.disk.capacity_bytes:
             self.disk.capacity_bytes = byte_count
             self._fleet.record_fault(self.name, f"has a disk of {byte_count or 'unlimited'} bytes")
+
+    def set_space_limit(self, byte_count: int | None) -> None:
+        """Like set_disk_capacity, but the host does not count as healthy meanwhile."""
+        if byte_count != self.disk.space_limit:
+            self.disk.space_limit = byte_count
+            self._fleet.record_fault(self.name, f"has a space limit of {byte_count} bytes")
 
     def set_extra_disk_latency(self, seconds: float) -> None:
         if seconds != self.disk.extra_latency:

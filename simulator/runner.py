@@ -80,8 +80,8 @@ def run_seed(
         if (rng := simulation.create_rng("faulty host")).random() < 0.3:
             simulation.workload.faulty_host = rng.choice(simulation.hosts)
         context = FaultContext(simulation)
-        injectors = [FaultInjector(context, FAULT_WEIGHTS, fault_names)]
         retention = RetentionFaults(context, simulation.operator)
+        injectors = [FaultInjector(context, FAULT_WEIGHTS | {retention.crowd_disks: 1}, fault_names)]
         if config.spare_site_indexes:
             change_context = FaultContext(simulation, "changes")
             weights = get_change_weights(

@@ -119,6 +119,6 @@ def _erase_stores(
 def _has_other_founder(fleet: Fleet, host: Host) -> bool:
     """If every peer of the first roster is unused again, nothing tells them from a new fleet (rule S10)."""
     founders = fleet.membership.versions[0].hosts
-    return not fleet.history.latest_round or any(
-        other is not host and other.is_intact and other.reported_round > 0 for other in founders
+    return not fleet.is_founded or any(
+        other is not host and other.is_intact and other.has_joined for other in founders
     )

@@ -47,6 +47,17 @@ class RetentionFaults:
         self._start_watching()
         yield 0.0
 
+    def crowd_disks(self, context: FaultContext) -> Steps:
+        """Another program takes all but a few rounds' space for a while. Writes succeed as the peer deletes files."""
+        targets = [host for host in context.select_targets() if host.disk.space_limit is None]
+        for host in targets:
+            free_bytes = context.rng.randrange(4 * self._estimate_round_bytes())
+            host.set_space_limit(host.disk.files.count_used_bytes() + free_bytes)
+        self._start_watching()
+        yield context.draw_duration() + context.draw_duration()
+        for host in targets:
+            host.set_space_limit(None)
+
     def _estimate_round_bytes(self) -> int:
         return FILES_PER_ROUND * len(self._fleet.initial_model)
 
@@ -59,7 +70,7 @@ class RetentionFaults:
         """Prune when a disk is full, and repeat a prune until it commits, also after the faults have ended."""
         fleet = self._fleet
         hosts = self._operator.list_current_hosts()
-        if any(host.disk.capacity_bytes and host.get_status().is_disk_full for host in hosts):
+        if any(host.disk.max_bytes is not None and host.get_status().is_disk_full for host in hosts):
             self._released_count = max(
                 self._released_count, self._get_prune_limit() - self._rng.randint(0, 1)
             )
