@@ -1,32 +1,23 @@
-"""One machine: its disk, the peer process that runs on it, and the faults that it can suffer."""
+"""A machine with the faults of its hardware and its store, and what the checkers must know of them."""
 
 import errno
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from hubfleet.consensus.state import mark_portable
-from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.genesis import UNUSED_MARKER, Genesis
-from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.roster import Member
-from hubfleet.peer.peer import Peer
-from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.peer.views import StatusView
 from simulator import store
 from simulator.arithmetic import ArithmeticFault, ErrorKind
 from simulator.backup import Backup, RestoreMethod
-from simulator.disk import DiskFault, VirtualDisk, flip_random_bit
+from simulator.disk import DiskFault, flip_random_bit
 from simulator.inode import Inode
-from simulator.keyring import SimulatedKeyring
-from simulator.loop import VirtualLoop
-from simulator.network import NetworkInterface
+from simulator.machine import Machine
 
 if TYPE_CHECKING:
     from simulator.fleet import Fleet
-
-MAX_CLOCK_OFFSET_SECONDS = 12 * 3600.0
-RESTART_SECONDS = 2.0
 
 
 def can_misread_store(code: int | None, prefixes: tuple[str, ...]) -> bool:
@@ -39,32 +30,13 @@ def _looks_like_damage(code: int | None) -> bool:
     return code in (None, errno.EIO)
 
 
-class Host:
-    """A method that does not apply in the current state, such as kill on a stopped host, does nothing."""
-
-    peer: Peer
-    loop: VirtualLoop
-    _interface: NetworkInterface
-
+class Host(Machine):
     def __init__(self, fleet: "Fleet", member: Member, rng: random.Random) -> None:
-        self.id = member.id
-        self.name = member.name
-        self.member = member
-        self.genesis: Genesis | None = None
-        """None until the host is provisioned."""
-        self.was_enrolled = self.is_enrolled = False
-        self.is_retired = False
-        """A removed host that never starts again."""
-        self.disk = VirtualDisk(fleet.config.disk_latency, rng)
-        self.disk.files.replace_files({UNUSED_MARKER: b""})
-        self.keyring = SimulatedKeyring(member.id)
-        """Like the credentials, it is outside the store and survives every disk fault."""
+        super().__init__(fleet, member, rng)
         self.arithmetic_fault: ArithmeticFault | None = None
         self.has_had_hardware_fault = False
         self._misreads_files = False
         """Whether a read fault can make an intact file look damaged."""
-        self.is_running = False
-        """True also while the process is paused."""
         self.reported_round = -1
         self.reported_round_since_start: int | None = None
         self.is_intact = True
@@ -85,29 +57,7 @@ class Host:
         """Every path that was ever durable."""
         self.destroyed_paths: set[str] = set()
         """Every path that existed at the time of a destructive disk fault."""
-        self._fleet = fleet
-        self._rng = rng
-        self._power_cut_id: int | None = None
         self._repaired_round: int | None = None
-
-    def __repr__(self) -> str:
-        return self.name
-
-    @property
-    def site(self) -> str:
-        return self.member.site
-
-    @property
-    def ledger(self) -> Ledger:
-        """What the latest process of this host knows to be committed."""
-        return self.peer.parts.context.ledger
-
-    def move(self, member: Member) -> None:
-        self.member, self._fleet.network.addresses[self.id] = member, member.address
-
-    @property
-    def is_responsive(self) -> bool:
-        return self.is_running and not self.loop.is_paused
 
     @property
     def is_healthy(self) -> bool:
@@ -119,106 +69,6 @@ class Host:
     def has_hardware_fault(self) -> bool:
         disk = self.disk
         return bool(disk.read_errno or disk.read_fault or disk.sync_fault or self.arithmetic_fault)
-
-    def get_status(self) -> StatusView:
-        return self.loop.call_now(self.peer.get_status)
-
-    def start(self) -> None:
-        """Restore power if it was lost, and start a process with a new clock."""
-        genesis = self.genesis
-        if self.is_running or self.is_retired or genesis is None:
-            return
-        fleet = self._fleet
-        if self._power_cut_id is not None:
-            fleet.network.heal(self._power_cut_id)
-            self._power_cut_id = None
-        clock_rate = 1.0 + fleet.config.max_clock_drift * self._rng.uniform(-1.0, 1.0)
-        self.loop = fleet.create_loop(self.name, self._rng.uniform(0.0, MAX_CLOCK_OFFSET_SECONDS), clock_rate)
-        self._interface = NetworkInterface(fleet.network, self.id, self.loop)
-        rng = random.Random(self._rng.getrandbits(64))
-        self.peer = self.loop.call_now(
-            lambda: Peer(
-                self.id,
-                genesis,
-                lambda: fleet.initial_model,
-                self._interface,
-                self.disk,
-                rng,
-                self.keyring,
-            )
-        )
-        self._load_key()
-        self.is_running = True
-        self.reported_round_since_start = None
-        self.loop.spawn_task(self._run_peer(self.peer), "exception in Peer.run")
-        for callback in fleet.start_callbacks:
-            callback(self)
-        fleet.record_fault(self.name, "starts")
-
-    def renew_key(self) -> None:
-        """Install the next key, and close the connections of the old one gradually, as CertificateService does."""
-        self.keyring.key_generation += 1
-        self._load_key()
-        connections = list(self._interface.connections)
-        for index, connection in enumerate(connections, 1):
-            delay = 2 * self._fleet.settings.heartbeat_interval * index / len(connections)
-            self.loop.call_later(delay, connection.close)
-        self._fleet.record_fault(self.name, f"has key generation {self.keyring.key_generation}")
-
-    def _load_key(self) -> None:
-        admission = self.peer.parts.context.messenger.admission
-        admission.key_generation = self._interface.key_generation = self.keyring.key_generation
-
-    def kill(self) -> None:
-        """Stop the process. The kernel resets its connections and keeps its unsynced writes."""
-        if self.is_running:
-            self._stop_process()
-            self._interface.close()
-            self._fleet.record_fault(self.name, "is killed")
-
-    def lose_power(self) -> None:
-        """Stop the machine. Its connections stay open and silent, and unsynced writes may be lost."""
-        if self._power_cut_id is not None:
-            return
-        if self.is_running:
-            self._stop_process()
-            self._interface.lose_power()
-        self.disk.files.lose_power(self._rng)
-        self._power_cut_id = self._fleet.network.partition(
-            range(len(self._fleet.all_hosts)), [self.id], is_one_way=True
-        )
-        self._fleet.record_fault(self.name, "loses power")
-
-    def pause(self) -> None:
-        if self.is_responsive:
-            self.loop.pause()
-            self._fleet.record_fault(self.name, "is paused")
-
-    def resume(self) -> None:
-        if self.is_running and self.loop.is_paused:
-            self.loop.resume()
-            self._fleet.record_fault(self.name, "resumes")
-
-    def crash_inside_disk_function(self, operation_count: int, stop: Callable[["Host"], None]) -> None:
-        """After operation_count more file changes, call stop: Host.kill or Host.lose_power."""
-
-        def crash_host() -> None:
-            self._fleet.record_event(self.name, "crashes inside a disk function")
-            stop(self)
-
-        if self.is_running:
-            self.disk.crash_after_operations(operation_count, crash_host)
-
-    def stop_after_steps(self, step_count: int, stop: Callable[["Host"], None]) -> None:
-        """After step_count more callbacks, call stop: Host.kill, Host.lose_power or Host.pause."""
-        if self.is_running:
-            self.loop.call_after_steps(step_count, lambda: stop(self))
-
-    def cancel_pending_faults(self) -> None:
-        """Cancel the faults armed with crash_inside_disk_function and stop_after_steps."""
-        self.disk.cancel_crash()
-        if self.is_running:
-            self.loop.cancel_step_action()
 
     def set_disk_full(self, is_full: bool) -> None:
         if is_full != self.disk.is_full:
@@ -383,31 +233,10 @@ class Host:
             self.is_intact = True
             self._fleet.record_fault(self.name, "counts as intact again")
 
-    async def _run_peer(self, peer: Peer) -> None:
-        fault = self.disk.read_fault
-        try:
-            await peer.run()
-        except RestartRequiredError:
-            self.kill()
-            self._fleet.scheduler.call_later(0.0, self._restart_after_exit, self.loop)
-            return
-        except ConfigurationError as error:
-            # A process that cannot read its state exits, and its service manager starts it again.
-            if not (isinstance(error.__cause__, OSError) and (fault or self.disk.read_fault)):
-                raise
-            self.kill()
-            self._fleet.scheduler.call_later(RESTART_SECONDS, self._restart_after_exit, self.loop)
-            return
-        raise RuntimeError("Peer.run returned before it was cancelled")
-
-    def _restart_after_exit(self, loop: VirtualLoop) -> None:
-        if self.loop is loop and self._power_cut_id is None:
-            self.start()
-
-    def _stop_process(self) -> None:
-        self.cancel_pending_faults()
-        self.is_running = False
-        self.loop.stop()
+    def _on_start(self) -> None:
+        self.reported_round_since_start = None
+        for callback in self._fleet.start_callbacks:
+            callback(self)
 
     def _mark_damaged(self) -> None:
         self._excuse_fence()
