@@ -45,12 +45,14 @@ A leaving peer stops acknowledging, and has each held update copied to two stayi
 
 ### Boxes that are off
 Two isolated boxes can acknowledge an update of which nobody else knows. A warning would come after the loss, so the command refuses whenever two
-leaving peers that could share an update do not answer. One dead box is never refused for its updates, since the other copy stays. Removing a pair one by one
-would have bypassed the rule, so a site's earlier removal counts unless the remaining box answered a roll call after it.
-The cost is one option for a site that is gone for good, until its updates would have expired anyway.
+leaving peers do not answer. One dead box is never refused for its updates, since the other copy stays. Removing a pair one by one
+would have bypassed the rule, so an earlier removal counts unless the remaining box answered a roll call after it.
+The cost is one option whenever several boxes are gone for good.
 
-The check is not complete. It passes over a box that contributed nothing in a whole staleness window and then acknowledged an update just before it went off, and over
-a pair in different sites that is removed in two commands. Refusing those would refuse most replacements of dead boxes in a large fleet.
+The first rule tried to spare the operator that option. It refused only for peers that a record listed as started, that had contributed
+inside the staleness window, and whose partner was in their site. The simulator lost updates through it, and through a drained
+peer that took a copy from a leaving owner which the drain had not reached (see [simulator.md](simulator.md)). Any pair that is cut
+off together can acknowledge, so the rule now asks only whether an owner is registered as started, and no other peer acknowledges.
 
 The accepted loss is in the signed change, so the log of changes already says which rounds were given up, and the roster needs no field. An
 accepted round is excused later only while it has no copy. A list that names a round which is not lost is refused, or `0-999999` would disable the check for good.

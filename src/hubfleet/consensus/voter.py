@@ -197,7 +197,9 @@ class Voter:
             | Flag.FULL * self._archive.space.is_full
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
-        is_objecting = self._spread.has_objection(pulse.candidate, pulse.coordinator)
+        # Two faulty peers would otherwise depose every coordinator.
+        is_faulty = self._context.peer_id in self._context.faults.list_faulty_peers()
+        is_objecting = not is_faulty and self._spread.has_objection(pulse.candidate, pulse.coordinator)
         return Report(
             pulse.round,
             pulse.ballot,

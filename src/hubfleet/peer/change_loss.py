@@ -32,25 +32,16 @@ def get_expiring_base_rounds(ledger: Ledger, max_staleness: int) -> range:
     return range(first_round, next_round - max_staleness)
 
 
-def list_unverified_owners(ledger: Ledger, unreachable: Collection[int], base_round_limit: int) -> list[int]:
-    """Return the peers that may have an update below base_round_limit with both copies on unreachable.
+def list_unverified_owners(unreachable: Collection[int], started: int) -> list[int]:
+    """Return the peers that may have an update with both copies on unreachable. started is a bitmap.
 
-    The second copy is in the owner's site, unless no other peer there answers. An isolated pair acknowledges
-    updates without telling anyone, so the ledger can only rule out the peers that were not training.
+    Any two peers that are cut off together can acknowledge an update, in one site or not, and no record shows it.
     """
-    roster = ledger.roster
-    started = {peer_id for peer_id in unreachable if has_bit(ledger.started, peer_id)}
-    owners = []
-    for peer_id in sorted(started):
-        site = roster.all_by_id[peer_id].site
-        is_alone = all(item in unreachable for item in roster.by_site.get(site, ()))
-        has_partner = any(is_alone or roster.all_by_id[item].site == site for item in started - {peer_id})
-        if has_partner and _may_have_update(ledger, peer_id, base_round_limit):
-            owners.append(peer_id)
-    return owners
+    return sorted(peer_id for peer_id in unreachable if len(unreachable) > 1 and has_bit(started, peer_id))
 
 
-def _may_have_update(ledger: Ledger, peer_id: int, base_round_limit: int) -> bool:
+def may_have_update(ledger: Ledger, peer_id: int, base_round_limit: int) -> bool:
+    """Return whether peer_id was training, and has settled no update for the last base round below the limit."""
     settled = ledger.settled
     base_rounds = [
         base for base, bitmap in settled.bitmaps.items() if has_bit(decode_bitmap(bitmap), peer_id)

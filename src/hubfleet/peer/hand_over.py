@@ -17,7 +17,13 @@ from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import FormerMember, Roster
-from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_rounds, list_unverified_owners
+from hubfleet.peer.change_loss import (
+    Loss,
+    explain_refusal,
+    get_expiring_base_rounds,
+    list_unverified_owners,
+    may_have_update,
+)
 from hubfleet.peer.parts import Parts
 from hubfleet.peer.update_drain import OFFER_TIMEOUT_FACTOR
 from hubfleet.runtime.buffers import Buffer
@@ -143,9 +149,11 @@ class HandOver:
         unreachable = {peer_id for peer_id in self._change.removed if peer_id not in states}
         unreachable |= await self._find_former_partners(unreachable)
         ledger, base_rounds = self._context.ledger, self._get_expiring_base_rounds()
-        owners = list_unverified_owners(ledger, unreachable, ledger.round + 1)
+        started = self._parts.recovery.known_started
+        owners = list_unverified_owners(unreachable, started)
         if base_rounds:
-            owners += list_unverified_owners(ledger, ledger.roster.by_id.keys() - states, base_rounds.stop)
+            absent = list_unverified_owners(ledger.roster.by_id.keys() - states, started)
+            owners += [peer_id for peer_id in absent if may_have_update(ledger, peer_id, base_rounds.stop)]
         held_keys = {key for state in states.values() for key in state.held_keys}
         keys = [key for key in held_keys if key[1] in base_rounds and ledger.settled.is_open(key)]
         loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners)
@@ -157,10 +165,9 @@ class HandOver:
         ledger = self._context.ledger
         partners = set()
         for former in ledger.roster.former_members:
-            if former.last_round > ledger.settled.oldest_base_round:
-                peer_ids = set(ledger.roster.by_site.get(former.member.site, ())).intersection(unreachable)
-                if peer_ids and await self._was_any_absent(peer_ids, former):
-                    partners.add(former.member.id)
+            is_recent = former.last_round > ledger.settled.oldest_base_round
+            if is_recent and unreachable and await self._was_any_absent(unreachable, former):
+                partners.add(former.member.id)
         return partners
 
     async def _was_any_absent(self, peer_ids: Collection[int], former: FormerMember) -> bool:

@@ -65,6 +65,10 @@ class UpdateDrain:
     def is_active(self) -> bool:
         return bool(self._leases)
 
+    def is_leaving_with(self, peer_id: int) -> bool:
+        """Return whether peer_id may be removed together with this peer. A restart forgets who is leaving."""
+        return any(peer_id in lease.leaving or not lease.leaving for lease in self._leases.values())
+
     async def load(self) -> None:
         """Raises OSError."""
         disk = self._context.disk
