@@ -1,6 +1,6 @@
 """Compares rules for oversized updates on real training, in one process. See journal/faulty-updates.md.
 
-python -m experiments.update_limits logistic|synthetic [--seeds 3] [--jobs 4]
+python -m experiments.update_limits logistic|pretrained|synthetic [--seeds 3] [--jobs 4]
 """
 
 import os
@@ -29,10 +29,27 @@ ALTERNATIVES: dict[str, Callable] = {
     "clip to the threshold": lambda norms, median, peak: np.minimum(1, max(15 * median, 4 * peak) / norms),
 }
 RULES = (*ALTERNATIVES, "hubfleet")
+# The floor of a clipped update's norm, from the norms, their median, and the first model's magnitude and norm.
+FLOORS: dict[str, Callable] = {
+    "no floor": lambda norms, median, magnitude, model_norm: 0.0,
+    "0.3% of the model": lambda norms, median, magnitude, model_norm: 0.003 * model_norm,
+    "1 magnitude": lambda norms, median, magnitude, model_norm: magnitude,
+    "2 magnitudes": lambda norms, median, magnitude, model_norm: 2 * magnitude,
+    "2 magnitudes, at most 100 medians": lambda norms, median, magnitude, model_norm: min(
+        2 * magnitude, 100 * median
+    ),
+    "2 magnitudes, at most a quarter": lambda norms, median, magnitude, model_norm: np.minimum(
+        2 * magnitude, norms / 4
+    ),
+    "2 magnitudes, at most half": lambda norms, median, magnitude, model_norm: np.minimum(
+        2 * magnitude, norms / 2
+    ),
+}
 
 
 class Aggregator:
-    def __init__(self, rule: str) -> None:
+    def __init__(self, rule: str, model: np.ndarray) -> None:
+        self._magnitude, self._model_norm = float(np.quantile(np.abs(model), 0.75)), np.linalg.norm(model)
         self.limited_count, self.max_median_ratio, self.max_peak_ratio = 0, 0.0, 0.0
         self._rule, self._history, self._peak = rule, SizeHistory(), 0.0
 
@@ -44,13 +61,17 @@ class Aggregator:
         self.max_peak_ratio = max(self.max_peak_ratio, norms.max() / self._peak)
         if self._rule in ALTERNATIVES:
             factors, capped = ALTERNATIVES[self._rule](norms, median, self._peak), np.array(counts)
+        elif self._rule in FLOORS:
+            floors = FLOORS[self._rule](norms, median, self._magnitude, self._model_norm)
+            factors = np.minimum(1, np.maximum(self._peak, floors) / norms)
+            factors, capped = np.where(norms > max(15 * median, 4 * self._peak), factors, 1), np.array(counts)
         else:
             updates = [
                 MeasuredUpdate(Update(peer, 0, counts[peer], b""), (norms[peer],))
                 for peer in range(len(norms))
             ]
             limits = Limits(self._history, updates, range(len(updates)), deltas[0].size)
-            self._history = limits.build_history()
+            self._history = limits.build_history([self._magnitude])
             by_key = {item.key: item for item in limits.compute_adjustments([[item] for item in updates])}
             adjustments = [get_adjustment(by_key, update) for update, _ in updates]
             factors = np.array([item.clip_factor for item in adjustments])
@@ -59,8 +80,14 @@ class Aggregator:
         return np.tensordot(factors * capped / capped.sum(), deltas, 1)
 
 
-def run_logistic(rule: str, separation: float, scenario: str, seed: int) -> float:
-    """Return the recall of the new class, or else the accuracy, after 30 rounds of scenario."""
+def run_logistic(
+    rule: str, separation: float, scenario: str, late_rate: float, round_counts: tuple[int, ...], seed: int
+) -> str:
+    """Return the recall of the new class, or else the accuracy, after each of round_counts rounds of scenario.
+
+    late_rate is the learning rate during scenario. A mistaken peer has wrong labels, and a step that is 1,000 times
+    too large, or 100 times at a lower rate.
+    """
     rng = np.random.default_rng(seed)
     centers = separation * rng.normal(size=(CLASS_COUNT, FEATURE_COUNT))
     centers[-1] = centers[0] + 0.7 * centers[-1]
@@ -79,26 +106,29 @@ def run_logistic(rule: str, separation: float, scenario: str, seed: int) -> floa
             logits = features @ trained
             errors = np.exp(logits - logits.max(axis=1, keepdims=True))
             errors = errors / errors.sum(axis=1, keepdims=True) - np.eye(CLASS_COUNT)[labels]
-            trained -= 0.1 * features.T @ errors / 32
-        return (trained - weights) * (1000 if is_mistaken else 1)
+            trained -= (late_rate if is_active else 0.1) * features.T @ errors / 32
+        return (trained - weights) * ((1000 if late_rate == 0.1 else 100) if is_mistaken else 1)
 
     weights, first_round = (
         np.zeros((FEATURE_COUNT + 1, CLASS_COUNT)),
         0 if "early" in scenario else LATE_ROUND,
     )
-    aggregator = Aggregator("plain" if "pretrained" in scenario else rule)
-    for round_number in range(first_round + 30):
+    aggregator, scores = Aggregator("plain" if "pretrained" in scenario else rule, weights), []
+    for round_number in range(first_round + max(round_counts)):
         if round_number == first_round and "pretrained" in scenario:
-            aggregator = Aggregator(rule)
+            aggregator = Aggregator(rule, weights)
         deltas = [train_delta(peer, round_number >= first_round) for peer in range(PEER_COUNT)]
         weights += aggregator.compute_step(deltas, [128] * PEER_COUNT)
-    features, labels = draw_samples(5000, CLASS_COUNT)
-    is_right = (features @ weights).argmax(axis=1) == labels
-    return float(is_right[(labels == CLASS_COUNT - 1) == ("new" in scenario)].mean())
+        if round_number + 1 - first_round in round_counts:
+            features, labels = draw_samples(5000, CLASS_COUNT)
+            is_right = (features @ weights).argmax(axis=1) == labels
+            scores.append(is_right[(labels == CLASS_COUNT - 1) == ("new" in scenario)].mean())
+    return " ".join(f"{score:.2f}" for score in scores)
 
 
 def run_synthetic(rule: str, scenario: str, seed: int) -> str:
-    weights, aggregator = create_initial_weights(20_000, seed), Aggregator(rule)
+    weights = create_initial_weights(20_000, seed)
+    aggregator = Aggregator(rule, np.concatenate([values.ravel() for values in weights.values()]))
     peer_count = 5 if scenario == "ordinary" else PEER_COUNT
     trainers = [
         SyntheticTrainer(f"peer{index}", f"yard{index % 4}", {"seed": seed}) for index in range(peer_count)
@@ -127,7 +157,7 @@ def run_synthetic(rule: str, scenario: str, seed: int) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("task", choices=("logistic", "synthetic"))
+    parser.add_argument("task", choices=("logistic", "pretrained", "synthetic"))
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=4)
     arguments = parser.parse_args()
@@ -140,7 +170,14 @@ def main() -> None:
             "late mistake",
             "pretrained, mistake",
         )
-        cases = list(product(RULES, (0.4, 2.0), scenarios))
+        cases = list(product(RULES, (0.4, 2.0), scenarios, [0.1], [(30,)]))
+    elif arguments.task == "pretrained":
+        function = run_logistic
+        settings = [
+            *((separation, "pretrained, new class", 0.1) for separation in (1.0, 2.0, 4.0)),
+            *((0.4, "pretrained, mistake", rate) for rate in (0.1, 0.01, 0.001)),
+        ]
+        cases = [(rule, *item, (30, 120)) for item in settings for rule in ("plain", *FLOORS, "hubfleet")]
     else:
         function = run_synthetic
         rules = ("plain", "clip to 15 medians", "hubfleet")

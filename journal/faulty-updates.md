@@ -39,6 +39,7 @@ The *peak* is the largest median so far. I expected some multiple of the median 
 | Built-in task, 5 peers, 3,000 rounds, 3 seeds (`... synthetic`) | Up to 452 medians, but 1.1 peaks. None of 45,000 updates was limited | |
 
 15 lies between 4.8 and 30. Norms grow with the number of steps, at worst in proportion. The square root of the count ratio covers that up to the count limit: 15 x 10 > 100.
+If half of a fleet is large, as with counts of 10, 10, 100,000 and 100,000, a ratio above 100 is not capped, so from there on the allowance is a tenth of the ratio.
 
 ResNet's statistics have 1,000 to 5,000 times the norm of its parameters, and the mistaken box's were within 3.7 medians. The joint norm of 0.2.4 could not see that box, so statistics have
 their own norm. Honest ones stayed below 3.1 medians. Their threshold is 10 times wider without a measured need, because a variance follows the square of a camera's gain.
@@ -50,12 +51,44 @@ their own norm. Honest ones stayed below 3.1 medians. Their threshold is 10 time
 | The same from round 301 | 0.39 to 0.40 | 0.99 to 1.00 |
 | One box reports 784 times its count | 0.91 to 0.96 | 0.99 |
 
+## A fleet without a large peak
+The rule above never learned a new class in a fleet that starts from a converged model, or that was upgraded after converging: its peak is its tiny median. The honest norms
+are 600 to 2e8 medians there, above ResNet's mistaken ones, so no multiple of the median helps. Nor does a share of the model's norm: an ordinary step is about 50% of a
+linear model, and ResNet's mistaken ones are 2% to 40% of it.
+
+But the L2 norm of an ordinary step hardly depends on the size of the model, and neither does that of one weight. So the floor of the target is a multiple of the model's
+*magnitude*, the upper quartile of its absolute values. For ResNet-18 that is 0.21, and a floor of 0.43 is below its peak of 1.5 (SGD) or 2.6 (Adam), so it changes nothing there (computed).
+
+`python -m experiments.update_limits pretrained`: 10 peers in one process, 3 seeds. Two peers meet a new class, with classes that are separated by 1, 2 or 4 standard deviations
+per feature. Or one peer of the noisy task has wrong labels and 100 times its step, while the fleet trains at a tenth or a hundredth of the rate of its pretraining.
+
+| floor | recall after 30 rounds: 1 | 2 | 4 | accuracy after 120 rounds: a tenth | a hundredth |
+| --- | --- | --- | --- | --- | --- |
+| Plain averaging | 0.92 to 0.97 | 1.00 | 1.00 | 0.03 to 0.05 | 0.05 to 0.10 |
+| None, or 0.3% of the model's norm | 0.00, also after 120 | the same | the same | 0.95 to 0.98 | 0.95 to 0.98 |
+| 1 magnitude | 0.23 to 0.79 | 0.13 to 0.30 | 0.00 | 0.85 to 0.92 | 0.69 to 0.81 |
+| 2 magnitudes | 0.91 to 0.96 | 1.00 | 1.00 | 0.39 to 0.56 | 0.09 to 0.12 |
+| 2, at most 100 medians | 0.91 to 0.96 | 1.00 | 0.00, also after 120 | 0.39 to 0.56 | 0.94 to 0.97 |
+| 2, at most a quarter of the update | 0.05 to 0.20 | 0.69 to 0.95 | 1.00 | 0.39 to 0.56 | 0.80 to 0.84 |
+| 2, at most half of it | 0.90 to 0.96 | 1.00 | 1.00 | 0.39 to 0.56 | 0.24 to 0.36 |
+| **The same, fading above the model's norm** | 0.89 to 0.95 | 1.00 | 1.00 | 0.93 to 0.97 | 0.24 to 0.37 |
+
+- **The last column is the price.** That box takes steps of ordinary size, against a fleet that is too slow to undo them, as a box with a new class does. Every floor that always learns the
+  class loses accuracy there, and a lower one only does both later. The accuracy is still 0.93 to 0.96 after 30 rounds, and `status` names the box. I chose learning,
+  since an operator can stop a box that is named, but an honest site has no remedy short of turning off every limit.
+- **Fading** separates what can be separated: the new classes took 0.3 to 0.6 of the model's norm, and the box of the fourth column 2.6 times it. A gross mistake is still scaled to the peak.
+- **At most half** keeps every update above the threshold clipped and named.
+- **The magnitude is measured once**, on the parent of the first round with limits. A minority could grow the current model's, and its own bound with it, exponentially.
+
+The floor is 0 for a model that starts at zeros. That matters if at most half of the peers train, since there is no peak then. The record therefore also keeps each peer's first norm,
+and their median stands in for the peak. Unlike the peak it can fall, so a minority that was alone in round 1 loses it when the others arrive.
+
 ## What the median is taken over
 | option | result |
 | --- | --- |
 | The round, or the base round | A faulty site that is late, or early, is its own median. 0.2.3 added votes to repair that. |
 | Each peer's largest value | Not built: a fault that moves from box to box ends up in every entry. |
-| **Each enrolled peer's latest non-zero value** | A minority cannot move it. It costs 2 bytes per peer and measure: 32 KB of a 134 KB record at 4,000 peers. The rule and the record take the coordinator 0.1 s. |
+| **Each enrolled peer's latest non-zero value** | A minority cannot move it. It costs 2 bytes per peer and norm, and about 3 per count, which is exact so that the cap is. With the first norms, that is at most 60 KB per record at 4,000 peers (computed). The rule and the record take the coordinator 0.1 s. |
 
 The peak needs a majority of the *enrolled* peers, or a minority that is alone in round 1 would set it for ever. It never falls, since a new class can come after a year, and so it may only
 double per round. I first bounded it by a multiple of the median. But a trainer that converges exactly has a median of rounding errors, and its late updates would be clipped.
@@ -78,9 +111,7 @@ Clipped updates of similar size share a batch and its smallest factor, so a misc
 their weights are not in proportion to their counts. A site whose boxes all miscount uploads one vector per box.
 
 ## What no rule on sizes can do
-- **A new class in a fleet that starts from a converged model.** Its peak is its tiny median. In the separable task the recall stayed 0.00, against 1.00 for plain averaging and for
-  100 medians, which loses every model to a mistake. In the noisy task it matched plain averaging. The honest norms, about 800 medians, lie above ResNet's mistaken ones.
-  A floor relative to the model's norm does not help: ResNet's mistaken updates are 2% to 40% of it, and a floor that teaches a linear model is in that range. The rule errs towards the model that it has, and `status` names the boxes.
+- **Tell a new class from wrong labels** at the same step size, as the last column of the floors shows.
 - **The first updates of a fleet** have no reference but a root mean square of 1e4. A faulty minority that is alone then looks exactly like a fleet in which few peers train.
 - **A majority that has stopped training** still holds the median, since the rest look exactly like a faulty minority. Removing those peers, or turning the limits off and on, clears it.
 

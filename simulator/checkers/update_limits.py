@@ -9,7 +9,7 @@ from simulator.history import Submission
 
 MAX_COUNT_RATIO = 100
 MEMORY_PRECISION = 1.003
-"""A record remembers the count of a peer that is not in the round to within this factor."""
+"""A record remembers the norm of a peer that is not in the round to within this factor."""
 
 
 class LimitModel:
@@ -73,4 +73,4 @@ class LimitModel:
             )
             sets = (required + optional[:count] for count in range(len(optional) + 1))
             bounds.append(MAX_COUNT_RATIO * select(statistics.median(counts) for counts in sets if counts))
-        return int(bounds[0]), bounds[1] * MEMORY_PRECISION
+        return int(bounds[0]), bounds[1]

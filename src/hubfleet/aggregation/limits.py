@@ -9,15 +9,14 @@ import math
 import statistics
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import zip_longest
-from typing import NamedTuple, Self
+from typing import NamedTuple, Self, TypeVar
 
 import msgspec
 
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Update
-from hubfleet.ledger.size_history import SizeHistory, decode_table, encode_table
+from hubfleet.ledger.size_history import SizeHistory, decode_table, encode_counts, encode_table
 from hubfleet.model.layout import Layout
 
 MAX_COUNT_RATIO = 100
@@ -26,6 +25,13 @@ MAX_PEAK_RATIO = 4.0
 """A box that meets a new class takes steps as large as the fleet's first ones, however small the median is now."""
 MAX_PEAK_GROWTH = 2.0
 """Per round. The peak never falls, so one round of fleet-wide divergence must not set it."""
+FLOOR_MAGNITUDES = 2.0
+"""A clipped norm keeps this many model magnitudes, since a fleet that starts converged has no large peak."""
+MAX_FLOOR_FACTOR = 0.5
+"""An update above the threshold is scaled down even if it is below the floor."""
+
+_Item = TypeVar("_Item")
+_Number = TypeVar("_Number", int, float)
 
 
 class NormKind(NamedTuple):
@@ -54,12 +60,24 @@ class MeasuredUpdate(NamedTuple):
 @dataclass(frozen=True)
 class _NormLimit:
     values: dict[int, float]
+    first_values: dict[int, float]
     peak: float
     threshold: float
     """The largest ordinary norm for an update with the median count."""
     target: float
     """The norm to which a larger one is scaled. At threshold, one mistaken box would outweigh 15 others."""
     max_norm: float
+    floor: float
+    model_norm: float
+
+    def compute_clip_factor(self, norm: float) -> float:
+        """norm is above threshold. The floor fades above model_norm, since no new class needs such a step."""
+        floor_factor = self.floor / norm * min(1.0, self.model_norm / norm) ** 2
+        return max(self.target / norm, min(floor_factor, MAX_FLOOR_FACTOR))
+
+
+def _get_item(items: Sequence[_Item], index: int, default: _Item) -> _Item:
+    return items[index] if index < len(items) else default
 
 
 class Limits:
@@ -76,16 +94,14 @@ class Limits:
         self._history = history
         self._peer_ids = peer_ids
         self._updates = sorted(updates, key=lambda item: item.update.base_round)
-        self._counts = self._merge_values(history.count_table, [u.sample_count for u, _ in self._updates])
-        counts = list(self._counts.values()) or [math.inf]
+        self._counts = self._merge_values(
+            dict(enumerate(history.sample_counts)), [update.sample_count for update, _ in self._updates]
+        )
+        counts: list[float] = [*self._counts.values()] or [math.inf]
         self.max_sample_count = MAX_COUNT_RATIO * statistics.median(counts)
         self._usual_count = statistics.median_low(counts)
-        self._norm_limits = [
-            self._compute_norm_limit(index, table or b"", peak or 0.0, value_count)
-            for index, (_, table, peak) in enumerate(
-                zip_longest(NORM_KINDS, history.norm_tables, history.peak_norms)
-            )
-        ]
+        self._norm_limits = [self._compute_norm_limit(index, value_count) for index in range(len(NORM_KINDS))]
+        self.needs_model_magnitudes = bool(peer_ids) and not history.model_magnitudes
 
     @classmethod
     def from_ledger(cls, ledger: Ledger, updates: Iterable[MeasuredUpdate], layout: Layout) -> Self:
@@ -97,36 +113,51 @@ class Limits:
             history = msgspec.structs.replace(history, norm_tables=(), peak_norms=())
         return cls(history, updates, ledger.roster.by_id, layout.value_count)
 
-    def _merge_values(self, table: bytes, values: Sequence[float]) -> dict[int, float]:
+    def _merge_values(self, known: dict[int, _Number], values: Sequence[_Number]) -> dict[int, _Number]:
         """values has one item for each update. A zero says nothing about the usual size."""
         latest = {
             update.peer: value for (update, _), value in zip(self._updates, values, strict=True) if value
         }
-        return {
-            peer: value for peer, value in (decode_table(table) | latest).items() if peer in self._peer_ids
-        }
+        return {peer: value for peer, value in (known | latest).items() if value and peer in self._peer_ids}
 
-    def _compute_norm_limit(self, index: int, table: bytes, peak: float, value_count: int) -> _NormLimit:
-        kind = NORM_KINDS[index]
+    def _compute_norm_limit(self, index: int, value_count: int) -> _NormLimit:
+        kind, history = NORM_KINDS[index], self._history
+        peak = _get_item(history.peak_norms, index, 0.0)
         max_norm = kind.max_rms * math.sqrt(value_count)
-        norms = [norms[index] if index < len(norms) else 0.0 for _, norms in self._updates]
-        values = self._merge_values(table, [norm if norm <= max_norm else 0.0 for norm in norms])
+        norms = [_get_item(norms, index, 0.0) for _, norms in self._updates]
+        values = self._merge_values(
+            decode_table(_get_item(history.norm_tables, index, b"")),
+            [norm if norm <= max_norm else 0.0 for norm in norms],
+        )
         descending = sorted(values.values(), reverse=True)
         if len(descending) > (majority_index := len(self._peer_ids) // 2):
             peak = max(peak, min(descending[majority_index], MAX_PEAK_GROWTH * peak or math.inf))
         if not peak:
             max_norm = kind.max_unconfirmed_rms * math.sqrt(value_count)
+        # The peak needs a majority, which may never train, or only after convergence.
+        known = decode_table(_get_item(history.first_norm_tables, index, b""))
+        first_values = {peer: known.get(peer, value) for peer, value in values.items()}
+        early_norm = max(peak, statistics.median_low(first_values.values() or [0.0]))
         median = statistics.median_low(descending or [math.inf])
-        threshold = kind.tolerance * max(MAX_MEDIAN_RATIO * median, MAX_PEAK_RATIO * peak)
+        magnitude = _get_item(history.model_magnitudes, index, 0.0)
         return _NormLimit(
-            values, peak, threshold, max(median, peak), max_norm if self._peer_ids else math.inf
+            values,
+            first_values,
+            peak,
+            threshold=kind.tolerance * max(MAX_MEDIAN_RATIO * median, MAX_PEAK_RATIO * early_norm),
+            target=max(median, early_norm),
+            max_norm=max_norm if self._peer_ids else math.inf,
+            floor=FLOOR_MAGNITUDES * magnitude,
+            model_norm=magnitude * math.sqrt(value_count),
         )
 
     def _get_allowance(self, update: Update) -> float:
         """More samples mean more steps, and a larger norm. A mistaken count earns no allowance."""
         if update.sample_count > self.max_sample_count:
             return 1.0
-        return math.sqrt(min(max(1.0, update.sample_count / self._usual_count), MAX_COUNT_RATIO))
+        ratio = max(1.0, update.sample_count / self._usual_count)
+        # If half of the fleet is large, ratio can exceed MAX_COUNT_RATIO, and a norm can grow in proportion.
+        return max(math.sqrt(ratio), ratio / math.sqrt(MAX_COUNT_RATIO))
 
     def find_rejection_reason(self, item: MeasuredUpdate) -> str | None:
         for kind, limit, norm in zip(NORM_KINDS, self._norm_limits, item.norms, strict=False):
@@ -144,7 +175,11 @@ class Limits:
     def compute_clip_factor(self, item: MeasuredUpdate) -> float:
         allowance, pairs = self._get_allowance(item.update), zip(self._norm_limits, item.norms, strict=False)
         return min(
-            (limit.target / norm for limit, norm in pairs if norm / limit.threshold / allowance > 1),
+            (
+                limit.compute_clip_factor(norm)
+                for limit, norm in pairs
+                if norm / limit.threshold / allowance > 1
+            ),
             default=1.0,
         )
 
@@ -181,8 +216,8 @@ class Limits:
                     adjustments.append(Adjustment(update.peer, update.base_round, count, factor))
         return adjustments
 
-    def build_history(self) -> SizeHistory:
-        """Return the history for this round's record."""
+    def build_history(self, model_magnitudes: Sequence[float] = ()) -> SizeHistory:
+        """Return the history for this round's record. model_magnitudes counts only if needs_model_magnitudes."""
         latest = {item.update.peer: item for item in self._updates}
         capped = {peer: item.update.sample_count > self.max_sample_count for peer, item in latest.items()}
         clipped = {
@@ -190,11 +225,13 @@ class Limits:
             for peer, item in latest.items()
         }
         return SizeHistory(
-            encode_table(self._counts),
+            encode_counts(self._counts),
             tuple(encode_table(limit.values) for limit in self._norm_limits),
             tuple(limit.peak for limit in self._norm_limits),
             self._update_bitmap(self._history.capped_peers, capped),
             self._update_bitmap(self._history.clipped_peers, clipped),
+            tuple(encode_table(limit.first_values) for limit in self._norm_limits),
+            self._history.model_magnitudes or tuple(model_magnitudes),
         )
 
     def _update_bitmap(self, data: bytes, bits: Mapping[int, bool]) -> bytes:

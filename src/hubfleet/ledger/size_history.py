@@ -13,17 +13,26 @@ _CODE_OF_ONE = 2**15
 
 
 class SizeHistory(msgspec.Struct, frozen=True, array_like=True):
-    """A table has each peer's latest non-zero value. See encode_table."""
+    """A table has a non-zero value for each peer that has sent one. See encode_table."""
 
-    count_table: bytes = b""
+    sample_counts: tuple[int, ...] = ()
+    """By peer id: the latest count, or 0. Exact, since the cap is a multiple of their median."""
     norm_tables: tuple[bytes, ...] = ()
-    """One for each norm of an update."""
+    """For each norm of an update, the latest values."""
     peak_norms: tuple[float, ...] = ()
     """For each norm, the largest value that a majority of the enrolled peers has had at one time, or 0."""
     capped_peers: bytes = b""
     """Bitmap of the peers whose latest update had its sample_count capped."""
     clipped_peers: bytes = b""
     """Bitmap of the peers whose latest update was scaled down or rejected."""
+    first_norm_tables: tuple[bytes, ...] = ()
+    """For each norm, the first values."""
+    model_magnitudes: tuple[float, ...] = ()
+    """For each norm, Layout.measure_magnitudes of the model at which this history began. No update changes it."""
+
+
+def encode_counts(counts: Mapping[int, int]) -> tuple[int, ...]:
+    return tuple(counts.get(peer_id, 0) for peer_id in range(max(counts, default=-1) + 1))
 
 
 def encode_table(values: Mapping[int, float]) -> bytes:
@@ -58,6 +67,7 @@ def convert_legacy_scales(scales: Sequence[LegacyScale]) -> SizeHistory:
     for scale in scales:
         peer_ids = [peer_id for peer_id, _, _ in scale.samples]
         peer_ids += list_bits(decode_bitmap(scale.contributors[0]) | decode_bitmap(scale.contributors[1]))
-        tables.append(encode_table(dict.fromkeys(peer_ids, scale.medians[-1][1]) if scale.medians else {}))
+        tables.append(dict.fromkeys(peer_ids, scale.medians[-1][1]) if scale.medians else {})
         peaks.append(scale.medians[0][1] if scale.medians else 0.0)
-    return SizeHistory(tables[-1], tuple(tables[:-1]), tuple(peaks[:-1])) if scales else SizeHistory()
+    counts = {peer_id: round(count) for peer_id, count in tables.pop().items()} if tables else {}
+    return SizeHistory(encode_counts(counts), tuple(map(encode_table, tables)), tuple(peaks[:-1]))

@@ -23,6 +23,7 @@ Coefficient: TypeAlias = float | tuple[float, float]
 
 _WIDE: DType = np.dtype("<f8")
 _NARROW: DType = np.dtype("<f4")
+_MAGNITUDE_SAMPLE_COUNT = 2**16
 
 
 @dataclass(frozen=True, slots=True)
@@ -200,6 +201,19 @@ class Layout:
             )
             raise InvalidUpdateError(f"tensor {name!r} contains a NaN or an infinity")
         return tuple(min(math.hypot(*group), arithmetic.FLOAT64_MAX) for group in norms)
+
+    def measure_magnitudes(self, model: Buffer) -> tuple[float, ...]:
+        """Return the upper quartile of the absolute values in model, for each part of measure_norms.
+
+        A root mean square would follow a few huge constants, such as those of an attention mask.
+        """
+        magnitudes = []
+        for group in self._segments_by_norm:
+            stride = sum(item.tensor.element_count for item in group) // _MAGNITUDE_SAMPLE_COUNT | 1
+            samples = [item.tensor.get_values(model)[::stride].astype(np.float64) for item in group]
+            values = np.sort(np.abs(np.concatenate([*samples, [0.0]])))
+            magnitudes.append(float(values[3 * len(values) // 4]))
+        return tuple(magnitudes)
 
     def count_range_values(self, offset: int, size: int) -> tuple[int, int]:
         """Return the numbers of float64 and float32 values in a range of a vector. Raises ValueError."""

@@ -7,6 +7,7 @@ updates. A tensor that could be either is therefore a statistic. See journal/lat
 
 import math
 import re
+import string
 from collections.abc import Hashable, Iterator, Sequence
 
 from hubfleet.model.arithmetic import iterate_blocks
@@ -46,6 +47,9 @@ def _get_natural_order(tensor: Tensor) -> tuple[str, str]:
 
 def _classify_names(tensors: Sequence[Tensor]) -> Iterator[tuple[str, bool]]:
     """Apply the conventions of PyTorch (bn.running_var), Keras (bn/moving_variance:0) and Flax (bn/var)."""
+    stems = {tensor.name.rstrip(string.digits) for tensor in tensors}
+    if len(stems) == 1 < len(tensors):  # A numbered list, such as weight_0, weight_1 and so on.
+        return
     for tensor in tensors:
         last_part = re.split(r"[./]", tensor.name.removesuffix(":0").lower())[-1]
         if _STATISTIC_NAME.fullmatch(last_part):

@@ -256,6 +256,8 @@ class Collection:
         weighting = compute_weighting(limits, included, ledger)
         try:
             model, manifest, checksum = await combination.compute_model(included, weighting.coefficients)
+            needs_magnitudes = included and limits.needs_model_magnitudes
+            magnitudes = await combination.measure_parent_magnitudes() if needs_magnitudes else ()
         except OSError as error:
             if isinstance(error, HubError):
                 hub_plan.note_failed_hubs(error.hubs)
@@ -277,6 +279,6 @@ class Collection:
                 rejections,
                 weighting.metrics,
                 weighting.adjustments,
-                limits.build_history(),
+                limits.build_history(magnitudes),
             )
         self._changed.notify()

@@ -58,12 +58,20 @@ class Combination:
         finally:
             disk_probe.cancel()
 
+    async def measure_parent_magnitudes(self) -> tuple[float, ...]:
+        model = await self._read_parent()
+        return await self._context.disk.run(lambda: self._parts.layout.measure_magnitudes(model))
+
+    async def _read_parent(self) -> Buffer:
+        while (model := await self._parts.spread.read_model(self._plan.round - 1, self._parent)) is None:
+            await self._parts.store.changed.wait(self._context.heartbeat_interval)
+        return model
+
     async def _apply_delta(
         self, delta: Buffer, delta_checksum: Checksum
     ) -> tuple[Buffer, ModelManifest, bytes]:
         parts, parent, projector = self._parts, self._parent, self._parts.inbox.projector
-        while (previous_model := await parts.spread.read_model(self._plan.round - 1, parent)) is None:
-            await parts.store.changed.wait(self._context.heartbeat_interval)
+        previous_model = await self._read_parent()
 
         def build_model() -> tuple[Buffer, ModelManifest, bytes]:
             model = parts.layout.apply_delta(previous_model, delta, self._plan.round)

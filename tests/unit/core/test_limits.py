@@ -23,7 +23,8 @@ LAYOUT = Layout(extract_header(encode_weights({"weight": np.zeros((10, 10), np.f
 
 
 class Fleet:
-    def __init__(self, peer_count=10, **settings):
+    def __init__(self, peer_count=10, model_magnitude=0.0, **settings):
+        self.model_magnitude = model_magnitude
         self.ledger = create_ledger(create_roster(peer_count, **settings))
 
     def create_manifest(self, peer, norms, count=100, age=0, metrics=None):
@@ -45,7 +46,7 @@ class Fleet:
             *included,
             rejections=rejections,
             adjustments=self.weighting.adjustments,
-            size_history=limits.build_history(),
+            size_history=limits.build_history([self.model_magnitude]),
         )
         self.ledger = self.ledger.advance(Commit(EncodedRecord.decode(record.data), 0))
         result = {item.peer: (item.capped_sample_count, item.clip_factor) for item in record.body.adjustments}
@@ -71,13 +72,29 @@ def test_uneven_fleet_whose_norms_follow_its_counts_is_not_limited(counts):
     assert [pair[0] for pair in fleet.weighting.coefficients] == [count / sum(counts) for count in counts]
 
 
+@pytest.mark.parametrize("counts", [[1, 5_000], [10, 10, 10**5, 10**5]], ids=str)
+def test_large_half_of_a_fleet_may_have_norms_in_proportion_to_its_counts(counts):
+    fleet = Fleet(len(counts))
+    assert (
+        fleet.commit(*map(fleet.create_manifest, range(len(counts)), np.divide(counts, 1e3).tolist(), counts))
+        == {}
+    )
+
+
+def test_cap_is_exact_when_the_median_is_that_of_absent_peers():
+    fleet = Fleet()
+    fleet.commit_norms([1] * 10)
+    manifests = map(fleet.create_manifest, range(3), [1] * 3, [10_001, 10_000, 9_000])
+    assert fleet.commit(*manifests) == {0: (10_000, 1)}
+
+
 def test_minority_that_is_most_of_a_round_has_its_counts_capped():
     fleet = Fleet()
     fleet.commit_norms([1] * 10)
     for _ in range(20):
         manifests = [fleet.create_manifest(peer, 1, count) for peer, count in enumerate([10**9, 2**40, 70])]
         assert fleet.commit(*manifests) == {0: (70, 1), 1: (70, 1)}
-    assert fleet.commit(fleet.create_manifest(0, 1, 10**9))[0][0] == pytest.approx(10_000, rel=0.003)
+    assert fleet.commit(fleet.create_manifest(0, 1, 10**9))[0][0] == 10_000
 
 
 def test_mistaken_count_does_not_raise_the_threshold_of_its_norm():
@@ -141,6 +158,28 @@ def test_converged_fleet_accepts_a_step_as_large_as_its_first():
     for exponent in range(30):
         fleet.commit_norms([0.5**exponent] * 10)
     assert fleet.commit_norms([3, 100] + [1e-9] * 8) == {1: 1}
+
+
+def test_converged_fleet_accepts_its_first_steps_although_most_peers_never_trained():
+    fleet = Fleet()
+    for exponent in range(30):
+        fleet.commit_norms([0.5**exponent] * 5)
+    assert fleet.commit_norms([1e-9] * 5 + [3, 100]) == {6: 1}
+
+
+@pytest.mark.parametrize(("norm", "expected"), [(0.1, 0.05), (5, 2), (10, 2), (100, 0.02), (1e8, 1e-6)])
+def test_floor_follows_the_first_model_and_fades_above_its_norm(norm, expected):
+    fleet = Fleet(model_magnitude=1.0)
+    fleet.commit_norms([1e-6] * 10)
+    fleet.model_magnitude = 1e3
+    for _ in range(3):
+        assert fleet.commit_norms([norm] * 4 + [1e-6] * 6) == dict.fromkeys(range(4), expected)
+
+
+def test_model_magnitude_ignores_a_mask_and_is_separate_for_statistics():
+    values = {"a.weight": (200_000, -0.5), "b.bias": (30_000, -1e9), "c.running_var": (8, 40)}
+    model = encode_weights({name: np.full(*item, np.float32) for name, item in values.items()})
+    assert Layout(extract_header(model)).measure_magnitudes(model) == (0.5, 0, 40)
 
 
 def test_fleet_wide_divergence_is_rejected_and_not_remembered():

@@ -57,6 +57,13 @@ def test_nameless_variance_and_its_mean_are_statistics(shape, dtype, has_values)
     assert classify_list([array.astype(dtype) for array in arrays], has_values) == [9, 10]
 
 
+@pytest.mark.parametrize("has_values", [True, False])
+@pytest.mark.parametrize("stem", ["weight_", "weights_", "model/layer_weights_"])
+def test_name_of_a_numbered_list_does_not_decide(stem, has_values):
+    tensors = {f"{stem}{index}": array for index, array in enumerate([KERNEL, SIGNED, POSITIVE], start=8)}
+    assert classify_tensors(tensors, has_values) == {f"{stem}9", f"{stem}10"}
+
+
 def test_variance_of_another_shape_needs_a_mean():
     assert classify_list([np.zeros((3, 3)), np.ones((3, 3)), np.ones((2, 2)), np.ones((2, 2))]) == [0, 1]
 
