@@ -70,6 +70,13 @@ class Host(Machine):
         disk = self.disk
         return bool(disk.read_errno or disk.read_fault or disk.sync_fault or self.arithmetic_fault)
 
+    @property
+    def may_find_damage(self) -> bool:
+        """Whether the peer can be fenced at any later read."""
+        has_corrupt_file = any(inode.is_corrupt for inode in self.disk.files.get_files().values())
+        has_wrong_hash = self.arithmetic_fault is not None and self.arithmetic_fault.kind == "sha256"
+        return has_corrupt_file or has_wrong_hash or self._misreads_files
+
     def set_disk_full(self, is_full: bool) -> None:
         if is_full != self.disk.is_full:
             self.disk.is_full = is_full
@@ -195,11 +202,12 @@ class Host(Machine):
     def move_store(self) -> Backup:
         """Run `hubfleet prepare-move`, and go on with a copy, which is returned too. Raises ConfigurationError."""
         self.kill()
+        self.has_joined = False  # A command that fails may have marked the store too.
+        self._fleet.record_fault(self.name, "is prepared for a move")
         self.disk.run_now(lambda: mark_portable(self.disk))
         backup = self.create_backup()
         backup.restore("copy")
-        self.has_joined = False
-        self._fleet.record_fault(self.name, "has its store moved")
+        self._fleet.record_event(self.name, "has its store moved")
         return backup
 
     def overwrite_stable_path(self, data: bytes) -> None:
@@ -222,10 +230,7 @@ class Host(Machine):
             self._fleet.record_fault(self.name, "has joined")
         if self.is_intact or status.round is None:
             return
-        has_corrupt_file = any(inode.is_corrupt for inode in self.disk.files.get_files().values())
-        has_wrong_hash = self.arithmetic_fault is not None and self.arithmetic_fault.kind == "sha256"
-        may_find_damage = has_corrupt_file or has_wrong_hash or self._misreads_files
-        if may_find_damage or status.fence_reason or not status.is_voter or status.state != "active":
+        if self.may_find_damage or status.fence_reason or not status.is_voter or status.state != "active":
             self._repaired_round = None
         elif self._repaired_round is None:
             self._repaired_round = status.round

@@ -13,13 +13,22 @@ from simulator.operator import send_start_order
 def run_start_command(context: FaultContext) -> Steps:
     """With a majority re-imaged and the rest off, the order would found a second fleet, as it says it does."""
 
+    fleet = context.fleet
+
+    def confirm_order() -> bool:
+        if fleet.has_lost_stores:
+            return False
+        # Peers that never started cannot replace founders that turn out to be damaged.
+        fleet.has_lost_stores = not fleet.is_founded and any(host.may_find_damage for host in fleet.hosts)
+        return True
+
     async def send_order(peer: Peer) -> None:
         with suppress(HubfleetError):
-            await send_start_order(peer, lambda: not context.fleet.has_lost_stores)
+            await send_start_order(peer, confirm_order)
 
     (via,) = context.sample_hosts(1)
     if via.is_responsive:
-        context.fleet.record_event("operator", f"runs start through {via}")
+        fleet.record_event("operator", f"runs start through {via}")
         via.loop.spawn_task(send_order(via.peer), "start")
         yield from disturb_change(context)
 
