@@ -247,6 +247,9 @@ class Peer:
         """Raises NotFoundError or UnavailableError."""
         commit = await self._fetch_commit(round_number)
         body, roster = commit.record.body, self._context.roster
+        if body.round > self._context.ledger.round and body.roster_digest != roster.digest:
+            # A stop can leave a stored round ahead of the state file, and of the log of changes.
+            raise UnavailableError(f"this peer has not fetched the roster of round {body.round} yet")
         return RoundView(
             round=body.round,
             record_hash=commit.record.hash.hex(),

@@ -49,8 +49,12 @@ async def _find_damage(parts: Parts) -> str | None:
             if not await store.verify_model(round_number, sha256):
                 damaged_round = max(damaged_round, round_number)
     for round_number in store.list_complete_rounds():
-        if parts.spread.held is None and (commit := await parts.history.verify_round(round_number)):
-            parts.spread.held = commit
+        if parts.spread.held is None:
+            models = store.list_models(round_number)
+            parts.spread.held = await parts.history.verify_round(round_number)
+            # Without damage, the check fails only for a round whose stored models are candidates that lost.
+            if not store.has_record(round_number) or store.list_models(round_number) != models:
+                damaged_round = max(damaged_round, round_number)
     # An older copy stands for no vote and no report, so losing it needs no fence.
     latest_round = max(state.held_round, damaged_round, archived_round)
     damage = f"round {latest_round} is missing or damaged" if parts.spread.held_round < latest_round else None

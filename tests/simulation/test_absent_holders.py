@@ -1,0 +1,56 @@
+"""Two peers can acknowledge an update of which no other peer knows, and a removal must not lose it."""
+
+import numpy as np
+import pytest
+
+from hubfleet.errors import UnavailableError
+from tests.simulation.test_membership import commit_change, run_fleet, submit_change
+
+
+def submit_update(simulation, host):
+    vector = np.zeros(simulation.config.coordinate_count, np.float32).tobytes()
+    return simulation.call_peer(host, lambda peer: peer.submit_update(host.ledger.round, 1, vector))
+
+
+def test_removal_of_two_absent_peers_in_different_sites_is_refused():
+    """The site mates of both answer, but they may have been down when the pair acknowledged an update."""
+    with run_fleet(3, 3, 3) as simulation:
+        pair, via = [simulation.hosts[0], simulation.hosts[3]], simulation.hosts[-1]
+        simulation.partition(pair, simulation.list_other_hosts(pair))
+        request = submit_change(simulation, via, removed=pair)
+        simulation.run_until(lambda: request.round or request.error, 120, "the outcome of the change")
+        assert "--accept-update-loss p0,p3" in str(request.error)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_drained_peer_is_no_second_holder_for_an_owner_that_the_drain_missed(is_restarted):
+    with run_fleet(2, 3, 3, is_audited=False) as simulation:
+        (owner, holder), others = simulation.hosts[:2], simulation.hosts[2:]
+        simulation.workload.is_submitting = False
+        simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
+        owner.kill()
+        submit_change(simulation, others[0], removed=[owner, holder])
+        simulation.run_until(lambda: holder.disk.files.find_inode("draining"), 60, "the drain")
+        simulation.partition([owner, holder], others)
+        if is_restarted:
+            holder.kill()
+        for host in (holder, owner):
+            host.start()
+        simulation.run_for(20)
+        with pytest.raises(UnavailableError, match="no second peer"):
+            submit_update(simulation, owner)
+
+
+def test_removed_peers_acknowledge_nothing_once_they_are_locked_out():
+    with run_fleet(2, 3, 3, is_audited=False) as simulation:
+        pair, via = simulation.hosts[:2], simulation.hosts[-1]
+        for host in pair:
+            host.kill()
+        commit_change(simulation, via, removed=pair, abandoned_update_owners=(0, 1))
+        simulation.wait_for_round(simulation.history.latest_round + 2)
+        for host in pair:
+            host.start()
+        simulation.run_until(lambda: pair[0].get_status().denial_reason, 60, "the denial")
+        simulation.run_for(20)
+        with pytest.raises(UnavailableError, match="locked out"):
+            submit_update(simulation, pair[0])

@@ -1,0 +1,43 @@
+"""The state file is written after a round's record and model, so a stop can leave it behind them."""
+
+import pytest
+
+from hubfleet.errors import UnavailableError
+from simulator import store
+from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
+
+
+def test_damaged_record_of_a_round_that_the_state_file_lacks_fences_the_peer():
+    """Otherwise the peer reports and publishes the round before, although it has reported this one."""
+    with run_fleet(4, 4, 4) as simulation:
+        candidates = simulation.hosts[:4]
+        for host in candidates:
+            host.fail_syncs(prefixes=(store.STATE_PATH,))
+        run_rounds(simulation, 1)
+        round_number = simulation.history.latest_round
+        recent_path, _ = store.get_record_paths(round_number)  # An archive copy would reveal the round.
+        host = next(item for item in candidates if item.disk.files.find_inode(recent_path))
+        host.kill()
+        host.repair_syncs()
+        host.flip_bit(recent_path)
+        simulation.partition([host], simulation.list_other_hosts([host]))
+        host.start()
+        simulation.run_for(30)
+        assert host.get_status().fence_reason == f"round {round_number} is missing or damaged"
+
+
+def test_round_ahead_of_the_stored_roster_is_not_described_with_that_roster():
+    with run_fleet(4, 4, 4, spares=(0,)) as simulation:
+        host, *others = simulation.hosts
+        host.fail_syncs(prefixes=(store.STATE_PATH, "changes"))
+        change_round = commit_change(simulation, others[0], added_count=1)
+        run_rounds(simulation, 1)
+        host.kill()
+        host.repair_syncs()
+        for path in store.get_record_paths(change_round):  # As once other peers have archived that round.
+            host.disk.files.remove(path)
+        simulation.partition([host], simulation.list_other_hosts([host]))
+        host.start()
+        simulation.run_for(30)
+        with pytest.raises(UnavailableError, match="has not fetched the roster"):
+            simulation.call_peer(host, lambda peer: peer.get_round(host.reported_round))
