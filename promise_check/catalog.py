@@ -40,6 +40,7 @@ SCENARIOS = {
     ),
     "fork": (forks.run_fork, Settings((2, 1, 2), has_own_disks=True)),
     "remove_holders": (operators.run_holder_removals, Settings((4, 3, 3, 2, 1))),
+    "remove_substitute": (operators.run_substitute_removal, Settings()),
     "archive_repair": (archive.run_archive_repair, Settings((3, 3, 3, 3), collect_timeout=1)),
     "archive_full": (
         archive.run_full_archive,

@@ -73,34 +73,59 @@ async def run_interrupted_removals(fleet: Fleet) -> None:
         await fleet.wait_for_progress()
 
 
+async def remove_last_intact_holder(fleet: Fleet, number: int, holder: str) -> None:
+    """Every other copy of the round is damaged. `holder` can leave only once it runs again."""
+    await faults.kill_peers(fleet, [holder])
+    for path in faults.list_files(fleet, fleet.list_other_members([holder]), f"*/{number:010}-*.safetensors"):
+        with path.open("r+b") as file:
+            file.seek(1000)
+            file.write(b"damaged")
+    await observe_removal(fleet, [holder], refusal=f"--accept-round-loss {number}")
+    require_condition(
+        holder in fleet.members, f"{holder} was removed with the last intact copy of round {number}"
+    )
+    faults.heal_faults(fleet)
+    await wait_until(lambda: holder in fleet.clients.list_active_peers(), 60)
+    await observe_removal(fleet, [holder])
+    await hold_and_heal(fleet, 0)
+
+
+async def wait_for_holders(fleet: Fleet, number: int) -> list[str]:
+    await wait_until(lambda: fleet.clients.latest_round > number, 60)
+    await fleet.observe_value(f"holders of round {number}", 5, lambda: len(list_holders(fleet, number)), 60)
+    return list_holders(fleet, number)
+
+
 async def run_holder_removals(fleet: Fleet) -> None:
-    """A round's 5 holders cannot leave while they are off. Its last intact copy is handed over."""
-    await fleet.observe_value("holders of round 1", 5, lambda: len(list_holders(fleet, 1)), 60)
-    holders = list_holders(fleet, 1)
+    """A round's 5 holders cannot leave while they are off, and neither can its last intact holder."""
+    await remove_last_intact_holder(fleet, 2, fleet.random.choice(await wait_for_holders(fleet, 2)))
+    holders = await wait_for_holders(fleet, 1)
     await faults.kill_peers(fleet, holders)
     await observe_removal(fleet, holders, refusal="would lose data")
     acceptance = f"--accept-update-loss={','.join(holders)}"
     await observe_removal(fleet, holders, acceptance, refusal="--accept-round-loss")
     await hold_and_heal(fleet, 0)
-    last_holder = fleet.random.choice(list_holders(fleet, 2))
-    await faults.kill_peers(fleet, [last_holder])
-    for path in faults.list_files(fleet, fleet.list_other_members([last_holder]), f"*/{2:010}-*.safetensors"):
-        with path.open("r+b") as file:
-            file.seek(1000)
-            file.write(b"damaged")
-    await observe_removal(fleet, [last_holder], refusal="--accept-round-loss 2")
-    faults.heal_faults(fleet)
-    await wait_until(lambda: last_holder in fleet.clients.list_active_peers(), 60)
-    await observe_removal(fleet, [last_holder])
+    await observe_removal(fleet, holders)
     await hold_and_heal(fleet, 0)
-    await observe_removal(fleet, list_holders(fleet, 3)[:5])
-    await hold_and_heal(fleet, 0)
+
+
+async def run_substitute_removal(fleet: Fleet) -> None:
+    """The last intact copy is on a substitute, which fetched it during an outage of three holders."""
+    holders = await wait_for_holders(fleet, 2)
+    await faults.kill_peers(fleet, holders[:3])
+    await fleet.observe_value("round 2 has a substitute", True, lambda: len(list_holders(fleet, 2)) > 5)
+    await fleet.wait_for_progress()
+    substitute = fleet.random.choice(sorted(set(list_holders(fleet, 2)) - set(holders)))
+    await faults.pause_peers(fleet, [substitute])  # It would delete its copy once the holders are back.
+    fleet.start_peers(holders[:3])
+    await fleet.wait_for_progress()
+    fleet.paused.clear()
+    await remove_last_intact_holder(fleet, 2, substitute)
 
 
 async def run_expired_removal(fleet: Fleet) -> None:
     """The copies that a refused removal has made stay while its signed change can commit, and no longer."""
-    await fleet.observe_value("holders of round 1", 5, lambda: len(list_holders(fleet, 1)), 60)
-    victims = list_holders(fleet, 1)[:4]  # With 3 sites, two of them share one.
+    victims = (await wait_for_holders(fleet, 1))[:4]  # With 3 sites, two of them share one.
     await faults.kill_peers(fleet, victims)
     last_round = fleet.clients.latest_round + round(CHANGE_LIFETIME / fleet.settings.round_period)
     await observe_removal(fleet, victims, refusal="--accept-update-loss")
