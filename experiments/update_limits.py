@@ -1,6 +1,6 @@
 """Compares rules for oversized updates on real training, in one process. See journal/faulty-updates.md.
 
-python -m experiments.update_limits logistic|pretrained|synthetic [--seeds 3] [--jobs 4]
+python -m experiments.update_limits logistic|pretrained|synthetic|feedback [--seeds 3] [--jobs 4]
 """
 
 import os
@@ -155,9 +155,26 @@ def run_synthetic(rule: str, scenario: str, seed: int) -> str:
     )
 
 
+def run_feedback(faulty_count: int, growth: float, rate: float, seed: int) -> str:
+    """Return the largest error of a least-squares model, relative to its first, while a minority grows 1e9-fold.
+
+    rate is the share of the error that an honest update removes, so honest norms grow with the damage.
+    """
+    rng = np.random.default_rng(seed)
+    optimum, direction = rng.normal(size=(2, 100))
+    weights, max_error = np.zeros(100), 0.0
+    aggregator = Aggregator("hubfleet", weights)
+    for round_number in range(int(np.log(1e9) / np.log(growth))):
+        deltas = [rate * (optimum + 0.1 * rng.normal(size=100) - weights) for _ in range(PEER_COUNT)]
+        deltas[:faulty_count] = [rate * growth**round_number * direction] * faulty_count
+        weights += aggregator.compute_step(deltas, [1] * PEER_COUNT)
+        max_error = max(max_error, np.linalg.norm(weights - optimum) / np.linalg.norm(optimum))
+    return f"{max_error:.1g}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("task", choices=("logistic", "pretrained", "synthetic"))
+    parser.add_argument("task", choices=("logistic", "pretrained", "synthetic", "feedback"))
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=4)
     arguments = parser.parse_args()
@@ -171,6 +188,8 @@ def main() -> None:
             "pretrained, mistake",
         )
         cases = list(product(RULES, (0.4, 2.0), scenarios, [0.1], [(30,)]))
+    elif arguments.task == "feedback":
+        function, cases = run_feedback, list(product((2, 3), (1.2, 2, 4), (0.1, 0.5, 0.9)))
     elif arguments.task == "pretrained":
         function = run_logistic
         settings = [

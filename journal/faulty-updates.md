@@ -112,6 +112,10 @@ their weights are not in proportion to their counts. A site whose boxes all misc
 
 ## What no rule on sizes can do
 - **Tell a new class from wrong labels** at the same step size, as the last column of the floors shows.
+- **Stop a minority that grows slowly, if the honest norms grow with the damage**, as in least squares. It stays below 15 medians because it raises the others' norms.
+  In `... feedback`, 2 of 10 peers grow 1e9-fold. At 4-fold per round they are clipped, and the error stays near or below its first value. At 1.2-fold it grows more than 1e7-fold,
+  and at 2-fold too if an honest update removes half of the error or more. So it does with 3 peers at 4-fold, if an honest update removes 90%. In the slow limit 3 of 10 need only 7/3 medians (computed), less than ResNet's honest 3.3,
+  and the sizes are those of an uneven fleet that warms up its learning rate. Holding the threshold while some peer is above 4 medians should stop the faster cases, and would clip such a fleet. I have not built it.
 - **The first updates of a fleet** have no reference but a root mean square of 1e4. A faulty minority that is alone then looks exactly like a fleet in which few peers train.
 - **A majority that has stopped training** still holds the median, since the rest look exactly like a faulty minority. Removing those peers, or turning the limits off and on, clears it.
 

@@ -67,7 +67,11 @@ def _classify_batch_norms(tensors: Sequence[Tensor], model: Buffer | None) -> It
                 are_vectors = len(group) == length and all(
                     is_float_dtype(item.dtype) and item.shape == (group[0].element_count,) for item in group
                 )
-                if are_vectors and _may_be_variance(group[-1], group[-2], model):
+                # In another order, the variance could be where the bias is expected.
+                is_ambiguous = (
+                    are_vectors and length == 4 and model is not None and _is_positive(group[1], model)
+                )
+                if are_vectors and not is_ambiguous and _may_be_variance(group[-1], group[-2], model):
                     yield from zip(
                         (item.name for item in group), (False, False, True, True)[-length:], strict=True
                     )

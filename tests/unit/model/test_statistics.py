@@ -64,6 +64,11 @@ def test_name_of_a_numbered_list_does_not_decide(stem, has_values):
     assert classify_tensors(tensors, has_values) == {f"{stem}9", f"{stem}10"}
 
 
+def test_variance_in_the_position_of_a_bias_is_a_statistic():
+    mean, variance, bias, weight = SIGNED, POSITIVE, ZEROS, ONES
+    assert {1, 2} <= set(classify_list([KERNEL, mean, variance, bias, weight, COUNTER]))
+
+
 def test_variance_of_another_shape_needs_a_mean():
     assert classify_list([np.zeros((3, 3)), np.ones((3, 3)), np.ones((2, 2)), np.ones((2, 2))]) == [0, 1]
 
