@@ -77,6 +77,9 @@ def add_black_holes(fleet: Fleet, groups: list[list[str]], directions: tuple[str
 def heal_faults(fleet: Fleet, expects_drops: bool = True) -> None:
     """Restore every link, resume the paused peers and start the stopped members."""
     paused_processes = fleet.find_processes(fleet.paused)
+    if any(process.status() != psutil.STATUS_STOPPED for process in paused_processes):
+        # The kernel sends SIGCONT to a process group that becomes orphaned, as when its shell exits.
+        fleet.recorder.append("error", message=f"another program resumed one of {sorted(fleet.paused)}")
     fleet.paused, fleet.impaired, fleet.blocked_host_pairs = set(), set(), set()
     with fleet.change_conditions("heal"):
         drop_counts = fleet.network.remove_rules()

@@ -11,13 +11,18 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+import numpy as np
+
 from promise_check.record import History, get_update_key
+from promise_check.running_variance import INITIAL_STATISTIC
+from promise_check.settings import Settings
+from promise_check.workload import create_initial_weights
 
 MAX_COUNT_MEDIANS = 100
-MAX_THRESHOLD_GROWTH = 10
+QUARTILE_TOLERANCE = 1e-3  # Relative. The manual does not say how the quartile is interpolated.
 CLIP_THRESHOLDS = {"parameters": (15, 4), "statistics": (150, 40)}  # In medians, and in peaks.
 NORM_TOLERANCE = 1e-5  # Relative. A peer may sum the squares in float32.
-MEMORY_ROUNDING = 1.003  # A value from an earlier round is rounded up by at most this factor.
+MEMORY_ROUNDING = 1.003  # A norm from an earlier round is rounded up by at most this factor.
 
 
 class Interval(NamedTuple):
@@ -32,7 +37,9 @@ def is_limited(update: dict) -> bool:
 class Baseline:
     """The latest non-zero count or norm of each enrolled peer, with their median and peak."""
 
-    def __init__(self) -> None:
+    def __init__(self, memory_rounding: float) -> None:
+        self.memory_rounding = memory_rounding
+        self.first: dict[str, Interval] = {}
         self.latest: dict[str, Interval] = {}
         self.median = self.peak = Interval(0, 0)
         self.stored_peak = Interval(0, 0)
@@ -47,11 +54,13 @@ class Baseline:
         for peer, peer_values in candidates.items():
             peer_values += () if peer in replaced_peers else self.latest.get(peer, ())
             self.latest[peer] = Interval(min(peer_values), max(peer_values))
+            if peer in replaced_peers:
+                self.first.setdefault(peer, self.latest[peer])
         self.latest = {peer: interval for peer, interval in self.latest.items() if peer in members}
         if not self.latest:
             return
         intervals = [
-            (low, high if peer in replaced_peers else high * MEMORY_ROUNDING)
+            (low, high if peer in replaced_peers else high * self.memory_rounding)
             for peer, (low, high) in self.latest.items()
         ]
         lows, highs = (sorted(bounds, reverse=True) for bounds in zip(*intervals, strict=True))
@@ -64,7 +73,37 @@ class Baseline:
                     for peak, bounds in zip(previous, (lows, highs), strict=True)
                 )
             )
-        self.peak = Interval(previous.low, self.stored_peak.high)
+        first = [self.first.get(peer, interval) for peer, interval in self.latest.items()]
+        self.peak = Interval(
+            max(previous.low, statistics.median_low(low for low, _ in first)),
+            max(
+                self.stored_peak.high,
+                self.memory_rounding * statistics.median_high(high for _, high in first),
+            ),
+        )
+
+
+class Floor:
+    """The smallest `clip_factor` for one kind of tensor, which follows from its `values` in round 0."""
+
+    def __init__(self, values: np.ndarray, model_value_count: int) -> None:
+        self.quartile = float(np.quantile(np.abs(values), 0.75))
+        self.value_count, self.model_value_count = values.size, model_value_count
+
+    def compute_factor(self, rms: float, tolerance: float) -> float:
+        quartile, norm = tolerance * self.quartile, rms * math.sqrt(self.value_count)
+        model_norm = quartile * math.sqrt(self.model_value_count)
+        return min(0.5, 2 * quartile / norm * min(1, model_norm / norm) ** 2)
+
+
+def _create_floors(settings: Settings) -> dict[str, Floor]:
+    weights = create_initial_weights(settings.parameter_count)
+    values = {
+        "parameters": np.concatenate([tensor.ravel() for tensor in weights.values()]),
+        "statistics": INITIAL_STATISTIC,
+    }
+    value_count = settings.parameter_count + settings.has_statistic * INITIAL_STATISTIC.size
+    return {kind: Floor(kind_values, value_count) for kind, kind_values in values.items()}
 
 
 def _list_capped_counts(sample_count: int, counts: list[int], median: Interval) -> list[int]:
@@ -76,13 +115,15 @@ def _list_capped_counts(sample_count: int, counts: list[int], median: Interval) 
     return results
 
 
-def _list_clip_factors(update: dict, rms: dict[str, float], baselines: dict[str, Baseline]) -> list[float]:
+def _list_clip_factors(
+    update: dict, rms: dict[str, float], baselines: dict[str, Baseline], floors: dict[str, Floor]
+) -> list[float]:
     """Return the `clip_factor` for the strictest and for the most permissive reading."""
     results = []
     for index, tolerance in enumerate((1 - NORM_TOLERANCE, 1 + NORM_TOLERANCE)):
-        growth = math.sqrt(update["sample_count"] / baselines["count"].median[1 - index])
+        ratio = update["sample_count"] / baselines["count"].median[1 - index]
         is_capped = update["capped_sample_count"] != update["sample_count"]
-        growth = 1 if is_capped else min(MAX_THRESHOLD_GROWTH, max(1, growth))
+        growth = 1 if is_capped else max(1, math.sqrt(ratio), ratio / 10)
         factors = [1.0]
         for kind, value in rms.items():
             median, peak = (
@@ -90,12 +131,15 @@ def _list_clip_factors(update: dict, rms: dict[str, float], baselines: dict[str,
             )
             median_count, peak_count = CLIP_THRESHOLDS[kind]
             if value > growth * max(median_count * median, peak_count * peak):
-                factors.append(max(median, peak) / value)
+                floor_factor = floors[kind].compute_factor(value, 1 + (2 * index - 1) * QUARTILE_TOLERANCE)
+                factors.append(max(median / value, peak / value, floor_factor))
         results.append(min(factors))
     return results
 
 
-def _find_round_errors(history: History, record: dict, baselines: dict[str, Baseline]) -> Iterator[str]:
+def _find_round_errors(
+    history: History, record: dict, baselines: dict[str, Baseline], floors: dict[str, Floor]
+) -> Iterator[str]:
     sites, shared_factors, wrong_factors = history.settings.assign_sites(), set(), []
     counts = [update["sample_count"] for update in record["updates"]]
     for update in record["updates"]:
@@ -103,7 +147,7 @@ def _find_round_errors(history: History, record: dict, baselines: dict[str, Base
         allowed = _list_capped_counts(update["sample_count"], counts, baselines["count"].median)
         if not min(allowed) <= update["capped_sample_count"] <= max(allowed):
             yield f"{key} has capped_sample_count {update['capped_sample_count']}, expected {allowed}"
-        low, high = _list_clip_factors(update, history.sends.get(key, {"rms": {}})["rms"], baselines)
+        low, high = _list_clip_factors(update, history.sends.get(key, {"rms": {}})["rms"], baselines, floors)
         if low <= factor <= high:
             shared_factors.add((sites.get(update["peer"]), factor))
         else:
@@ -116,7 +160,8 @@ def _find_round_errors(history: History, record: dict, baselines: dict[str, Base
 
 
 def check_limits(history: History) -> Iterator[str]:
-    baselines: dict[str, Baseline] = defaultdict(Baseline)
+    baselines = {"count": Baseline(1), **{kind: Baseline(MEMORY_ROUNDING) for kind in CLIP_THRESHOLDS}}
+    floors = _create_floors(history.settings)
     keys = {answer["update_id"]: get_update_key(answer) for answer in history.acknowledgements}
     for number, record in sorted(history.rounds.items()):
         settled = [(get_update_key(update), True) for update in record["updates"]]
@@ -137,5 +182,5 @@ def check_limits(history: History) -> Iterator[str]:
                 ],
             )
         if baselines["count"].latest:
-            for error in _find_round_errors(history, record, baselines):
+            for error in _find_round_errors(history, record, baselines, floors):
                 yield f"in round {number}, {error}"

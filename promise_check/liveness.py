@@ -122,17 +122,33 @@ def check_isolation(history: History) -> Iterator[str]:
     return _report_delays(history, measure_isolation_delays(history), history.settings.isolation_limit)
 
 
+def _may_be_leaving(history: History, peer: str, at_time: float) -> bool:
+    for removal in history.events["interrupted_removal"]:
+        lease_end = removal["time"] + DETECTION_TIME
+        commit_time = min((time for time in history.commit_times if time > lease_end), default=math.inf)
+        if peer in removal["peers"] and at_time < commit_time + 1:  # A peer learns of a commit moments later.
+            return True
+    return False
+
+
 def check_availability(history: History) -> Iterator[str]:
     """An intact peer acknowledges under stable conditions, and at any time beside a black hole.
 
     A 503 is the documented answer while the second copy crosses the peer's own slow link.
-    `check_acknowledgement_delay` bounds that peer's retries.
+    `check_acknowledgement_delay` bounds that peer's retries. A peer that lost contact during its removal
+    answers 503 for 26 s after its return, and until the round that is open then commits.
     """
     slow_peers = {event["peer"] for event in history.events["slow_link"]}
     for answer in history.events["answer"]:
         if answer["code"] == 503 and answer["peer"] in slow_peers and "second peer" in answer["message"]:
             continue
         start = answer["time"] - answer["duration"]
+        if (
+            answer["code"] == 503
+            and "removing" in answer["message"]
+            and _may_be_leaving(history, answer["peer"], start)
+        ):
+            continue
         if answer["code"] != 202 and history.is_intact(answer["peer"], start, answer["time"]):
             condition = history.get_condition(answer["time"])
             if condition["name"].startswith(BLACK_HOLE_FAULT) or start > condition["time"] + DETECTION_TIME:

@@ -6,6 +6,7 @@
 | roster, prune | What an operator's command printed: `members` after `round`, or `oldest_round` |
 | condition | From now on, `intact` peers are healthy and connected to a quorum, and `cut_off` ones run without one |
 | disk_loss | The store of `peer` was wiped, restored or damaged, with its copies of `update_ids` |
+| interrupted_removal | The end of an outage that began during `members remove` of `peers` |
 | slow_link | The link of `peer` needs more than a request timeout per update |
 | status | A change in a peer's `GET /v1/status`. The state is `down` if it does not answer |
 | send, answer, fit | An update's first request and `rms`, each request's result, and a call of a trainer |

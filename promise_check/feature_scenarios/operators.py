@@ -70,6 +70,7 @@ async def run_interrupted_removals(fleet: Fleet) -> None:
         fleet.record_value(f"{result} names a loss", is_refused, "would lose data" in result["stderr"])
         await fleet.wait_for_progress()
         faults.heal_faults(fleet, expects_drops=is_refused)
+        fleet.recorder.append("interrupted_removal", peers=peers)
         await fleet.wait_for_progress()
 
 

@@ -292,6 +292,15 @@ FEATURE_EDITS = {
         ("limits", set_rms("bc", 4, 0.8)),  # A majority has a new learning rate.
         ("limits", set_rms("abcde", 0, 0.25)),  # The peak allows the update.
     ],
+    combine_edits(
+        set_rms("abcd", range(30), 1e-5),
+        set_rms("e", 0, 1e-5),
+        set_rms("a", 4, 1e-3),
+        limit_first_update(5, 0.5),
+    ): [
+        ("limits", limit_first_update(5, 0.01)),  # The floor is above half of the norm.
+        ("limits", set_rms("a", 4, 2e-3)),
+    ],
     combine_edits(set_rms("ab", range(4, 30), 0), set_rms("c", 6, 0.7)): [
         ("limits", set_rms("c", 6, 0.8)),  # Zeros neither lower nor raise the median.
     ],
@@ -381,6 +390,17 @@ def test_503_is_accepted_only_for_a_second_copy_over_the_own_slow_link(slow_peer
     violations = find_violations(refusal, add_event(kind="slow_link", time=1, peer=slow_peer))
     assert ("availability" in violations) == is_violation
     assert "acknowledgement_delay" in violations
+
+
+@pytest.mark.parametrize(
+    ("peers", "time", "is_violation"), [("a", 171, False), ("a", 169, True), ("b", 171, True)]
+)
+def test_503_is_accepted_only_until_the_lease_of_an_interrupted_removal_ends(peers, time, is_violation):
+    refusal = set_fields(
+        "answer", {"update_id": "a-20"}, code=503, message="an operator is removing this peer"
+    )
+    violations = find_violations(refusal, add_event(kind="interrupted_removal", time=time, peers=list(peers)))
+    assert ("availability" in violations) == is_violation
 
 
 def test_503_has_no_detection_time_beside_a_black_hole():
