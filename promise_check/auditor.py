@@ -121,7 +121,8 @@ class Auditor:
             if (
                 code not in (*RETRY_CODES, 200)
                 or (code == 200 and len(holders) >= min(5, self.clients.statuses[peer].get("peer_count", 5)))
-                or time.monotonic() > deadline
+                # One request to a slow peer can last until the deadline, so another peer is always asked.
+                or (time.monotonic() > deadline and (code is not None or candidates is not peers))
             ):
                 break
             # A slow link cannot carry all the models that a random choice asks of it before the deadline.

@@ -145,7 +145,7 @@ def check_availability(history: History) -> Iterator[str]:
         start = answer["time"] - answer["duration"]
         if (
             answer["code"] == 503
-            and "removing" in answer["message"]
+            and "removing" in str(answer["message"])
             and _may_be_leaving(history, answer["peer"], start)
         ):
             continue

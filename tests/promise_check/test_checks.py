@@ -294,7 +294,8 @@ FEATURE_EDITS = {
     ],
     combine_edits(
         set_rms("abcd", range(30), 1e-5),
-        set_rms("e", 0, 1e-5),
+        set_rms("e", range(10), 1e-5),
+        set_rms("e", range(12, 30), 1e-5),
         set_rms("a", 4, 1e-3),
         limit_first_update(5, 0.5),
     ): [
