@@ -67,6 +67,7 @@ class Archive:
         self._copies = ArchiveCopies(
             context, store, spread, history, self.space, self.pruner, holders.hears_quorum
         )
+        self._hand_over: RoundHandOver | None = None
         self._surplus_rounds: list[int] = []
         self._surplus_changed = Signal()
         context.messenger.serve(ListRounds, self._serve_round_list)
@@ -87,11 +88,8 @@ class Archive:
         )
 
     def start_hand_over(self, skipped: frozenset[int] = frozenset()) -> RoundHandOver:
-        """Begin to secure the rounds of peers that a change removes. Only later verifications count.
-
-        The peers in skipped count as unreachable.
-        """
-        return RoundHandOver(
+        """Begin to secure the rounds of peers that a change removes. The peers in skipped count as unreachable."""
+        self._hand_over = RoundHandOver(
             self._context,
             self._history,
             self._holders,
@@ -99,7 +97,9 @@ class Archive:
             self._spread,
             self._is_left_to_holders,
             skipped,
+            self._hand_over,
         )
+        return self._hand_over
 
     async def _serve_round_list(self, sender: int, request: ListRounds, payload: Buffer) -> Reply:
         self._history.check_branch(request.branch)

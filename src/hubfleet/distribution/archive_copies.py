@@ -16,6 +16,7 @@ from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import count_valid_rounds
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
+from hubfleet.storage.durable import CorruptionError
 from hubfleet.transport.messenger import Reply
 
 logger = logging.getLogger(__name__)
@@ -140,6 +141,7 @@ class ArchiveCopies:
             (is_leaving and (is_new or request.max_age is not None))
             or (is_new and self._space.is_full)
             or (now - self._write_failure_time < retry_seconds and not self.has_copy(round_number))
+            or (now - self._store.read_error_time < retry_seconds and request.is_pinned)
         ):
             return CopyState.REFUSED
         # A lagging peer skips rounds and has no bandwidth to fetch them, so they would stay unconfirmed.
@@ -197,7 +199,10 @@ class ArchiveCopies:
                     if model is not None and not history.is_pruned(round_number):
                         await store.save_model(round_number, commit.record.body.model.sha256, model)
                     await store.move_to_archive(commit)
-                    self._checks.add_job(round_number, job)
+                    if not await history.verify_round(
+                        round_number, needs_model=not history.is_pruned(round_number)
+                    ):
+                        raise CorruptionError("the new copy fails its verification")
         except PrunedError:
             pass
         except UnavailableError as error:

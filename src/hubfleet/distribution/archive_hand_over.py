@@ -43,7 +43,7 @@ class HandOverReport:
     unavailable_rounds: list[int]
     """No reachable peer has an intact copy."""
     unplaced_rounds: list[int]
-    """Fewer than MIN_COPY_COUNT staying peers are reachable and have disk space for them."""
+    """Fewer than MIN_COPY_COUNT staying peers are reachable and can store them."""
 
 
 class RoundHandOver:
@@ -58,7 +58,9 @@ class RoundHandOver:
         spread: ModelSpread,
         is_left_to_holders: Callable[[int], bool],
         skipped: frozenset[int],
+        previous: "RoundHandOver | None",
     ) -> None:
+        """previous is this peer's latest attempt, for any change."""
         self._context = context
         self._history = history
         self._holders = holders
@@ -66,7 +68,12 @@ class RoundHandOver:
         self._spread = spread
         self._last_round = 0
         self._is_left_to_holders = is_left_to_holders
-        self._start_time = get_time()
+        self._start_time = self._advance_time = get_time()
+        self._work_seconds = 0.0
+        # A large archive may need longer than a change stays valid. The verifications of an interrupted attempt
+        # count if they are at most twice as old as they would be without the interruption.
+        if previous and previous._pending and get_time() - previous._start_time <= 2 * previous._work_seconds:
+            self._start_time, self._work_seconds = previous._start_time, previous._work_seconds
         self._next_placement: Placement | None = None
         self._leaving: set[int] = set()
         self._unreachable = set(skipped)
@@ -74,6 +81,10 @@ class RoundHandOver:
         """For each round, the peers that have listed it."""
         self._affected: set[int] = set()
         self._pending: dict[int, None] = {}
+        self._keepers: dict[int, int] = {}
+        """For a pending round, a staying peer that has verified it."""
+        self._failed_holders: set[tuple[int, int]] = set()
+        """A round and a peer that cannot fetch it from such a keeper."""
         self._unavailable: list[int] = []
         self._unplaced: list[int] = []
 
@@ -86,9 +97,7 @@ class RoundHandOver:
             self._leaving = roster.by_id.keys() - next_roster.by_id.keys()
             await self._list_rounds(sorted(roster.by_id.keys() - self._unreachable))
             self._next_placement = Placement(next_roster)
-            self._add_rounds(
-                filter(self._is_at_risk, range(roster.oldest_record_round, self._last_round + 1))
-            )
+            self._add_rounds(self._list_rounds_at_risk())
         else:
             await self._list_rounds(sorted(self._leaving - self._unreachable))
         rounds = list(islice(self._pending, MAX_ROUNDS_PER_REQUEST))
@@ -97,6 +106,8 @@ class RoundHandOver:
                 del self._pending[number]
                 self._unavailable.append(number)
         await self._request_copies([number for number in rounds if number in self._pending])
+        self._work_seconds += get_time() - self._advance_time
+        self._advance_time = get_time()
         return HandOverReport(len(self._pending), sorted(self._unavailable), sorted(self._unplaced))
 
     def _add_rounds(self, rounds: Iterable[int]) -> None:
@@ -127,23 +138,27 @@ class RoundHandOver:
 
         await run_concurrently(map(ask_peer, peer_ids))
 
-    def _is_at_risk(self, round_number: int) -> bool:
-        """Return whether a round has too few copies, or an unreachable leaving peer may have one."""
-        copy_count = len(self._stored_by.get(round_number, ()))
-        if self._leaving.isdisjoint(self._unreachable):
-            return copy_count < MIN_COPY_COUNT
-        return (
-            copy_count < self._placement.copy_count
-            or not self._is_left_to_holders(round_number)
-            or not self._leaving.isdisjoint(self._placement.select_holders(round_number, lambda _: True))
-        )
+    def _list_rounds_at_risk(self) -> list[int]:
+        """Return the rounds that have too few copies, or of which an unreachable leaving peer may have one."""
+        rounds = range(self._context.roster.oldest_record_round, self._last_round + 1)
+        if not (absent := self._leaving & self._unreachable):
+            return [number for number in rounds if len(self._stored_by.get(number, ())) < MIN_COPY_COUNT]
+        may_have_copy = self._placement.build_copy_filter(absent)
+        return [
+            number
+            for number in rounds
+            if len(self._stored_by.get(number, ())) < self._placement.copy_count
+            or not self._is_left_to_holders(number)
+            or may_have_copy(number)
+        ]
 
     def _select_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
         """Prefer the peers that have the round, and among them its holders under the next roster."""
 
         def is_available(peer_id: int) -> bool:
             is_staying = peer_id in self._context.roster.by_id and peer_id not in self._leaving
-            return is_staying and peer_id not in self._unreachable and is_able(peer_id)
+            has_failed = peer_id in self._unreachable or (round_number, peer_id) in self._failed_holders
+            return is_staying and not has_failed and is_able(peer_id)
 
         assert self._next_placement is not None
         successors = self._next_placement.select_holders(round_number, is_available)
@@ -154,6 +169,7 @@ class RoundHandOver:
     async def _request_copies(self, rounds: list[int]) -> None:
         # A staying peer that has listed a round is asked to verify it, so a leaving one is the better hint.
         sources = {number: max(self._stored_by[number], key=self._leaving.__contains__) for number in rounds}
+        sources |= self._keepers
         results = await self._holders.request_copies(
             rounds, self._select_holders, verified_since=self._start_time, is_pinned=True, sources=sources
         )
@@ -164,5 +180,16 @@ class RoundHandOver:
             elif set(states.values()) == {CopyState.NO_SOURCE}:
                 self._unavailable.append(number)
             elif len(list_keepers(states)) < MIN_COPY_COUNT:
+                self._replace_failed_holders(number, states)
                 continue
             del self._pending[number]
+            self._keepers.pop(number, None)
+
+    def _replace_failed_holders(self, round_number: int, states: dict[int, CopyState]) -> None:
+        """Name a keeper as the source for the holders that found none, and replace those that fail again."""
+        failed = [peer_id for peer_id, state in states.items() if state == CopyState.NO_SOURCE]
+        keepers = list_keepers(states)
+        if self._keepers.get(round_number) in keepers:
+            self._failed_holders.update((round_number, peer_id) for peer_id in failed)
+        elif failed and keepers:
+            self._keepers[round_number] = keepers[0]

@@ -2,7 +2,7 @@
 
 import bisect
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import chain, islice, product
 
 from hubfleet.ledger.ranking import mix_seed
@@ -78,6 +78,7 @@ class Placement:
         self._roster = roster
         self._first_ring = sorted(range(roster.list_epochs()[0].id_count), key=_get_position)
         self._ring = ring = sorted(roster.by_id, key=_get_position)
+        self._positions = list(map(_get_position, ring))
         table = assign_holders([roster.by_id[peer_id].site for peer_id in ring])
         self._holders = {ring[row[0]]: [ring[index] for index in row] for row in table}
         self._entry_counts = Counter(chain.from_iterable(self._holders.values()))
@@ -108,6 +109,29 @@ class Placement:
                 yield from islice(self._iterate_site_firsts(self._iterate_from(entry_id)), self.copy_count)
                 yield from islice(self._iterate_from(entry_id), self.copy_count)
 
+    def build_copy_filter(self, peer_ids: Collection[int]) -> Callable[[int], bool]:
+        """Return a predicate for the rounds of which one of peer_ids may be, or have been, a holder or a substitute."""
+        ring, peer_ids = self._ring, frozenset(peer_ids)
+        indices = {
+            (self._find_index(peer_id) - distance) % len(ring)
+            for peer_id in peer_ids
+            for distance in range(MAX_CANDIDATE_COUNT)
+        }
+        indices.update(
+            index for index, item in enumerate(ring) if not peer_ids.isdisjoint(self._holders[item])
+        )
+
+        def may_have_copy(round_number: int) -> bool:
+            id_count = self._roster.get_epoch(round_number).id_count
+            return any(
+                self._find_index(entry_id) in indices
+                for entry_ids in self._iterate_entry_ids(round_number)
+                # The earlier ids stopped being the entry before the round existed.
+                for entry_id in entry_ids[bisect.bisect_left(entry_ids, id_count) - 1 :]
+            )
+
+        return may_have_copy
+
     def _is_fully_loaded(self, peer_id: int) -> bool:
         is_limited = len(self._ring) > MAX_LOAD_FACTOR * ARCHIVE_COPY_COUNT
         return is_limited and self._entry_counts[peer_id] >= MAX_ENTRY_COUNT
@@ -131,8 +155,11 @@ class Placement:
             key = mix_seed(key, 2)
 
     def _iterate_from(self, peer_id: int) -> Iterator[int]:
-        start = bisect.bisect_left(self._ring, _get_position(peer_id), key=_get_position)
-        return (self._ring[index] for index in _iterate_ring(start, len(self._ring)))
+        return (self._ring[index] for index in _iterate_ring(self._find_index(peer_id), len(self._ring)))
+
+    def _find_index(self, peer_id: int) -> int:
+        """For a removed peer_id, return the ring index of its successor."""
+        return bisect.bisect_left(self._positions, _get_position(peer_id)) % len(self._ring)
 
     def _iterate_site_firsts(self, peer_ids: Iterator[int]) -> Iterator[int]:
         sites: set[str] = set()

@@ -8,13 +8,14 @@ import asyncio
 import hashlib
 import itertools
 import logging
+import math
 import re
 from collections.abc import Callable
 
 from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal
+from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.disk import Disk, ResultT
 from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
@@ -52,6 +53,8 @@ class RoundStore:
         self.archived_rounds: dict[int, None] = {}
         self.verification_times: dict[int, float] = {}
         """For each round, when the latest verification that found it intact began. A loss ends it."""
+        self.read_error_time = -math.inf
+        """Of the latest read that failed without showing damage, and so is being retried."""
         self.pinned_round: int | None = None
         """The round whose commit stays in the cache, however many rounds commit during its download."""
         self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
@@ -141,6 +144,7 @@ class RoundStore:
             except OSError as error:
                 if is_damage(error):
                     raise
+                self.read_error_time = get_time()
                 self.report_error(error)
             await asyncio.sleep(READ_RETRY_SECONDS)
 
