@@ -8,10 +8,11 @@ from simulator.filesystem import FileSystem
 from simulator.inode import Inode
 
 STATE_PATH = "state"
+CHANGES_PATH = "changes"
 STABLE_PATH = "model.safetensors"
 VECTOR_PREFIXES = ("scratch/", "updates/")
 """No vote and no report depends on these files."""
-PREFIXES = (*VECTOR_PREFIXES, "rounds/", "archive/", STATE_PATH, "changes", STABLE_PATH)
+PREFIXES = (*VECTOR_PREFIXES, "rounds/", "archive/", STATE_PATH, CHANGES_PATH, STABLE_PATH)
 
 _ROUND_DIRECTORIES = ("rounds", "archive")
 _MODEL_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})-([0-9a-f]{64})\.safetensors")
@@ -38,6 +39,13 @@ def parse_model_path(path: str) -> tuple[int, str] | None:
 def list_state_inodes(files: FileSystem) -> list[Inode]:
     """Return the state file, and its predecessor until the peer has retired that."""
     return [inode for path, inode in files.get_files().items() if path.startswith(STATE_PATH)]
+
+
+def count_ledger_bytes(files: FileSystem, pruned_round_count: int) -> int:
+    """Return the size of the records that a prune has kept, and of the log of changes while it is replaced."""
+    paths = [path for number in range(pruned_round_count) for path in get_record_paths(number)]
+    inodes = map(files.find_inode, [*paths, CHANGES_PATH, CHANGES_PATH])
+    return sum(len(inode.data) for inode in inodes if inode)
 
 
 def list_archive_paths(files: FileSystem) -> list[str]:

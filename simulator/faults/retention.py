@@ -4,8 +4,10 @@ import itertools
 from unittest import mock
 
 from hubfleet.distribution import archive_space
+from simulator import store
 from simulator.faults.changes import disturb_change
 from simulator.faults.context import FaultContext, Steps
+from simulator.host import Host
 from simulator.operator import Operator
 
 REACTION_HEARTBEATS = 5
@@ -26,6 +28,7 @@ class RetentionFaults:
         self._interval = REACTION_HEARTBEATS * context.heartbeat
         self._released_count = 0
         self._is_watching = False
+        self._capacities: dict[Host, int] = {}
 
     def prune_rounds(self, context: FaultContext) -> Steps:
         """Prune up to any round, also inside the staleness window."""
@@ -43,7 +46,8 @@ class RetentionFaults:
             fleet.patches.enter_context(mock.patch.object(archive_space, name, 0))
         for host in rng.choice((fleet.all_hosts, fleet.all_hosts, context.select_targets())):
             round_count = archive_space.WORKING_ROUND_COUNT + rng.randint(*SPARE_ROUND_RANGE)
-            host.set_disk_capacity(round_count * self._estimate_round_bytes())
+            self._capacities[host] = round_count * self._estimate_round_bytes()
+            host.set_disk_capacity(self._capacities[host])
         self._start_watching()
         yield 0.0
 
@@ -69,12 +73,17 @@ class RetentionFaults:
     def _watch_disks(self) -> None:
         """Prune when a disk is full, and repeat a prune until it commits, also after the faults have ended."""
         fleet = self._fleet
+        pruned_count = fleet.membership.versions[-1].pruned_round_count
+        for host, capacity in self._capacities.items():
+            if (
+                host.disk.capacity_bytes is not None
+            ):  # What no prune removes is negligible beside a real model.
+                host.disk.capacity_bytes = capacity + store.count_ledger_bytes(host.disk.files, pruned_count)
         hosts = self._operator.list_current_hosts()
         if any(host.disk.max_bytes is not None and host.get_status().is_disk_full for host in hosts):
             self._released_count = max(
                 self._released_count, self._get_prune_limit() - self._rng.randint(0, 1)
             )
-        pruned_count = fleet.membership.versions[-1].pruned_round_count
         if self._released_count > pruned_count and (
             hosts := [host for host in hosts if host.ledger.round >= self._released_count]
         ):

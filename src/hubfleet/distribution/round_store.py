@@ -286,7 +286,6 @@ class RoundStore:
     async def remove_round(self, round_number: int, keeps_record: bool = False) -> None:
         hashes = self._models.pop(round_number, []) + self._damaged_models.pop(round_number, [])
         names = [_name_model(round_number, sha256) for sha256 in hashes]
-        directories = [RECENT_DIRECTORY] + [ARCHIVE_DIRECTORY] * (round_number in self.archived_rounds)
         self.verification_times.pop(round_number, None)
         if not keeps_record:
             names.append(_name_record(round_number))
@@ -295,7 +294,8 @@ class RoundStore:
             self.archived_rounds.pop(round_number, None)
 
         def remove_files() -> None:
-            for directory, name in itertools.product(directories, names):
+            # A move whose fsync failed leaves files in archive/ that the index has under rounds/.
+            for directory, name in itertools.product((RECENT_DIRECTORY, ARCHIVE_DIRECTORY), names):
                 is_reusable = directory == RECENT_DIRECTORY and not name.endswith(".record")
                 remove = self._spare_files.remove if is_reusable else self._disk.remove
                 remove(f"{directory}/{name}")
