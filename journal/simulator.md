@@ -39,3 +39,49 @@ network would gain well under 2x.
   checker now asks that peer, through `get_round`, which rounds it knows to be committed.
 - A slow disk first drew each call's delay at its start. One call then outlasted the fault by more than 60 s, and
   P4 blamed a peer whose disk was still hanging. The end of the fault now ends the calls that it delayed.
+
+## Hardware faults, restores and operators
+Release 0.2.4 passed thousands of seeds and still committed wrong sums, forked after a restore and lost updates to a removal.
+Its disks either worked or failed cleanly, its arithmetic was always right, and its operator checked every command against the
+simulator's own knowledge before running it. All figures below are simulated.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| Where does arithmetic go wrong? | In a message handler; in the kernels. | In `Layout.sum_weighted`, `Layout.apply_delta` and SHA-256, by the running event loop's host. A handler belongs to one data path, and misses the same host's other roles. |
+| What does a failed fsync lose? | Bytes; pages. | Pages. With bytes, a reused file kept a few unwritten bytes after its new content, and P3 failed wrongly in 4 of 200 seeds. |
+| What if a restored majority leaves no quorum? | Forbid it; run `recover`; require safety only. | Safety only, in the seeds that exceed the budget. Forbidding it had hidden the fork. A recovery abandons rounds, and has its own seeds. |
+| Is a host whose disk fills with the archive healthy? | No; yes, with an operator who prunes. | Yes. Otherwise P5 would not notice a prune that cannot commit. |
+| How long does a lasting fault stay? | 2 commits; 4. | 4. With a `max_staleness` of 288 no update expires in a seed, so an update that misses 3 rounds is now a violation too. |
+
+Each kind alone, on the source of release 0.2.4, with seeds 0 to 59 and 5 to 12 peers (`--only NAME`). The simulator was adapted
+to that release's interfaces, and its operator pruned only outside the staleness window:
+
+| fault | failing seeds | what failed |
+| --- | --- | --- |
+| `stop_targets`, as a control | 0 | |
+| `corrupt_reads` | 8 | P3: a healthy peer's update stays out. 8 more ended at the deliberate exit on an unreadable state file, which the simulator now restarts |
+| `corrupt_arithmetic` | 57 | P2 (37): a wrong hash. P3 (20): wrong weights |
+| `fail_syncs` | 18 | P3: acknowledged with one copy |
+| `restore_backups` | 33 | A restored peer votes |
+| `reimage_hosts` | 59 | It publishes round 0 (33), or votes (26) |
+| `erase_majority` | 46 | The same (36 and 10) |
+| `overwrite_stable_path` | 53 | A fence (41), or lost copies (12) |
+| `shrink_disks` | 2 | P4 and P5. Few seeds commit enough rounds to fill a disk of that release |
+| `remove_holders` | 14 | A lost update (13), or P2 (1) |
+
+### What the faults found in the fixes
+| seed count | defect |
+| --- | --- |
+| 2 of 500 | A removal lost updates without a refusal: the owners were in no record yet, or one of them later reached its drained partner. See [update-durability.md](update-durability.md). |
+| 1 of 500 | Two peers with a wrong SHA-256 deposed a healthy coordinator, which named itself as faulty. A peer that knows of its own fault no longer objects. |
+| 1 of 2,000 | At a start, the newest round failed its check while the state file still named the one before. No fence was set, and the peer published the older model. |
+| 1 of 600 | A peer whose state file lagged described a stored round with an older roster. |
+| 1 of 1,000 | After a failed fsync of `archive/`, no prune removed that round's files. |
+| a profile | A holder with corrupt reads fetched and wrote one record 151 times in 6 rounds. |
+
+### Wrong guesses
+- The budget first counted every undamaged host. A peer that has never started is in no quorum (rule S10), and 13 of 150 seeds
+  stalled, most of them for a `hubfleet start` that nobody ran. Founders that turn out to be damaged, and a store that is
+  erased while the command runs, showed the same mistake again in 3 of 3,000.
+- Small disks first counted the records that a prune keeps, and the log of changes. Both are as large as a simulated model, and
+  filled every disk after 50 prunes. Beside 80 MB they are negligible.

@@ -12,6 +12,7 @@ import safetensors.numpy
 
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import Settings
+from hubfleet.peer.peer import Peer
 from simulator import store
 from simulator.arithmetic import ArithmeticFault, FaultyKernels
 from simulator.config import FleetConfig
@@ -37,6 +38,8 @@ class Fleet:
         """Called inside the disk operation that made a path durable, so they must not stop the host."""
         self.remove_callbacks: list[Callable[[Host, str], None]] = []
         self.rename_callbacks: list[Callable[[Host, str], None]] = []
+        self.start_orders: set[Peer] = set()
+        """The processes that are carrying out `hubfleet start`, whose founders may be registered at any moment."""
         self.has_lost_stores = False
         """More stores were destroyed than the design tolerates, so rounds may be lost and the fleet may stall."""
         self._seed = seed

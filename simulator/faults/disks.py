@@ -13,7 +13,7 @@ def can_destroy_disk(fleet: Fleet, host: Host) -> bool:
     joined is part of no quorum. The condition must also hold in each roster that a pending change would
     install, and in one that few peers know to be over.
     """
-    membership, is_founded = fleet.membership, fleet.is_founded
+    membership, is_founded = fleet.membership, fleet.is_founded or bool(fleet.start_orders)
     for roster in (membership.get_version(fleet.history.latest_round), *membership.list_possible_versions()):
         others = [
             item.disk.files

@@ -23,11 +23,13 @@ def run_start_command(context: FaultContext) -> Steps:
         return True
 
     async def send_order(peer: Peer) -> None:
+        fleet.start_orders.add(peer)
         with suppress(HubfleetError):
             await send_start_order(peer, confirm_order)
+        fleet.start_orders.discard(peer)
 
     (via,) = context.sample_hosts(1)
-    if via.is_responsive:
+    if via.is_responsive and via.peer not in fleet.start_orders:
         fleet.record_event("operator", f"runs start through {via}")
         via.loop.spawn_task(send_order(via.peer), "start")
         yield from disturb_change(context)
