@@ -46,6 +46,13 @@ FLOORS: dict[str, Callable] = {
     ),
 }
 
+# The factor of every peer's step, by round.
+SCHEDULES: dict[str, Callable] = {
+    "warm-up": lambda round_number: min(1, 1e-3 * 1.1**round_number),
+    "10-fold jump": lambda round_number: 0.1 if round_number < 100 else 1,
+    "restarts": lambda round_number: 0.01 + (round_number % 50) / 50,
+}
+
 
 class Aggregator:
     def __init__(self, rule: str, model: np.ndarray) -> None:
@@ -133,14 +140,19 @@ def run_synthetic(rule: str, scenario: str, seed: int) -> str:
     trainers = [
         SyntheticTrainer(f"peer{index}", f"yard{index % 4}", {"seed": seed}) for index in range(peer_count)
     ]
-    first_round, round_count = {"ordinary": (0, 3000), "late noise": (300, 330)}.get(scenario, (0, 60))
+    first_round, round_count = {"ordinary": (0, 3000), "late noise": (300, 330)}.get(
+        scenario, (0, 150 if scenario in SCHEDULES else 60)
+    )
     rng, offsets = np.random.default_rng(seed), np.cumsum([values.size for values in weights.values()])[:-1]
     for round_number in range(round_count):
         deltas, counts = [], []
+        rate = SCHEDULES.get(scenario, lambda _: 1.0)(round_number)
         for trainer in trainers:
             trained = {name: values.copy() for name, values in weights.items()}
             counts.append(trainer.train_weights(trained, round_number)[0])
-            deltas.append(np.concatenate([(trained[name] - weights[name]).ravel() for name in weights]))
+            deltas.append(
+                rate * np.concatenate([(trained[name] - weights[name]).ravel() for name in weights])
+            )
         if "noise" in scenario and round_number >= first_round:
             deltas[0] = rng.normal(size=deltas[0].size)
         elif scenario == "pixel count":
@@ -201,7 +213,7 @@ def main() -> None:
         function = run_synthetic
         rules = ("plain", "clip to 15 medians", "hubfleet")
         cases = [
-            ("hubfleet", "ordinary"),
+            *product(["hubfleet"], ("ordinary", *SCHEDULES)),
             *product(rules, ("no fault", "early noise", "late noise", "pixel count")),
         ]
     with ProcessPoolExecutor(arguments.jobs) as pool:

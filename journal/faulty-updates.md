@@ -83,6 +83,27 @@ per feature. Or one peer of the noisy task has wrong labels and 100 times its st
 The floor is 0 for a model that starts at zeros. That matters if at most half of the peers train, since there is no peak then. The record therefore also keeps each peer's first norm,
 and their median stands in for the peak. Unlike the peak it can fall, so a minority that was alone in round 1 loses it when the others arrive.
 
+## A minority that enlarges the others' norms
+In least squares an honest norm grows with the model's error. A minority that outweighs the rest thus raises the median, and can stay below 15 medians for ever: in the slow limit,
+3 of 10 peers need only 7/3 medians (computed). That is below ResNet's honest 3.3, so a lower threshold is no answer. But a fleet that raises its learning rate grows all peers alike.
+
+A peer has *outgrown* the others if its norm is above 2 medians, times what its count or its first norm explains. While such peers have more than a third of the sample-weighted norms,
+in this round and the last, the peak is held, and the threshold is at most 15 peaks, or 2 medians if that is more. A median above 15 peaks ends that, since a clipped minority cannot cause it.
+
+`python -m experiments.update_limits feedback`: 10 peers in one process, 3 seeds, while 2 or 3 of them grow 1e9-fold. An honest update removes 10% to 90% of the error.
+The cells are the largest error, relative to the first.
+
+| growth per round | 1.2 | 2 | 4 |
+| --- | --- | --- | --- |
+| Without the rule | 6e7 to 3e8 | 0.9 to 1e8 | 0.6 to 2e7 |
+| **With it** | 1 to 6 | 0.9 to 3 | 0.6 to 1 |
+
+| honest fleet | updates that it clipped |
+| --- | --- |
+| Built-in task, 150 rounds, 3 seeds, with a 1,000-fold warm-up, a 10-fold jump or restarts (`... synthetic`) | None |
+| ResNet-18's recorded norms, with and without a new class, multiplied by a warm-up or by jumps of 3 to 30 | None |
+| Log-normal norms with a sigma of 0.3 or 0.6, 3 to 50 peers, growing 1.2-fold per round or 10-fold every 10 rounds | 6 of 108,800 |
+
 ## What the median is taken over
 | option | result |
 | --- | --- |
@@ -112,10 +133,8 @@ their weights are not in proportion to their counts. A site whose boxes all misc
 
 ## What no rule on sizes can do
 - **Tell a new class from wrong labels** at the same step size, as the last column of the floors shows.
-- **Stop a minority that grows slowly, if the honest norms grow with the damage**, as in least squares. It stays below 15 medians because it raises the others' norms.
-  In `... feedback`, 2 of 10 peers grow 1e9-fold. At 4-fold per round they are clipped, and the error stays near or below its first value. At 1.2-fold it grows more than 1e7-fold,
-  and at 2-fold too if an honest update removes half of the error or more. So it does with 3 peers at 4-fold, if an honest update removes 90%. In the slow limit 3 of 10 need only 7/3 medians (computed), less than ResNet's honest 3.3,
-  and the sizes are those of an uneven fleet that warms up its learning rate. Holding the threshold while some peer is above 4 medians should stop the faster cases, and would clip such a fleet. I have not built it.
+- **Stop a minority that enlarges the others' norms while it stays within twice its usual share**, as 4 of 10 peers do that grow by 5% per round in least squares: the error grew 5e8-fold.
+  At 20% per round it stayed within 7 times its first value. Those sizes are also those of an uneven fleet that warms up its learning rate.
 - **The first updates of a fleet** have no reference but a root mean square of 1e4. A faulty minority that is alone then looks exactly like a fleet in which few peers train.
 - **A majority that has stopped training** still holds the median, since the rest look exactly like a faulty minority. Removing those peers, or turning the limits off and on, clears it.
 

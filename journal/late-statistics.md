@@ -57,10 +57,13 @@ as a count of tensors and a share of the model's values:
 Known limits:
 
 - A nameless variance that is all zeros in round 0 is missed, since nothing tells it from a bias.
-- Nameless tensors that are equal in round 0 get the same kind, in case they are tied. That does not extend to a tie between a tensor with a telling name and one without.
+- Nameless tensors that are equal in round 0 get the same kind, in case they are tied. One that equals a named tensor gets its kind only if it is not constant, since a new scale equals a new variance.
 - A site that is always late, while others are not, is not represented in the statistics.
 
 ## Rounding
 Rounding is monotonic and the negated base is representable, so a float32 mean of deltas that are each at least -base is at least -base too.
 Two paths broke that. 8-bit batches now [carry statistics exactly](eight-bit-batches.md#tied-tensors-and-statistics). A float64 mean has no final
-rounding that absorbs its error, so a result within 2^-40 of the base below zero becomes zero.
+rounding that absorbs its error, and a user may round a delta to bfloat16. So a result within 2^-8 of the base below zero becomes zero, provided that the tensor then has no
+negative value and had none before. A running mean that crosses zero rarely meets that condition.
+
+"Changed" compares the two models' values. At first it meant that some update had counted, and then one on-time box with frozen statistics kept out every late measurement.

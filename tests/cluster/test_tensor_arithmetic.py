@@ -134,6 +134,30 @@ def test_fleet_whose_updates_are_all_late_still_measures_its_statistics(start_fl
     assert 0.05 <= min(variances) <= variances[-1] < 0.7
 
 
+def test_fresh_updates_that_leave_the_statistics_unchanged_do_not_exclude_a_late_one(start_fleet):
+    driver = start_fleet(create_layer(TORCH_NAMES, 0, 0, 1))
+    late_peer, *other_peers = driver.fleet.names
+    frozen_delta = create_layer(TORCH_NAMES, 0.5, 0, 0)
+    driver.commit_round({(name, 0): frozen_delta for name in other_peers})
+    deltas = {(name, 1): frozen_delta for name in other_peers}
+    weights = driver.commit_round({(late_peer, 0): create_layer(TORCH_NAMES, 0.5, 2, -0.95)} | deltas)
+
+    np.testing.assert_allclose(weights["bn.running_var"], 1 - 0.95 / math.sqrt(2) / 5, rtol=1e-6)
+
+
+def test_delta_that_is_rounded_to_sixteen_bits_leaves_no_negative_variance(start_fleet):
+    variances = np.linspace(0.1, 9, 50, dtype=np.float32)
+    weights = {"a.running_var": variances, "b.running_var": variances.astype(np.float64)}
+    delta = (1e-9 - variances).astype(ml_dtypes.bfloat16)
+    result = start_fleet(weights).commit_fresh_round(dict.fromkeys(weights, delta))
+
+    residues = variances + delta.astype(np.float64)
+    assert residues.min() < -1e-3
+    for values in result.values():
+        assert values.min() == 0
+        np.testing.assert_allclose(values, residues.clip(0), rtol=0, atol=1e-12)
+
+
 def test_sixteen_bit_tensors_accumulate_small_updates(start_fleet):
     dtypes_and_deltas = {"half": (np.float16, 0.4 * 2**-10), "brain": (ml_dtypes.bfloat16, 0.0025)}
     weights, delta = {}, {}

@@ -13,6 +13,7 @@ from typing import NamedTuple, Self, TypeVar
 
 import msgspec
 
+from hubfleet.aggregation.imbalance import MAX_GROWTH_RATIO, is_imbalanced
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Update
@@ -125,26 +126,33 @@ class Limits:
         peak = _get_item(history.peak_norms, index, 0.0)
         max_norm = kind.max_rms * math.sqrt(value_count)
         norms = [_get_item(norms, index, 0.0) for _, norms in self._updates]
-        values = self._merge_values(
-            decode_table(_get_item(history.norm_tables, index, b"")),
-            [norm if norm <= max_norm else 0.0 for norm in norms],
-        )
+        previous_values = decode_table(_get_item(history.norm_tables, index, b""))
+        values = self._merge_values(previous_values, [norm if norm <= max_norm else 0.0 for norm in norms])
         descending = sorted(values.values(), reverse=True)
-        if len(descending) > (majority_index := len(self._peer_ids) // 2):
-            peak = max(peak, min(descending[majority_index], MAX_PEAK_GROWTH * peak or math.inf))
-        if not peak:
-            max_norm = kind.max_unconfirmed_rms * math.sqrt(value_count)
+        median = statistics.median_low(descending or [math.inf])
         # The peak needs a majority, which may never train, or only after convergence.
         known = decode_table(_get_item(history.first_norm_tables, index, b""))
         first_values = {peer: known.get(peer, value) for peer, value in values.items()}
         early_norm = max(peak, statistics.median_low(first_values.values() or [0.0]))
-        median = statistics.median_low(descending or [math.inf])
+        # A minority that is clipped at held_threshold cannot raise the median that far.
+        held_threshold = kind.tolerance * MAX_MEDIAN_RATIO * early_norm
+        is_held = median < held_threshold and all(
+            is_imbalanced(table, first_values, self._counts) for table in (values, previous_values)
+        )
+        if not is_held and len(descending) > (majority_index := len(self._peer_ids) // 2):
+            peak = max(peak, min(descending[majority_index], MAX_PEAK_GROWTH * peak or math.inf))
+            early_norm = max(early_norm, peak)
+        if not peak:
+            max_norm = kind.max_unconfirmed_rms * math.sqrt(value_count)
+        threshold = kind.tolerance * max(MAX_MEDIAN_RATIO * median, MAX_PEAK_RATIO * early_norm)
+        if is_held:
+            threshold = min(threshold, max(held_threshold, MAX_GROWTH_RATIO * median))
         magnitude = _get_item(history.model_magnitudes, index, 0.0)
         return _NormLimit(
             values,
             first_values,
             peak,
-            threshold=kind.tolerance * max(MAX_MEDIAN_RATIO * median, MAX_PEAK_RATIO * early_norm),
+            threshold,
             target=max(median, early_norm),
             max_norm=max_norm if self._peer_ids else math.inf,
             floor=FLOOR_MAGNITUDES * magnitude,

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 
 from hubfleet.integrity.checksum import FLOAT64_ERROR, WEIGHT_PERIOD, Checksum, Projector
-from hubfleet.model.arithmetic import BFLOAT16_MAX, TIE_TOLERANCE, get_integer_range
+from hubfleet.model.arithmetic import BFLOAT16_MAX, MAX_RESIDUE_RATIO, TIE_TOLERANCE, get_integer_range
 from hubfleet.model.header import Array, DType, is_bfloat16, is_float_dtype
 from hubfleet.runtime.buffers import Buffer
 
@@ -30,8 +30,12 @@ def compute_model_checksum(
         layout.decode_weights(model),
     )
     blocks = zip(*(_iterate_blocks(projector, item) for item in (parents, deltas, results)), strict=True)
+    statistic_offsets = {
+        offset for extent in layout.statistic_ranges for offset in extent[:: 4 * WEIGHT_PERIOD]
+    }
     reference = projector.measure_values(
-        (offset, _limit_rounding(old, change, new)) for (offset, old), (_, change), (_, new) in blocks
+        (offset, _limit_rounding(old, change, new, offset in statistic_offsets))
+        for (offset, old), (_, change), (_, new) in blocks
     )
     measured_delta = projector.measure_range(0, delta)
     projections = reference[:, 0] - measured_delta[:, 0] + delta_checksum.cells[:, 0]
@@ -65,7 +69,7 @@ def _iterate_blocks(projector: Projector, tensors: Mapping[str, Array]) -> Itera
         offset += len(values) * value_size
 
 
-def _limit_rounding(old: Array, change: Array, new: Array) -> Array:
+def _limit_rounding(old: Array, change: Array, new: Array, is_statistic: bool) -> Array:
     """Return new in float64, moved to within one rounding error of the saturated old + change."""
     minimum, maximum, relative_error, absolute_error = _get_limits(old.dtype)
     with np.errstate(all="ignore"):
@@ -75,6 +79,10 @@ def _limit_rounding(old: Array, change: Array, new: Array) -> Array:
         target += change
         target.clip(minimum, maximum, out=target)
         errors += relative_error * np.abs(target) + absolute_error
+        if is_statistic:  # See clear_negative_residues.
+            errors += np.where(
+                (new == 0) & (target < 0), 2 * MAX_RESIDUE_RATIO * old.astype(np.float64).clip(0), 0
+            )
         limited: Array = np.minimum(np.maximum(new.astype(np.float64), target - errors), target + errors)
     return limited
 

@@ -152,6 +152,7 @@ class Ledger:
         model_checksum: bytes = b"",
         adjustments: Sequence[Adjustment] = (),
         size_history: SizeHistory | None = None,
+        has_same_statistics: bool = False,
         present: int = 0,
         promised: int = 0,
         archived_round_count: int = 0,
@@ -181,7 +182,7 @@ class Ledger:
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
             unarchived_rounds=tuple(unarchived_rounds),
             change=change,
-            statistics_age=compute_statistics_age(self.record.body, model, batches),
+            statistics_age=compute_statistics_age(self.record.body, model, has_same_statistics),
         )
         return EncodedRecord.encode(body)
 

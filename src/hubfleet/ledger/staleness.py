@@ -7,7 +7,7 @@ a convex combination of the previous value and the measurements. See journal/lat
 
 from collections.abc import Sequence
 
-from hubfleet.ledger.record import Batch, ModelManifest, Record
+from hubfleet.ledger.record import ModelManifest, Record
 
 
 def counts_for_statistics(base_round: int, parent: Record) -> bool:
@@ -15,14 +15,9 @@ def counts_for_statistics(base_round: int, parent: Record) -> bool:
     return base_round >= parent.round - parent.statistics_age
 
 
-def compute_statistics_age(parent: Record, model: ModelManifest, batches: Sequence[Batch]) -> int:
-    """Return statistics_age for the record after parent, which has model and batches."""
-    if batches:
-        base_rounds = (next(batch.iterate_updates()).base_round for batch in batches)
-        has_changed = counts_for_statistics(max(base_rounds), parent)
-    else:
-        has_changed = model.sha256 != parent.model.sha256
-    return 0 if has_changed else parent.statistics_age + 1
+def compute_statistics_age(parent: Record, model: ModelManifest, has_same_statistics: bool) -> int:
+    """Return statistics_age for the record after parent. has_same_statistics compares model with that of parent."""
+    return parent.statistics_age + 1 if has_same_statistics or model.sha256 == parent.model.sha256 else 0
 
 
 def compute_coefficients(

@@ -16,8 +16,9 @@ FLOAT64_MAX = float(np.finfo(np.float64).max)
 FLOAT32_MAX = float(np.finfo(np.float32).max)
 BFLOAT16_MAX = (2 - 2.0**-7) * 2.0**127
 TIE_TOLERANCE = 1e-10
+MAX_RESIDUE_RATIO = 2.0**-8
+"""The largest relative rounding error of a delta, that of bfloat16."""
 _MIN_FLOAT32_SQUARES = 1e-30  # A smaller sum of squares may have lost terms to underflow.
-_FLOAT64_MEAN_TOLERANCE = 2.0**-40
 _FLOAT64_EXPONENT_MASK = np.uint64(0x7FF << 52)
 _DITHER_ROUND_STEP = 2654435769  # 2^32 / the golden ratio.
 _DITHER_INDEX_STEP = 1779033703  # 2^32 * (sqrt(2) - 1).
@@ -150,8 +151,12 @@ def _round_with_dither(values: Array, dtype: DType, dither: Array) -> Array:
 
 
 def clear_negative_residues(base: Array, output: Array) -> None:
-    """Set output to 0 where only the rounding of a float64 mean has taken a positive base below 0."""
-    output[(output < 0) & (output >= -_FLOAT64_MEAN_TOLERANCE * base)] = 0
+    """Set the negative values of output to 0, if base has none and the rounding of deltas explains them all."""
+    is_negative = output < 0
+    if is_negative.any() and not (base < 0).any():
+        limits = -MAX_RESIDUE_RATIO * base[is_negative].astype(np.float64)
+        if (output[is_negative].astype(np.float64) >= limits).all():
+            output[is_negative] = 0
 
 
 def get_integer_range(dtype: DType) -> tuple[int, int]:

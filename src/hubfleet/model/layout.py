@@ -300,9 +300,12 @@ class Layout:
             else:
                 arithmetic.add_integers(base, segment.get_delta(vector), output)
         for tensor in (self._segments[name].tensor for name in self.statistics):
-            if tensor.dtype == _WIDE:
-                arithmetic.clear_negative_residues(tensor.get_values(model), tensor.get_values(result))
+            arithmetic.clear_negative_residues(tensor.get_values(model), tensor.get_values(result))
         return result
+
+    def has_same_statistics(self, model: Buffer, other_model: Buffer) -> bool:
+        tensors = (self._segments[name].tensor for name in self.statistics)
+        return all(np.array_equal(item.get_values(model), item.get_values(other_model)) for item in tensors)
 
     def _check_model(self, model: Buffer) -> None:
         if len(model) != self.model_size:

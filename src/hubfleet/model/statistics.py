@@ -35,8 +35,15 @@ def find_statistics(header: bytes, model: Buffer | None = None) -> tuple[str, ..
             candidates += [tensor, mean] if mean else [tensor]
     # Equal tensors may be tied, and would diverge unless they are classified alike.
     contents = {_identify_content(tensor, model) for tensor in candidates}
+    sizes = {tensor.element_count for tensor in unclassified.values()}
+    tied_kinds = {
+        _identify_content(tensor, model): is_statistic[tensor.name]
+        for tensor in tensors
+        if tensor.name in is_statistic and tensor.element_count in sizes and _is_distinctive(tensor, model)
+    }
     for tensor in unclassified.values():
-        is_statistic[tensor.name] = _identify_content(tensor, model) in contents
+        content = _identify_content(tensor, model)
+        is_statistic[tensor.name] = tied_kinds.get(content, content in contents)
     return tuple(tensor.name for tensor in tensors if is_statistic.get(tensor.name))
 
 
@@ -90,6 +97,11 @@ def _is_positive(tensor: Tensor, model: Buffer) -> bool:
     """Some values may be 0, as in the dead channels of a pretrained model."""
     values = tensor.get_values(model)
     return not any((values[block] < 0).any() for block in iterate_blocks(len(values))) and bool(values.any())
+
+
+def _is_distinctive(tensor: Tensor, model: Buffer | None) -> bool:
+    """Constant tensors, such as a new scale and a new variance, are equal without being tied."""
+    return model is not None and bool(((values := tensor.get_values(model)) != values[0]).any())
 
 
 def _identify_content(tensor: Tensor, model: Buffer | None) -> Hashable:

@@ -40,6 +40,7 @@ class RoundContent:
     metrics: dict[str, float]
     adjustments: list[Adjustment]
     size_history: SizeHistory
+    has_same_statistics: bool
 
 
 class Collection:
@@ -280,5 +281,6 @@ class Collection:
                 weighting.metrics,
                 weighting.adjustments,
                 limits.build_history(magnitudes),
+                combination.has_same_statistics,
             )
         self._changed.notify()

@@ -24,6 +24,8 @@ class Combination:
         self._parent = parent
         self._gather_time = get_time()
         self._progress: dict[int, float] = {}
+        self.has_same_statistics = True
+        """Whether the result of compute_model has the statistics of parent."""
 
     def list_lagging_hubs(self, usual_seconds: float, spare_seconds: float) -> list[int]:
         """Return the hubs whose sum arrives too slowly, whichever end is the cause."""
@@ -84,6 +86,7 @@ class Combination:
                 raise ValueError("the model does not have its chunk digests")
             if error := find_model_error(projector, model, manifest.sha256, checksum):
                 raise ValueError(error)
+            self.has_same_statistics = parts.layout.has_same_statistics(previous_model, model)
             return model, manifest, checksum
 
         try:

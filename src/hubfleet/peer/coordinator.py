@@ -289,6 +289,7 @@ class Coordinator:
             metrics=content.metrics,
             adjustments=content.adjustments,
             size_history=content.size_history,
+            has_same_statistics=content.has_same_statistics,
             model_checksum=content.model_checksum,
             present=self._roll_call.get_healthy(get_time()) & ledger.roster.bitmap,
             promised=self._promises.promised & ledger.roster.bitmap,

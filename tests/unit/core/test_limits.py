@@ -113,6 +113,25 @@ def test_minority_cannot_raise_the_limit(growth, others):
         assert fleet.commit_norms(norms) == (dict.fromkeys(range(4), 1) if norm > 15 else {})
 
 
+@pytest.mark.parametrize("growth", [1.2, 2, 4])
+@pytest.mark.parametrize("faulty_count", [2, 3])
+def test_minority_cannot_raise_the_limit_through_the_damage_that_it_does(faulty_count, growth):
+    """As in least squares, each honest update removes 90% of the model's error."""
+    fleet, error = Fleet(), 1.0
+    for exponent in range(round(math.log(1e9, growth))):
+        steps = [growth**exponent] * faulty_count + [-0.9 * error] * (10 - faulty_count)
+        fleet.commit_norms(list(map(abs, steps)))
+        error += sum(pair[0] * step for pair, step in zip(fleet.weighting.coefficients, steps, strict=True))
+        assert abs(error) < 15
+
+
+@pytest.mark.parametrize("growth", [1.2, 3, 10])
+def test_fleet_with_uneven_norms_may_raise_its_learning_rate(growth):
+    fleet = Fleet()
+    for exponent in range(round(math.log(1e6, growth))):
+        assert fleet.commit_norms([norm * growth**exponent for norm in [12, 6, 3] + [1] * 7]) == {}
+
+
 def test_changing_minority_cannot_raise_the_limit():
     fleet = Fleet()
     for index in range(30):

@@ -48,6 +48,10 @@ def test_value_without_a_change_keeps_its_bits(dtype, zero):
 
 
 def test_only_a_rounding_residue_below_zero_is_cleared():
-    output = np.array([-1e-16, -1e-6, 1e-16, -1e-16])
-    clear_negative_residues(np.array([1.0, 1.0, 1.0, -1.0]), output)
-    assert output.tolist() == [0, -1e-6, 1e-16, -1e-16]
+    for base, values, expected in (
+        ([1.0, 1.0, 1.0], [-1e-16, -3e-3, 1e-16], [0, 0, 1e-16]),
+        ([1.0, 1.0], [-1e-16, -5e-3], [-1e-16, -5e-3]),
+        ([1.0, -1.0], [-1e-16, 1], [-1e-16, 1]),
+    ):
+        clear_negative_residues(np.array(base), output := np.array(values))
+        assert output.tolist() == expected

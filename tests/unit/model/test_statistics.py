@@ -69,6 +69,11 @@ def test_variance_in_the_position_of_a_bias_is_a_statistic():
     assert {1, 2} <= set(classify_list([KERNEL, mean, variance, bias, weight, COUNTER]))
 
 
+def test_nameless_copy_of_a_named_tensor_has_its_kind_unless_it_is_constant():
+    tensors = {"a": POSITIVE, "b.weight": POSITIVE, "c": SIGNED, "d.mean": SIGNED, "e": ONES, "f.gamma": ONES}
+    assert classify_tensors(tensors) == {"c", "d.mean", "e"}
+
+
 def test_variance_of_another_shape_needs_a_mean():
     assert classify_list([np.zeros((3, 3)), np.ones((3, 3)), np.ones((2, 2)), np.ones((2, 2))]) == [0, 1]
 
