@@ -47,6 +47,8 @@ A leaving peer stops acknowledging, and has each held update copied to two stayi
 Two isolated boxes can acknowledge an update of which nobody else knows. A warning would come after the loss, so the command refuses whenever two
 leaving peers do not answer. One dead box is never refused for its updates, since the other copy stays. Removing a pair one by one
 would have bypassed the rule, so an earlier removal counts unless the remaining box answered a roll call after it.
+Until the next round commits, that is the removal's own roll call, or a box that fails in that round would need the option. A roll call lists a
+failed peer for one failure timeout, so the removal of a box that does not answer waits that long.
 The cost is one option whenever several boxes are gone for good.
 
 The first rule tried to spare the operator that option. It refused only for peers that a record listed as started, that had contributed
@@ -60,7 +62,7 @@ accepted round is excused later only while it has no copy. A list that names a r
 ### The other commands
 | command | finding |
 | --- | --- |
-| `members update --max-staleness` | Expired deferred updates. It now asks every peer for its held keys, and refuses. |
+| `members update --max-staleness` | Expired deferred updates. It now asks every peer for its held keys, and refuses. It also refuses while two peers are off, whatever the age of their updates, since they get less time to return. |
 | `--skip-hand-over` | Skipped the check too. The leaving peers now count as unreachable. |
 | `export` | Replaced any file. It now replaces only the model of a stored round, so that a periodic export to one path still works. |
 | `members update` of a site or address, `certificates renew` | Delete nothing. A key is revoked only after its successor is stored, and old signatures on updates stay valid. |

@@ -94,6 +94,21 @@ def test_fleet_without_archive_space_waits_for_a_prune(start_small_fleet, peer_c
     assert last_round / 2 < int(re.search(r"full in (\d+) rounds", forecast)[1]) < 2 * last_round
 
 
+def test_dead_box_is_removed_from_a_full_archive_without_an_option(start_small_fleet) -> None:
+    workload = start_small_fleet([32] * 5)
+    fleet = workload.fleet
+    via, *_, dead = fleet.names
+    last_round = run_rounds_until_stalled(workload)
+    # No full disk takes this round into its archive.
+    parse_lines(run_as_admin(fleet, via, "members", "update", "--hub-count", 3, "--json"))
+    fleet.kill(dead)
+
+    parse_lines(run_as_admin(fleet, via, "members", "remove", dead, "--json"))
+
+    for round_number in range(last_round + 2):
+        assert len(fleet.clients[via].get_holders(round_number)) >= 3
+
+
 def test_one_full_disk_keeps_voting_and_stops_nothing(start_small_fleet) -> None:
     workload = start_small_fleet([200] * 4 + [24])
     small = workload.fleet.names[-1]

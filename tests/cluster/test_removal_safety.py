@@ -102,6 +102,42 @@ def test_boxes_that_are_off_keep_their_updates_unless_the_loss_is_accepted(
     assert fleet.clients[via].get_update_status(update_id).holders == []
 
 
+def test_pair_in_different_sites_is_refused_when_removed_by_separate_commands(
+    create_workload: WorkloadFactory,
+) -> None:
+    workload = create_workload(7, 7, collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet = workload.fleet
+    owner, holder, via, *_, last = fleet.names
+    workload.run_rounds()
+    defer_update(workload, owner, holder, 1)
+    # The update has 100 more rounds, but would have had 288.
+    assert "may have acknowledged" in get_refusal(fleet, via, "members", "update", "--max-staleness", 100)
+
+    run_command(fleet, via, "members", "remove", owner)
+    refusal = get_refusal(fleet, via, "members", "remove", holder)
+
+    assert parse_options(refusal) == ["--accept-update-loss", f"{owner},{holder}"]
+    run_command(fleet, via, "members", "remove", holder, *parse_options(refusal))
+    fleet.kill(last)
+    run_command(fleet, via, "members", "remove", last)  # It ran during both removals.
+
+
+def test_pair_that_has_just_failed_is_refused_when_removed_by_separate_commands(
+    create_workload: WorkloadFactory,
+) -> None:
+    """The coordinator's roll call still lists both peers when the first command starts."""
+    workload = create_workload(7, 7, collect_timeout=NO_COLLECT_TIMEOUT, heartbeat_interval=1.0)
+    fleet = workload.fleet
+    workload.run_rounds()
+    coordinator = workload.get_status(fleet.names[0]).coordinator
+    first, second, *_ = (name for name in fleet.names if name != coordinator)
+    fleet.kill(first, second)
+
+    run_command(fleet, coordinator, "members", "remove", first)
+
+    assert "may have acknowledged" in get_refusal(fleet, coordinator, "members", "remove", second)
+
+
 def test_lower_max_staleness_is_refused_while_it_would_expire_an_update(
     create_workload: WorkloadFactory,
 ) -> None:

@@ -136,10 +136,12 @@ class ArchiveCopies:
         is_new = round_number not in self._store.archived_rounds
         # A pinned request is for a change that keeps this peer. If that commits, this peer's removal does not.
         is_leaving = now <= self._hand_over_end_time and not request.is_pinned
+        # Such a round only moves from rounds/ to archive/, so a full disk does not prevent a removal.
+        is_stored_for_change = request.is_pinned and self.has_files(round_number)
         retry_seconds = WRITE_RETRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
         if (
             (is_leaving and (is_new or request.max_age is not None))
-            or (is_new and self._space.is_full)
+            or (is_new and self._space.is_full and not is_stored_for_change)
             or (now - self._write_failure_time < retry_seconds and not self.has_copy(round_number))
             or (now - self._store.read_error_time < retry_seconds and request.is_pinned)
         ):

@@ -4,7 +4,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from hubfleet.distribution.placement import MIN_COPY_COUNT
-from hubfleet.ledger.bitmap import decode_bitmap, has_bit
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import Change
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import UpdateKey
@@ -38,17 +38,6 @@ def list_unverified_owners(unreachable: Collection[int], started: int) -> list[i
     Any two peers that are cut off together can acknowledge an update, in one site or not, and no record shows it.
     """
     return sorted(peer_id for peer_id in unreachable if len(unreachable) > 1 and has_bit(started, peer_id))
-
-
-def may_have_update(ledger: Ledger, peer_id: int, base_round_limit: int) -> bool:
-    """Return whether peer_id was training, and has settled no update for the last base round below the limit."""
-    settled = ledger.settled
-    base_rounds = [
-        base for base, bitmap in settled.bitmaps.items() if has_bit(decode_bitmap(bitmap), peer_id)
-    ]
-    if base_rounds:
-        return max(base_rounds) + 1 < base_round_limit
-    return settled.oldest_base_round == 0 or has_bit(ledger.record.present, peer_id)
 
 
 def explain_refusal(ledger: Ledger, change: Change, loss: Loss) -> str | None:

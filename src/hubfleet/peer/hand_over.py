@@ -17,13 +17,7 @@ from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import FormerMember, Roster
-from hubfleet.peer.change_loss import (
-    Loss,
-    explain_refusal,
-    get_expiring_base_rounds,
-    list_unverified_owners,
-    may_have_update,
-)
+from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_rounds, list_unverified_owners
 from hubfleet.peer.parts import Parts
 from hubfleet.peer.update_drain import OFFER_TIMEOUT_FACTOR
 from hubfleet.runtime.buffers import Buffer
@@ -88,6 +82,7 @@ class HandOver:
         self._skipped = frozenset(self._change.removed if skips_leaving_peers else ())
         self._rounds = parts.archive.start_hand_over(self._skipped)
         self._drained: set[int] = set()
+        self._start_time = get_time()
         self._finish_time = -math.inf
 
     def is_needed(self) -> bool:
@@ -95,7 +90,7 @@ class HandOver:
         is_recent = (
             get_time() - self._finish_time < OFFER_TIMEOUT_FACTOR * self._context.settings.failure_timeout
         )
-        return not is_recent and bool(self._change.removed or self._get_expiring_base_rounds())
+        return not is_recent and bool(self._change.removed or self._lowers_max_staleness())
 
     async def advance(self, roster: Roster) -> str | None:
         """Return what remains to be done for the next roster, or None. Raises ChangeRefusedError."""
@@ -105,7 +100,7 @@ class HandOver:
             if report.pending_count:
                 return f"{HAND_OVER_STEP} of saved rounds: {report.pending_count} left"
             rounds = Loss(report.unavailable_rounds, report.unplaced_rounds)
-        queried = self._context.roster.by_id if self._get_expiring_base_rounds() else leaving
+        queried = self._context.roster.by_id if self._lowers_max_staleness() else leaving
         states = await self._request_step(queried, Step.QUERY)
         await self._check_loss(rounds, states)
         draining = [peer_id for peer_id in leaving if peer_id in states]
@@ -115,6 +110,10 @@ class HandOver:
         await self._check_loss(rounds, states)
         if pending := [peer_id for peer_id, state in states.items() if state.pending_count]:
             return f"{HAND_OVER_STEP} of updates: {len(pending)} peers left, such as {roster.get_name(pending[0])}"
+        is_roll_call_stale = get_time() - self._start_time < self._context.settings.failure_timeout
+        if is_roll_call_stale and not all(peer_id in states for peer_id in leaving):
+            # A later removal relies on the roll call of this one, which must list no peer that had already failed.
+            return f"{HAND_OVER_STEP}: a leaving peer does not answer"
         self._finish_time = get_time()
         return None
 
@@ -123,9 +122,11 @@ class HandOver:
         drained, self._drained, self._finish_time = self._drained, set(), -math.inf
         await self._request_step(sorted(drained), Step.CANCEL)
 
-    def _get_expiring_base_rounds(self) -> range:
-        settings = self._change.settings or self._context.settings
-        return get_expiring_base_rounds(self._context.ledger, settings.max_staleness)
+    def _get_max_staleness(self) -> int:
+        return (self._change.settings or self._context.settings).max_staleness
+
+    def _lowers_max_staleness(self) -> bool:
+        return self._get_max_staleness() < self._context.settings.max_staleness
 
     async def _request_step(self, peer_ids: Collection[int], step: Step) -> dict[int, PreparationState]:
         """Return the answers, without the peers that cannot be reached."""
@@ -148,12 +149,11 @@ class HandOver:
         """Raise ChangeRefusedError unless the change accepts the loss of rounds, and that of updates by states."""
         unreachable = {peer_id for peer_id in self._change.removed if peer_id not in states}
         unreachable |= await self._find_former_partners(unreachable)
-        ledger, base_rounds = self._context.ledger, self._get_expiring_base_rounds()
-        started = self._parts.recovery.known_started
-        owners = list_unverified_owners(unreachable, started)
-        if base_rounds:
-            absent = list_unverified_owners(ledger.roster.by_id.keys() - states, started)
-            owners += [peer_id for peer_id in absent if may_have_update(ledger, peer_id, base_rounds.stop)]
+        ledger = self._context.ledger
+        if self._lowers_max_staleness():  # Peers that are off get less time to return with their updates.
+            unreachable |= ledger.roster.by_id.keys() - states
+        owners = list_unverified_owners(unreachable, self._parts.recovery.known_started)
+        base_rounds = get_expiring_base_rounds(ledger, self._get_max_staleness())
         held_keys = {key for state in states.values() for key in state.held_keys}
         keys = [key for key in held_keys if key[1] in base_rounds and ledger.settled.is_open(key)]
         loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners)
@@ -173,8 +173,8 @@ class HandOver:
     async def _was_any_absent(self, peer_ids: Collection[int], former: FormerMember) -> bool:
         """Return whether one of peer_ids may not have run since former's removal, and so made no new copy."""
         ledger, present = self._context.ledger, 0
-        if former.last_round < ledger.round:
-            with suppress(PrunedError, UnavailableError):
-                present = (await self._parts.history.fetch_record(former.last_round + 1)).record.present
+        round_number = min(former.last_round + 1, ledger.round)
+        with suppress(PrunedError, UnavailableError):
+            present = (await self._parts.history.fetch_record(round_number)).record.present
         electorate = ledger.roster.get_electorate(former.last_round)
         return any(has_bit(electorate & ~present, peer_id) for peer_id in peer_ids)
