@@ -53,4 +53,14 @@ meets a higher incarnation of its own peer is fenced. So is a running one, which
   and the fleet see exactly a reboot. The same holds for two running clones of one disk image, which share an incarnation.
 - An original that is moved back is intact by all local evidence. Until it reaches a peer that knows the newer
   incarnation, it reports its own round as `isolated`. It cannot vote, since every quorum has such a peer.
-- A hard-link backup whose state file release 0.2.4 replaced was never marked.
+
+## Hard-link backups of release 0.2.4
+That release did not mark the state files that it replaced. On real processes, a `cp -al` backup taken under it and moved back after the upgrade voted at once.
+
+| option | verdict |
+| --- | --- |
+| Every migrated store draws an incarnation | Each poll would carry 4,000 entries for good. A quorum of the other peers would have to answer first, so a bare majority could not upgrade. Not built. |
+| Fence a store that is migrated after the fleet has committed a new round | It fences every box that was off during the upgrade. Not built. |
+| **Chosen:** fence an old state file that is older than its directory | `cp -al` creates the directories, and a peer creates its state file inside an existing one. `st_ctime` must show the link, so a clock that was set back fences nothing. |
+
+It misses a state file that is linked back alone.

@@ -117,6 +117,10 @@ class VirtualDisk:
         inode = self.files.get_file(path)
         return inode.link_count + inode.backup_link_count > 1
 
+    def is_relinked(self, path: str) -> bool:
+        """Like a file system without birth times."""
+        return False
+
     def get_free_bytes(self) -> int:
         self._begin_read()
         if self.is_full:

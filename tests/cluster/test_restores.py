@@ -11,6 +11,7 @@ import pytest
 from hubfleet import Client
 from hubfleet.cluster.ports import LOOPBACK_HOST, reserve_ports
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
 from testbed.fleet import Fleet
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, Workload, WorkloadFactory, wait_until
 from tests.compatibility.stored_fleet import build_command
@@ -73,6 +74,32 @@ def test_restored_peer_is_fenced(create_workload: WorkloadFactory, method: str) 
     assert workload.get_status(victim).fence_reason
     run_rounds_until_voting(workload, victim)
     workload.verify_history()
+
+
+def mark_state_as_version_2(path: Path) -> None:
+    """The file keeps its inode, like one that release 0.2.4 left."""
+    body = bytes([2]) + path.read_bytes()[DIGEST_SIZE + 1 :]
+    path.write_bytes(compute_digest(body) + body)
+
+
+def test_hard_link_backup_of_store_version_2_is_fenced(create_workload: WorkloadFactory) -> None:
+    """That version did not mark the state file that it replaced. The other peers only have a backup taken."""
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet, (back_up, restore) = workload.fleet, RESTORES["hard_links_moved_back"]
+    victim, *others = fleet.names
+    workload.run_rounds()
+    fleet.stop(*fleet.names)
+    for name in fleet.names:
+        mark_state_as_version_2(fleet.stores[name].path / "state")
+        run_script(fleet, name, back_up)
+    run_script(fleet, victim, restore)
+
+    fleet.start(*fleet.names)
+
+    workload.wait_until_voting(*others)
+    workload.wait_for_round(0, victim)
+    assert workload.get_status(victim).fence_reason == "the store is a restored copy"
+    run_rounds_until_voting(workload, victim)
 
 
 @pytest.fixture

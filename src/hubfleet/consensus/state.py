@@ -35,6 +35,8 @@ logger = logging.getLogger(__name__)
 STATE_PATH = "state"
 CHANGES_PATH = "changes"
 ANCESTRY_PATH = "ancestry"
+FIRST_MARKING_STORE_VERSION = 3
+"""Earlier versions did not mark a replaced state file, so only its directory exposes a hard-link backup."""
 MAX_UNSAVED_COMMIT_COUNT = 4
 MIN_WRITE_TIMEOUT_SECONDS = 30.0  # Linux gives a disk as long for one request.
 WRITE_TIMEOUT_FACTOR = 5  # In failure timeouts.
@@ -77,6 +79,8 @@ def _read_state(disk: Disk) -> tuple[State, str, bool]:
     """Return the state, the identity of its file, and whether that is the latest file that the peer wrote."""
     (data, is_replaced), identity = read_unique_file(disk, STATE_PATH), disk.get_identity(STATE_PATH)
     state = unseal_value(data, State)
+    if data[DIGEST_SIZE] < FIRST_MARKING_STORE_VERSION and state.identity is not None:
+        is_replaced = is_replaced or disk.is_relinked(STATE_PATH)
     return state, identity, not is_replaced and is_same_identity(state.identity or identity, identity)
 
 

@@ -39,6 +39,9 @@ class Disk(Protocol):
     def is_shared(self, path: str) -> bool:
         """Return whether a file may have another hard link, or be open or mapped in any process."""
 
+    def is_relinked(self, path: str) -> bool:
+        """Return whether a file is known to have been linked or moved into a directory that is newer than it."""
+
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         """Write buffers consecutively at offset of an existing file, extending it as needed."""
 

@@ -78,6 +78,16 @@ class LocalDisk:
             status = os.fstat(descriptor)
             return status.st_nlink > 1 or bool(status.st_mode & stat.S_IROTH)
 
+    def is_relinked(self, path: str) -> bool:
+        """link(2) and rename(2) set st_ctime, which excludes a file created after the clock was set back."""
+        with (
+            self._open_file(path, os.O_RDONLY) as descriptor,
+            self._open_file(os.path.dirname(path), os.O_RDONLY | os.O_DIRECTORY) as directory,
+        ):
+            file_time, directory_time = _read_birth_time(descriptor), _read_birth_time(directory)
+            change_time = divmod(os.fstat(descriptor).st_ctime_ns, 10**9)
+        return bool(file_time and directory_time and file_time < directory_time <= change_time)
+
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         views = [memoryview(buffer) for buffer in buffers if len(buffer)]
         index = 0
@@ -152,14 +162,16 @@ def _read_identity(descriptor: int) -> str:
     except OSError as error:
         if error.errno not in _UNSUPPORTED_IOCTL_ERRORS:
             raise
-        return f"{inode}{_format_birth_time(descriptor)}"
+        if birth_time := _read_birth_time(descriptor):
+            return f"{inode}{BIRTH_TIME_SEPARATOR}{birth_time[0]}.{birth_time[1]:09}"
+        return str(inode)
     return f"{inode}:{struct.unpack_from('I', version)[0]}"
 
 
-def _format_birth_time(descriptor: int) -> str:
-    """Return the suffix of an identity, or "" if the C library, the kernel or the file system has no birth time."""
+def _read_birth_time(descriptor: int) -> tuple[int, int] | None:
+    """Return seconds and nanoseconds, or None if the C library, the kernel or the file system has no birth time."""
     buffer = ctypes.create_string_buffer(_STATX.size)
     if _statx is None or _statx(descriptor, b"", _AT_EMPTY_PATH, _STATX_BTIME, buffer) != 0:
-        return ""
+        return None
     mask, seconds, nanoseconds = _STATX.unpack(buffer.raw)
-    return f"{BIRTH_TIME_SEPARATOR}{seconds}.{nanoseconds:09}" if mask & _STATX_BTIME else ""
+    return (seconds, nanoseconds) if mask & _STATX_BTIME else None
