@@ -118,6 +118,8 @@ def test_start_founds_a_fleet_without_its_absent_peers(create_workload: Workload
     wait_until(lambda: fleet.clients[via].get_health().awaited_peers == absent, "the absent peers are named")
     summary = run_through_peer(fleet, via, "status").stdout
     assert "`hubfleet start`" in summary and all(name in summary for name in absent)
+    assert "its fleet has not started" in run_through_peer(fleet, via, "members").stderr
+    assert "`hubfleet start`" in run_as_admin(fleet, via, "recover").stdout
     result = run_through_peer(fleet, via, "start", "--admin-directory", copy_admin_with_other_key(fleet))
     assert result.returncode == 1 and "admin key" in result.stderr
 
@@ -132,6 +134,28 @@ def test_start_founds_a_fleet_without_its_absent_peers(create_workload: Workload
     workload.wait_until_voting(*absent)  # No round commits meanwhile, so a fence would stay.
     fleet.kill(*founders[1:])
     assert workload.run_rounds() == latest_round + 1
+
+
+def test_status_names_the_unused_directories_that_wait_for_a_quorum(create_workload: WorkloadFactory) -> None:
+    workload = create_workload(start=False, collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet = workload.fleet
+    (via, founder, absent), unused = fleet.names[:3], fleet.names[3:]
+    fleet.start(via, founder, absent)
+    workload.get_status(via)
+    fleet.found(via)
+    workload.wait_until_voting(via, founder, absent)
+    fleet.kill(via, founder, absent)
+
+    fleet.start(via, founder, *unused)
+
+    workload.get_status(via)
+    expected = f"waiting for a quorum of started peers: {', '.join(unused)}; start the unreachable peers"
+    wait_until(
+        lambda: expected in run_through_peer(fleet, via, "status").stdout, "the status names the cause"
+    )
+    assert run_through_peer(fleet, via, "status").stdout.startswith("stalled: only 2 peers can vote")
+    fleet.start(absent)
+    workload.wait_until_voting(*fleet.names)
 
 
 def test_recovered_fleet_continues_before_all_its_new_peers_have_started(

@@ -134,7 +134,7 @@ def test_fenced_majority_is_named(is_everyone_restarted):
         fleet.simulation.run_for(SETTLE_SECONDS)
         prefix, suffix = (
             "stalled: only 3 peers can vote; hears 7 of 7 peers, needs 4",
-            "fenced: p0, p1, p2, p3",
+            "fenced: p0, p1, p2, p3; run `hubfleet recover`",
         )
         assert fleet.sample_summaries(fleet.list_site_hosts("s1")) == {f"{prefix}; {suffix}"}
         own_problem = "this peer is fenced: the store is missing"

@@ -93,7 +93,7 @@ def _ask_peers(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[st
             if status.membership == "removed" or status.denial_reason:
                 raise UnavailableError("it is locked out of the fleet, and reaches no holder")
             if status.round is None or status.model_hash is None:
-                raise UnavailableError(f"its state is {status.state}")
+                raise UnavailableError(f"its state is {status.state}, and `hubfleet status` says why")
             claims.append(RoundClaim(name, status.round, status.model_hash))
             view = clients[name].get_round(status.round)
             claims.append(RoundClaim(name, status.round, view.model_hash, view.record_hash))

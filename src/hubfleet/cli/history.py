@@ -187,7 +187,9 @@ def _check_replaceable(client: Client, path: Path, view: RoundView) -> None:
 def _get_latest_round(client: Client) -> int:
     status = client.get_status()
     if status.round is None:
-        raise UnavailableError(f"peer {status.peer} is {status.state} and reports no round yet")
+        raise UnavailableError(
+            f"peer {status.peer} is {status.state} and reports no round yet; see `hubfleet status`"
+        )
     return status.round
 
 

@@ -135,6 +135,8 @@ def _describe_recovery(
         yield f"The fleet would continue at round {parent.round + 1} with {roster}."
         if plan.fork:
             yield "To keep another branch instead, give the --peer-directory of a peer that is on it."
+        if plan.committed_round == 0 and edit.removed:
+            yield "If no peer has ever trained, `hubfleet start` begins without locking out the absent peers."
         condition = "the lost peers are gone for good, and not only cut off"
         yield f"Nothing has changed. If {'this is right' if plan.fork and not edit.removed else condition}, add --yes."
         return

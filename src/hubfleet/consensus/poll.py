@@ -76,6 +76,7 @@ class Poller:
         self.heard = FreshSet(self._context.settings.failure_timeout)
         """At the origin, the peers that echo the poll. It is shown to operators, and never counted."""
         self.fenced = FreshSet(self._context.settings.failure_timeout)
+        self.intact = FreshSet(self._context.settings.failure_timeout)
 
     def ask_again(self) -> None:
         """Discard the result, and wait for a poll that begins after this call."""
@@ -232,6 +233,7 @@ class Poller:
         if (echo.id, echo.generation) == (self._own_id, generation.number):
             self.heard.add(make_bitmap(echo.intact + echo.unused + echo.moved + echo.fenced), get_time())
             self.fenced.add(make_bitmap(echo.fenced), get_time())
+            self.intact.add(make_bitmap(echo.intact), get_time())
             self._next_nonces.update(echo.nonces)
             generation.add_echo(echo)
             self._progress.notify()

@@ -128,6 +128,8 @@ class Changes:
         return follower.pulse if follower.is_live and follower.pulse and follower.pulse.has_quorum else None
 
     def _explain_stall(self, cause: str) -> str:
+        if self._context.is_stopped_by_fork:
+            return f"{cause}; it is stopped by a fork, so see `hubfleet status`"
         reason = self._context.messenger.admission.denial_reason
         return f"{cause}; it is locked out ({reason}), so ask another peer" if reason else cause
 

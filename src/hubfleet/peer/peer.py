@@ -298,7 +298,13 @@ class Peer:
             return self.parts.recovery.is_polled or self._has_given_up_polling
 
         if not await self._changed.wait_until(is_current, self._context.settings.request_timeout):
-            raise UnavailableError(self.parts.state.storage_error or "the peer is recovering")
+            cause = (
+                "its fleet has not started" if self.parts.recovery.is_unfounded else "no quorum has answered"
+            )
+            raise UnavailableError(
+                self.parts.state.storage_error
+                or f"the peer is recovering, since {cause}; see `hubfleet status`"
+            )
 
     async def submit_update(
         self,

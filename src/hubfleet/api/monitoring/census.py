@@ -161,10 +161,12 @@ class CensusExchange:
         heard, fenced = poller.heard.get_bitmap(now), poller.fenced.get_bitmap(now)
         if not heard:
             raise RefusedError("the poll has just begun")
+        # An unused store can found a fleet, but is part of no later quorum (rule S10).
+        eligible = heard if self._parts.recovery.is_unfounded else poller.intact.get_bitmap(now)
         return Census(
             self._context.ledger.round + 1,
             encode_bitmap(heard),
-            encode_bitmap(heard & ~fenced),
+            encode_bitmap(eligible & ~fenced),
             tuple((peer_id, Condition.FENCED, 0) for peer_id in list_bits(fenced)),
             is_poll=True,
         )

@@ -132,6 +132,8 @@ def diagnose_fleet(observation: Observation) -> Health:
         problems += _list_fleet_problems(observation) + _list_limited_peers(observation)
     if status.state == "isolated" and phase not in (*_STALLED_PHASES, "no_coordinator", "polling"):
         problems.append("no quorum has promised, so the disks may be slow")
+    if phase == "too_few_voters":
+        problems += _explain_missing_voters(observation)
     max_gap = max(MAX_COMMIT_GAP_SECONDS, roster.settings.round_period + roster.settings.collect_timeout)
     is_overdue = observation.idle_seconds > max_gap
     if is_overdue:
@@ -169,7 +171,7 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         names = format_names(observation.awaited_peers) or "every peer"
         return (
             "waiting_for_start",
-            f"the fleet waits for {names}, or for `hubfleet start` if it has never run",
+            f"the fleet waits for {names}, or for `hubfleet start` if no peer has ever trained",
         )
     if census is None:
         return "no_coordinator", "no coordinator answers"
@@ -202,6 +204,24 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         subject = f"updates from {format_count(len(awaited), 'peer')} ({format_names(awaited)})"
         return "waiting_for_updates", f"{name} waits at most {time_left} more for {subject}"
     return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}"
+
+
+def _explain_missing_voters(observation: Observation) -> list[str]:
+    """Name the peers that answer without a vote and report no cause, and then the next step."""
+    assert observation.census is not None
+    by_condition = observation.peers_by_condition
+    fenced, failing = by_condition[Condition.FENCED], by_condition[Condition.STORAGE_ERROR]
+    eligible = observation.decode_peers(observation.census.eligible)
+    waiting = observation.list_names(observation.heard - eligible - fenced - failing)
+    clauses = [f"waiting for a quorum of started peers: {format_names(waiting)}"] if waiting else []
+    steps = ["repair the disks"] if failing else []
+    if len(observation.heard) < len(observation.ledger.roster.members):
+        steps.append("start the unreachable peers")
+    if steps:
+        clauses.append(f"{' or '.join(steps)}, and run `hubfleet recover` only if their stores are lost")
+    elif len(observation.heard - fenced) < observation.ledger.roster.quorum_size:
+        clauses.append("run `hubfleet recover`")
+    return clauses
 
 
 def _list_own_problems(status: Status) -> list[str]:
