@@ -73,6 +73,10 @@ def test_restored_peer_is_fenced(create_workload: WorkloadFactory, method: str) 
     assert workload.wait_for_round(0, victim) >= latest_round
     assert workload.get_status(victim).fence_reason
     run_rounds_until_voting(workload, victim)
+    wait_until(
+        lambda: all(len(fleet.clients[victim].get_holders(item)) >= 3 for item in range(latest_round + 1)),
+        "the archive has replaced the copies that the restore destroyed",
+    )
     workload.verify_history()
 
 
