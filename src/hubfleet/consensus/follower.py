@@ -232,8 +232,8 @@ class Follower:
             if context.ledger.record.body.change and self.open_time > now:
                 # A change closed its round before that was due to open. The next one takes over its time.
                 self.open_time = min(self.open_time, now + round_period)
-            else:
-                self.open_time = max(now, self.open_time + round_period)
+            else:  # A round can also close early for a change that it leaves out, or for a fenced peer.
+                self.open_time = max(now, min(now, self.open_time) + round_period)
             if context.ledger.record.body.batches and self._candidate_time <= now:
                 self.spread_seconds = now - self._candidate_time
             self.commit_time = now
