@@ -23,10 +23,10 @@ if TYPE_CHECKING:
 def can_misread_store(code: int | None, prefixes: tuple[str, ...]) -> bool:
     """Return whether a read fault can make a file on which a vote or a report depends look damaged."""
     is_harmless = all(prefix.startswith(store.VECTOR_PREFIXES) for prefix in prefixes)
-    return not is_harmless and _looks_like_damage(code)
+    return not is_harmless and _is_damage_errno(code)
 
 
-def _looks_like_damage(code: int | None) -> bool:
+def _is_damage_errno(code: int | None) -> bool:
     return code in (None, errno.EIO)
 
 
@@ -99,8 +99,8 @@ class Host(Machine):
         fault = self.disk.read_fault = DiskFault(code, prefixes, probability)
         self._misreads_files = can_misread_store(code, prefixes)
         if self._misreads_files:
-            self._excuse_fence()
-        if _looks_like_damage(code):
+            self._allow_fence()
+        if _is_damage_errno(code):
             fault.on_error = self._mark_misread
         result = "a flipped bit" if code is None else errno.errorcode[code]
         self._fleet.record_fault(self.name, f"gets {result} from {probability:.0%} of reads under {prefixes}")
@@ -138,7 +138,7 @@ class Host(Machine):
         self._fleet.kernels.install()
         fault = self.arithmetic_fault = ArithmeticFault(kind, probability, self._rng)
         if kind == "sha256":  # Its models then look damaged to it.
-            self._excuse_fence()
+            self._allow_fence()
         self._fleet.record_fault(self.name, f"computes wrongly ({kind}) in {probability:.0%} of calls")
         return fault
 
@@ -244,7 +244,7 @@ class Host(Machine):
             callback(self)
 
     def _mark_damaged(self) -> None:
-        self._excuse_fence()
+        self._allow_fence()
         self.damage_count += 1
         self.destroyed_paths.update(self.disk.files.get_files())
 
@@ -264,7 +264,7 @@ class Host(Machine):
         if path.startswith(store.get_update_path("")):
             self.damage_count += 1
 
-    def _excuse_fence(self) -> None:
+    def _allow_fence(self) -> None:
         self.is_intact, self._repaired_round = False, None
 
     def _replace_store(self, files: dict[str, bytes], description: str) -> None:

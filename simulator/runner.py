@@ -81,7 +81,7 @@ def run_seed(
             simulation.workload.faulty_host = rng.choice(simulation.hosts)
         context = FaultContext(simulation)
         retention = RetentionFaults(context, simulation.operator)
-        injectors = [FaultInjector(context, FAULT_WEIGHTS | {retention.crowd_disks: 1}, fault_names)]
+        injectors = [FaultInjector(context, FAULT_WEIGHTS | {retention.limit_disk_space: 1}, fault_names)]
         if config.spare_site_indexes:
             change_context = FaultContext(simulation, "changes")
             weights = get_change_weights(

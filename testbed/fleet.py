@@ -99,7 +99,7 @@ class Fleet:
     def start(self, *names: str) -> None:
         self._send_request(["start", names])
 
-    def found(self, name: str) -> None:
+    def found_fleet(self, name: str) -> None:
         """Run `hubfleet start` through a peer whose API answers. A fleet whose peers all start does not need it."""
         admin_directory = self.directory / "fleet" / "admin"
         options = ["--peer-directory", self.get_peer_directory(name), "--admin-directory", admin_directory]

@@ -51,7 +51,7 @@ class RetentionFaults:
         self._start_watching()
         yield 0.0
 
-    def crowd_disks(self, context: FaultContext) -> Steps:
+    def limit_disk_space(self, context: FaultContext) -> Steps:
         """Another program takes all but a few rounds' space for a while. Writes succeed as the peer deletes files."""
         targets = [host for host in context.select_targets() if host.disk.space_limit is None]
         for host in targets:

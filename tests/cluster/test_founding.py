@@ -142,7 +142,7 @@ def test_status_names_the_unused_directories_that_wait_for_a_quorum(create_workl
     (via, founder, absent), unused = fleet.names[:3], fleet.names[3:]
     fleet.start(via, founder, absent)
     workload.get_status(via)
-    fleet.found(via)
+    fleet.found_fleet(via)
     workload.wait_until_voting(via, founder, absent)
     fleet.kill(via, founder, absent)
 

@@ -159,8 +159,8 @@ class Limits:
             model_norm=magnitude * math.sqrt(value_count),
         )
 
-    def _get_allowance(self, update: Update) -> float:
-        """More samples mean more steps, and a larger norm. A mistaken count earns no allowance."""
+    def _compute_threshold_factor(self, update: Update) -> float:
+        """More samples mean more steps, and a larger norm. The factor of a capped count is 1."""
         if update.sample_count > self.max_sample_count:
             return 1.0
         ratio = max(1.0, update.sample_count / self._usual_count)
@@ -178,16 +178,17 @@ class Limits:
     def measure_excess(self, item: MeasuredUpdate) -> float:
         """Return the largest ratio of a norm to its threshold. The update is clipped if that is above 1."""
         pairs = zip(self._norm_limits, item.norms, strict=False)
-        return max(norm / limit.threshold for limit, norm in pairs) / self._get_allowance(item.update)
+        return max(norm / limit.threshold for limit, norm in pairs) / self._compute_threshold_factor(
+            item.update
+        )
 
     def compute_clip_factor(self, item: MeasuredUpdate) -> float:
-        allowance, pairs = self._get_allowance(item.update), zip(self._norm_limits, item.norms, strict=False)
+        factor, pairs = (
+            self._compute_threshold_factor(item.update),
+            zip(self._norm_limits, item.norms, strict=False),
+        )
         return min(
-            (
-                limit.compute_clip_factor(norm)
-                for limit, norm in pairs
-                if norm / limit.threshold / allowance > 1
-            ),
+            (limit.compute_clip_factor(norm) for limit, norm in pairs if norm / limit.threshold / factor > 1),
             default=1.0,
         )
 

@@ -18,7 +18,7 @@ from hubfleet.distribution.archive_holders import (
     MAX_ROUNDS_PER_REQUEST,
     ArchiveHolders,
     CopyState,
-    list_keepers,
+    list_confirmed_holders,
     split_rounds,
 )
 from hubfleet.distribution.archive_progress import is_archived
@@ -165,7 +165,7 @@ class Archive:
                 is_urgent=True,
             )
             for number, states in results.items():
-                if len(list_keepers(states)) == len(states) >= get_min_holder_count(context.roster):
+                if len(list_confirmed_holders(states)) == len(states) >= get_min_holder_count(context.roster):
                     self.confirmed_rounds[number] = None
             if not self.confirmed_rounds.keys().isdisjoint(results):
                 self.confirmed_changed.notify()
@@ -211,27 +211,27 @@ class Archive:
             await context.roster_changed.wait(self._get_repair_interval() * context.rng.uniform(0.5, 1))
             if self._holders.hears_quorum():
                 await self._holders.probe_failing_peers()
-                if endangered_rounds := await self._check_holders():
-                    await self._repair_endangered_rounds(endangered_rounds)
+                if underreplicated_rounds := await self._check_holders():
+                    await self._repair_underreplicated_rounds(underreplicated_rounds)
 
     async def _check_holders(self) -> list[int]:
         """Have the holders fetch what they lack. Return the rounds with fewer than MIN_COPY_COUNT reachable copies."""
-        endangered_rounds, surplus_rounds = [], []
+        underreplicated_rounds, surplus_rounds = [], []
         for rounds in split_rounds(self._list_own_rounds()):
             results = await self._holders.request_copies(
                 rounds, self._select_lasting_holders, skips_failing=True
             )
             for number, states in results.items():
                 own_copies = [self._context.peer_id] if self._copies.has_files(number) else []
-                if len({*list_keepers(states), *own_copies}) < MIN_COPY_COUNT:
-                    endangered_rounds.append(number)
+                if len({*list_confirmed_holders(states), *own_copies}) < MIN_COPY_COUNT:
+                    underreplicated_rounds.append(number)
                 elif self._is_surplus(number, states):
                     surplus_rounds.append(number)
         self._surplus_rounds = surplus_rounds
         self._surplus_changed.notify()
-        return endangered_rounds
+        return underreplicated_rounds
 
-    async def _repair_endangered_rounds(self, rounds: list[int]) -> None:
+    async def _repair_underreplicated_rounds(self, rounds: list[int]) -> None:
         """Only MIN_COPY_COUNT copies are made, since the unreachable holders usually return."""
         holders = self._holders
         failing_peers = list(holders.failing_since)
@@ -247,7 +247,7 @@ class Archive:
     def _is_surplus(self, round_number: int, states: dict[int, CopyState]) -> bool:
         return (
             self._context.peer_id not in states
-            and len(list_keepers(states)) == self._placement.copy_count
+            and len(list_confirmed_holders(states)) == self._placement.copy_count
             and self._is_left_to_holders(round_number)
         )
 

@@ -147,8 +147,8 @@ class ArchiveCopies:
         ):
             return CopyState.REFUSED
         # A lagging peer skips rounds and has no bandwidth to fetch them, so they would stay unconfirmed.
-        is_unwilling = (is_new and self._spread.is_lagging) or (limit is not None and round_number >= limit)
-        return CopyState.DECLINED if is_unwilling and not (request.is_required or request.is_pinned) else None
+        is_declined = (is_new and self._spread.is_lagging) or (limit is not None and round_number >= limit)
+        return CopyState.DECLINED if is_declined and not (request.is_required or request.is_pinned) else None
 
     def _get_state(self, round_number: int, request: KeepRounds, job: Job) -> CopyState:
         if self.has_copy(round_number):

@@ -10,7 +10,7 @@ from hubfleet.distribution.archive_holders import (
     MAX_ROUNDS_PER_REQUEST,
     ArchiveHolders,
     CopyState,
-    list_keepers,
+    list_confirmed_holders,
 )
 from hubfleet.distribution.history import Branch, History
 from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
@@ -81,10 +81,10 @@ class RoundHandOver:
         """For each round, the peers that have listed it."""
         self._affected: set[int] = set()
         self._pending: dict[int, None] = {}
-        self._keepers: dict[int, int] = {}
+        self._verified_sources: dict[int, int] = {}
         """For a pending round, a staying peer that has verified it."""
         self._failed_holders: set[tuple[int, int]] = set()
-        """A round and a peer that cannot fetch it from such a keeper."""
+        """A round and a peer that cannot fetch it from the verified source."""
         self._unavailable: list[int] = []
         self._unplaced: list[int] = []
 
@@ -169,7 +169,7 @@ class RoundHandOver:
     async def _request_copies(self, rounds: list[int]) -> None:
         # A staying peer that has listed a round is asked to verify it, so a leaving one is the better hint.
         sources = {number: max(self._stored_by[number], key=self._leaving.__contains__) for number in rounds}
-        sources |= self._keepers
+        sources |= self._verified_sources
         results = await self._holders.request_copies(
             rounds, self._select_holders, verified_since=self._start_time, is_pinned=True, sources=sources
         )
@@ -179,17 +179,17 @@ class RoundHandOver:
                 self._unplaced.append(number)
             elif set(states.values()) == {CopyState.NO_SOURCE}:
                 self._unavailable.append(number)
-            elif len(list_keepers(states)) < MIN_COPY_COUNT:
+            elif len(list_confirmed_holders(states)) < MIN_COPY_COUNT:
                 self._replace_failed_holders(number, states)
                 continue
             del self._pending[number]
-            self._keepers.pop(number, None)
+            self._verified_sources.pop(number, None)
 
     def _replace_failed_holders(self, round_number: int, states: dict[int, CopyState]) -> None:
-        """Name a keeper as the source for the holders that found none, and replace those that fail again."""
+        """Name a verified source for the holders that found none, and replace those that fail again."""
         failed = [peer_id for peer_id, state in states.items() if state == CopyState.NO_SOURCE]
-        keepers = list_keepers(states)
-        if self._keepers.get(round_number) in keepers:
+        confirmed_holders = list_confirmed_holders(states)
+        if self._verified_sources.get(round_number) in confirmed_holders:
             self._failed_holders.update((round_number, peer_id) for peer_id in failed)
-        elif failed and keepers:
-            self._keepers[round_number] = keepers[0]
+        elif failed and confirmed_holders:
+            self._verified_sources[round_number] = confirmed_holders[0]

@@ -41,7 +41,7 @@ class KeepRounds(Message, frozen=True):
     max_age: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """KEPT needs a verification that began within this many seconds. The answer then waits up to one heartbeat."""
     is_required: bool = False
-    """No other peer is willing to hold the rounds."""
+    """No other peer accepts the rounds."""
     is_urgent: bool = False
     """The work precedes all other work of the archive, and has no pauses."""
     is_pinned: bool = False
@@ -66,7 +66,7 @@ def split_rounds(rounds: list[int]) -> list[list[int]]:
     return [rounds[start : start + MAX_ROUNDS_PER_REQUEST] for start in starts]
 
 
-def list_keepers(states: Mapping[int, CopyState]) -> list[int]:
+def list_confirmed_holders(states: Mapping[int, CopyState]) -> list[int]:
     return [peer_id for peer_id, state in states.items() if state == CopyState.KEPT]
 
 
@@ -120,7 +120,7 @@ class ArchiveHolders:
         """Ask the holders of at most MAX_ROUNDS_PER_REQUEST rounds, and return the state of each holder's copy.
 
         A holder that declines or refuses is replaced by the next one. One that declines is asked again if too
-        few are willing. With skips_failing, the peers in failing_since count as unreachable without a request.
+        few accept. With skips_failing, the peers in failing_since count as unreachable without a request.
         """
         states: dict[int, dict[int, CopyState]] = {number: {} for number in rounds}
         decliners: dict[int, set[int]] = {number: set() for number in rounds}
@@ -150,7 +150,9 @@ class ArchiveHolders:
         while unplaced_rounds := [number for number in rounds if number not in holders]:
             requests: dict[tuple[int, bool], list[int]] = {}
             for number in unplaced_rounds:
-                holders[number] = _select_willing(number, select_holders, states[number], decliners[number])
+                holders[number] = _select_accepting_holders(
+                    number, select_holders, states[number], decliners[number]
+                )
                 for peer_id in holders[number]:
                     if peer_id not in states[number]:
                         requests.setdefault((peer_id, peer_id in decliners[number]), []).append(number)
@@ -174,7 +176,7 @@ class ArchiveHolders:
         return states if len(states) == len(request.rounds) else None
 
 
-def _select_willing(
+def _select_accepting_holders(
     round_number: int, select_holders: HolderSelector, states: dict[int, CopyState], decliners: set[int]
 ) -> list[int]:
     """Return holders that have not refused, and as few of decliners as possible."""
@@ -185,5 +187,5 @@ def _select_willing(
     able = select_holders(round_number, is_able)
     if not decliners:
         return able
-    willing = select_holders(round_number, lambda peer_id: is_able(peer_id) and peer_id not in decliners)
-    return list(dict.fromkeys(willing + able))[: len(able)]
+    accepting = select_holders(round_number, lambda peer_id: is_able(peer_id) and peer_id not in decliners)
+    return list(dict.fromkeys(accepting + able))[: len(able)]
