@@ -45,11 +45,8 @@ A leaving peer stops acknowledging, and has each held update copied to two stayi
 
 ### Boxes that are off
 Two isolated boxes can acknowledge an update of which nobody else knows. A warning would come after the loss, so the command refuses whenever two
-leaving peers do not answer. One dead box is never refused for its updates, since the other copy stays. Removing a pair one by one
-would have bypassed the rule, so an earlier removal counts unless the remaining box answered a roll call after it.
-Until the next round commits, that is the removal's own roll call, or a box that fails in that round would need the option. A roll call lists a
-failed peer for one failure timeout, so the removal of a box that does not answer waits that long.
-The cost is one option whenever several boxes are gone for good.
+leaving peers do not answer. One dead box is never refused for its updates, since the other copy stays. [removal-checks.md](removal-checks.md) covers a pair that is
+removed one by one, and boxes that have been off for long.
 
 The first rule tried to spare the operator that option. It refused only for peers that a record listed as started, that had contributed
 inside the staleness window, and whose partner was in their site. The simulator lost updates through it, and through a drained

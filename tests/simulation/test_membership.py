@@ -316,7 +316,7 @@ def test_round_commits_without_the_change_if_the_new_roster_loses_its_majority()
         via, *others = [*hubs, *simulation.list_other_hosts(hubs)]
         simulation.run_for(10.0)
         request = submit_change(simulation, via, removed=others[1:3], skips_hand_over=True)
-        simulation.run_for(PERIODIC.failure_timeout + 1.0)  # The change is offered after that timeout.
+        simulation.run_for(1.0)
         for host in others[3:]:
             host.lose_power()
         simulation.run_until(lambda: request.error, 60, "the refusal")

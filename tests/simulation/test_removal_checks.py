@@ -1,11 +1,15 @@
 """A removal finds every copy that it may lose, and ends with a commit or a refusal. In virtual time."""
 
 import errno
+from contextlib import contextmanager
 
 import pytest
 
 from hubfleet.distribution.placement import Placement
 from hubfleet.errors import UnavailableError
+from hubfleet.ledger.roster import Settings
+from tests.simulation import test_membership
+from tests.simulation.test_absent_holders import submit_update
 from tests.simulation.test_archive_repair import REPAIR_SECONDS, corrupt_model, has_intact_model, run_fleet
 from tests.simulation.test_membership import commit_change, submit_change
 from tests.unit.core.builders import create_roster
@@ -80,7 +84,7 @@ def test_interrupted_hand_over_is_resumed_only_while_its_verifications_are_recen
         simulation.run_for(5.0 if is_prompt else 120.0)
 
         first_count = simulation.call_peer(via, lambda peer: advance_to_count(peer, 0))
-        assert first_count <= 12 if is_prompt else first_count > 20
+        assert first_count in (range(13) if is_prompt else range(20, 99))
 
 
 def test_dead_box_of_a_large_fleet_has_a_small_share_of_the_rounds_verified():
@@ -92,3 +96,107 @@ def test_dead_box_of_a_large_fleet_has_a_small_share_of_the_rounds_verified():
     assert len(selected) < 0.03 * len(rounds)
     # With every other peer off, peer 7 is a holder of each round for which it can be one.
     assert selected == {number for number in rounds if placement.select_holders(number, (7).__eq__)}
+
+
+@contextmanager
+def run_idle_fleet(*site_sizes):
+    """Yield a fleet whose trainers have stopped, and whose next round is an hour away."""
+    with test_membership.run_fleet(*site_sizes, is_audited=False) as simulation:
+        simulation.workload.is_submitting = False
+        simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
+        commit_change(simulation, simulation.hosts[0], settings=Settings(round_period=3600.0))
+        simulation.run_for(10.0)
+        yield simulation
+
+
+def test_pair_that_the_roll_call_still_lists_is_not_removed_by_separate_commands():
+    with run_idle_fleet(2, 3, 3) as simulation:
+        (coordinator,) = simulation.find_hosts_with_role("coordinator")
+        owner, holder = next(
+            hosts for hosts in (simulation.hosts[:2], simulation.hosts[2:4]) if coordinator not in hosts
+        )
+        owner.kill()
+        holder.kill()
+
+        commit_change(simulation, coordinator, removed=[owner])
+
+        assert get_refusal(simulation, coordinator, removed=[holder]).endswith(f"{owner.name},{holder.name}")
+
+
+def test_dead_boxes_are_removed_one_after_another_without_an_option():
+    with run_idle_fleet(3, 3, 3) as simulation:
+        via, *others = simulation.hosts
+        for host in others[:3]:
+            host.kill()
+            commit_change(simulation, via, removed=[host])
+
+
+def test_dead_box_is_removed_without_an_option_after_a_running_one():
+    with run_idle_fleet(3, 3, 3) as simulation:
+        via, dead, running = simulation.hosts[:3]
+        dead.kill()
+        simulation.run_for(30.0)
+
+        commit_change(simulation, via, removed=[running])
+        commit_change(simulation, via, removed=[dead])
+
+
+def test_box_that_missed_a_removal_needs_no_option_once_it_has_run_for_a_round():
+    with test_membership.run_fleet(3, 3, 3) as simulation:
+        via, first, second = simulation.hosts[:3]
+        first.kill()
+        second.kill()
+        commit_change(simulation, via, removed=[first])
+        test_membership.run_rounds(simulation, 2)
+        assert "--accept-update-loss" in get_refusal(simulation, via, removed=[second])
+
+        second.start()
+        test_membership.run_rounds(simulation, 4)
+        second.kill()
+
+        commit_change(simulation, via, removed=[second])
+
+
+def test_box_that_never_started_holds_no_update():
+    with test_membership.run_fleet(3, 3, spares=(0,), is_audited=False) as simulation:
+        via, dead = simulation.hosts[:2]
+        request = submit_change(simulation, via, added_count=1)
+        simulation.run_until(lambda: request.round, 120, "the commit of the change")
+        dead.kill()
+
+        commit_change(simulation, via, removed=[dead, simulation.hosts[-1]])
+
+
+def test_refusal_names_the_removed_owner_whose_update_was_handed_over():
+    with run_idle_fleet(3, 3, 3) as simulation:
+        owner, *holders, via = simulation.hosts[:4]
+        commit_change(simulation, via, removed=[owner])
+        for host in holders:
+            host.kill()
+
+        assert get_refusal(simulation, via, removed=holders).endswith("--accept-update-loss p0,p1,p2")
+
+
+def test_drained_peer_is_no_second_holder_for_a_staying_owner():
+    with run_idle_fleet(2, 3, 3) as simulation:
+        (owner, holder), others = simulation.hosts[:2], simulation.hosts[2:]
+        submit_change(simulation, others[0], removed=[holder])
+        simulation.run_until(lambda: holder.disk.files.find_inode("draining"), 60, "the drain")
+        simulation.partition([owner, holder], others)
+
+        with pytest.raises(UnavailableError, match="no second peer"):
+            submit_update(simulation, owner)
+
+
+def test_boxes_that_were_off_for_a_whole_staleness_window_need_no_option():
+    with test_membership.run_fleet(*[1] * 7, is_audited=False, training_time=0.1) as simulation:
+        via, *dead = simulation.hosts[:4]
+        for host in dead:
+            host.kill()
+        test_membership.run_rounds(simulation, Settings().max_staleness - 10)
+        assert "--accept-update-loss" in get_refusal(simulation, via, removed=dead[:2])
+
+        test_membership.run_rounds(simulation, 15)
+
+        commit_change(simulation, via, removed=dead[:2])
+        commit_change(simulation, via, removed=dead[2:])

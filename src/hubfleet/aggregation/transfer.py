@@ -75,7 +75,7 @@ class Transfers:
         """disk_changed is notified when the result of can_write changes."""
         self.find_conflicts: Callable[[Manifest], list[UpdateKey]] = lambda manifest: []
         self.wait_for_download: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
-        self.is_leaving_with: Callable[[int], bool] = lambda peer_id: False
+        self.takes_originals: Callable[[], bool] = lambda: True
         self.progress = RelayProgress(context)
         self._encoder = EightBitEncoder(context, inbox)
         self._context = context
@@ -281,9 +281,9 @@ class Transfers:
             raise RefusedError("an update of this batch is already settled")
         manifest = offer.manifest
         known = self._inbox.entries.get((manifest.id, offer.purpose, blocks))
-        if offer.purpose == Purpose.ORIGINAL and not known and self.is_leaving_with(sender):
-            # The drain may not have reached sender, which would acknowledge the update with this copy.
-            raise RefusedError("an operator is removing this peer")
+        if offer.purpose == Purpose.ORIGINAL and not known and not self.takes_originals():
+            # A removal would miss this copy, with which sender would acknowledge the update.
+            raise RefusedError("this peer has not joined the fleet yet, or is being removed")
         if not is_slice and not (known and known.manifest.signatures):
             verify_signatures(self._context.keyring, manifest.updates, manifest.signatures)
             if known:  # Release 0.1.0 stored it.

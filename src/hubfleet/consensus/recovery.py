@@ -88,6 +88,11 @@ class Recovery:
         return started
 
     @property
+    def has_joined(self) -> bool:
+        """Whether this peer may hold an acknowledged update. A removal looks for those only on started peers."""
+        return self._state.fence is not None or has_bit(self.known_started, self._context.peer_id)
+
+    @property
     def is_unfounded(self) -> bool:
         """Whether this peer waits for all enrolled peers, or for `hubfleet start`."""
         return not self.is_polled and is_unfounded(

@@ -163,7 +163,9 @@ class RoundHandOver:
         assert self._next_placement is not None
         successors = self._next_placement.select_holders(round_number, is_available)
         stored_by = filter(is_available, self._stored_by[round_number])
-        stored_first = sorted(stored_by, key=lambda peer_id: peer_id not in successors)
+        # The order of the answers has no effect, so that a resumed attempt finds the earlier verifications.
+        ranks = {peer_id: rank for rank, peer_id in enumerate(successors)}
+        stored_first = sorted(stored_by, key=lambda peer_id: (ranks.get(peer_id, len(ranks)), peer_id))
         return list(dict.fromkeys(stored_first + successors))[:MIN_COPY_COUNT]
 
     async def _request_copies(self, rounds: list[int]) -> None:

@@ -158,6 +158,7 @@ class Ledger:
         archived_round_count: int = 0,
         unarchived_rounds: Sequence[int] | None = None,
         change: SignedChange | None = None,
+        unconfirmed_peers: int = 0,
     ) -> EncodedRecord:
         """Return a record for the next round. Raises ValueError for a settled key or an invalid change."""
         roster = self.build_roster(change)
@@ -182,6 +183,7 @@ class Ledger:
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
             unarchived_rounds=tuple(unarchived_rounds),
             change=change,
+            unconfirmed_peers=encode_bitmap(unconfirmed_peers & self.roster.bitmap),
             statistics_age=compute_statistics_age(self.record.body, model, has_same_statistics),
         )
         return EncodedRecord.encode(body)

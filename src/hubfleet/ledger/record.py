@@ -139,6 +139,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     ancestry_digest: bytes = b""
     """Of the Ancestry up to the parent (rule S11). Empty in round 0, and in records of store versions 1 and 2."""
     change: SignedChange | None = None
+    unconfirmed_peers: bytes = b""
+    """Bitmap of the peers that change removes without an answer, and of those that may share an update with them."""
     model_checksum: bytes = b""
     """What the voters check the model against. See integrity/model_check.py."""
     statistics_age: int = 0

@@ -4,7 +4,6 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from hubfleet.distribution.placement import MIN_COPY_COUNT
-from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import Change
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import UpdateKey
@@ -18,7 +17,7 @@ class Loss:
     unavailable_rounds: Collection[int] = ()
     """No peer that can be reached has an intact copy."""
     unplaced_rounds: Collection[int] = ()
-    """Too few staying peers have the disk space."""
+    """Too few staying peers can store them."""
     expiring_keys: Collection[UpdateKey] = ()
     """Held updates that a lower max_staleness expires."""
     unverified_owners: Collection[int] = ()
@@ -30,14 +29,6 @@ def get_expiring_base_rounds(ledger: Ledger, max_staleness: int) -> range:
     next_round = ledger.round + 1
     first_round = max(ledger.settled.oldest_base_round, next_round - ledger.roster.settings.max_staleness)
     return range(first_round, next_round - max_staleness)
-
-
-def list_unverified_owners(unreachable: Collection[int], started: int) -> list[int]:
-    """Return the peers that may have an update with both copies on unreachable. started is a bitmap.
-
-    Any two peers that are cut off together can acknowledge an update, in one site or not, and no record shows it.
-    """
-    return sorted(peer_id for peer_id in unreachable if len(unreachable) > 1 and has_bit(started, peer_id))
 
 
 def explain_refusal(ledger: Ledger, change: Change, loss: Loss) -> str | None:
@@ -78,7 +69,8 @@ def _describe_loss(ledger: Ledger, loss: Loss, unavailable_rounds: Collection[in
         )
     if loss.unplaced_rounds:
         clauses.append(
-            f"fewer than {MIN_COPY_COUNT} staying peers have the disk space for {_format_rounds(loss.unplaced_rounds)}"
+            f"fewer than {MIN_COPY_COUNT} staying peers have the disk space for "
+            f"{_format_rounds(loss.unplaced_rounds)}, or can make an intact copy"
         )
     if loss.expiring_keys:
         keys = [

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from hubfleet.consensus.messages import Pulse
 from hubfleet.consensus.paxos import Ballot
+from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Roster
@@ -29,6 +30,7 @@ class _Attempt:
     offered_round: int = -1
     """The latest round whose coordinator may have accepted the change."""
     accepted_ballot: Ballot | None = None
+    unconfirmed_peers: int = 0
     expiry_time: float = -math.inf
     is_running: bool = False
     refusal: ChangeRefusedError | None = None
@@ -154,6 +156,7 @@ class Changes:
             if remaining:
                 attempt.waiting_for = remaining
                 return
+        attempt.unconfirmed_peers = hand_over.unconfirmed_peers
         if await self._call_coordinator(pulse, roster, attempt, is_probe=False):
             step = "close"
             if (latest := self._find_pulse()) and latest.candidate:
@@ -169,7 +172,13 @@ class Changes:
             return True
         if not is_probe:
             attempt.offered_round = pulse.round
-        request = ProposeChange(pulse.round, attempt.signed, is_probe, earlier_round >= pulse.round)
+        request = ProposeChange(
+            pulse.round,
+            attempt.signed,
+            is_probe,
+            earlier_round >= pulse.round,
+            encode_bitmap(attempt.unconfirmed_peers),
+        )
         try:
             live_count, _ = await context.messenger.call(pulse.coordinator, request, int, may_detour=True)
         except OSError as error:

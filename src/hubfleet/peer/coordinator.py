@@ -10,7 +10,7 @@ from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.consensus.roll_call import RollCall
 from hubfleet.distribution.archive_progress import compute_progress
 from hubfleet.distribution.archive_space import is_archive_full
-from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.peer.collection import Collection, RoundContent
 from hubfleet.peer.hub_plan import HubPlan
@@ -148,6 +148,8 @@ class Coordinator:
                 raise RefusedError(f"round {request.round} is already being decided")
             self._staging = staging
             self._close_early()
+        if self._staging and self._staging.change == request.change:
+            self._staging.unconfirmed_peers |= decode_bitmap(request.unconfirmed_peers)
         return live_count
 
     def _raise_ballot(self) -> None:
@@ -296,6 +298,7 @@ class Coordinator:
             archived_round_count=archived_round_count,
             unarchived_rounds=unarchived_rounds,
             change=self._staging.change if self._staging else None,
+            unconfirmed_peers=self._staging.unconfirmed_peers if self._staging else 0,
         )
         parts.records.add_candidate(record)
         parts.spread.set_candidate(record, content.model)

@@ -1,23 +1,23 @@
 """Moves the data that a roster change would lose, and refuses the change if some cannot be moved (P2 and P3).
 
 The peer that takes the operator's command runs the steps: the archive copies the saved rounds, the affected peers
-report their updates, and last the leaving peers are drained, which stops them from acknowledging updates.
+report their updates, and the leaving peers are drained, which stops them from acknowledging updates. If one of them
+does not answer, the staying peers replace its copies instead.
 """
 
 import asyncio
 import enum
 import math
 from collections.abc import Collection
-from contextlib import suppress
 
 from hubfleet.aggregation.inbox import Purpose
-from hubfleet.errors import PrunedError, UnavailableError
-from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.ledger.roster import FormerMember, Roster
-from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_rounds, list_unverified_owners
+from hubfleet.ledger.roster import Roster
+from hubfleet.peer.absent_holders import AbsentHolders
+from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_rounds
 from hubfleet.peer.parts import Parts
 from hubfleet.peer.update_drain import OFFER_TIMEOUT_FACTOR
 from hubfleet.runtime.buffers import Buffer
@@ -33,6 +33,7 @@ class Step(enum.IntEnum):
     QUERY = 0
     DRAIN = 1
     CANCEL = 2
+    REPLACE_COPIES = 3
 
 
 class PrepareChange(Message, frozen=True):
@@ -66,6 +67,8 @@ class HandOverService:
             pending_count = 1  # Asked again until one of the two peers has caught up.
         elif request.step == Step.DRAIN:
             pending_count = await drain.renew_lease(lease_id, frozenset(change.removed))
+        elif request.step == Step.REPLACE_COPIES:
+            pending_count = await drain.replace_copies(frozenset(change.removed))
         entries = self._parts.inbox.list_complete(Purpose.ORIGINAL)
         return PreparationState(pending_count, tuple(item.manifest.updates[0].key for item in entries)), b""
 
@@ -75,14 +78,16 @@ class HandOver:
 
     def __init__(self, parts: Parts, signed: SignedChange, skips_leaving_peers: bool) -> None:
         """With skips_leaving_peers, they count as unreachable."""
+        self.unconfirmed_peers = 0
+        """For Record.unconfirmed_peers."""
         self._parts = parts
         self._context = parts.context
+        self._absent_holders = AbsentHolders(parts.context, parts.history)
         self._signed = signed
         self._change = signed.decode()
         self._skipped = frozenset(self._change.removed if skips_leaving_peers else ())
         self._rounds = parts.archive.start_hand_over(self._skipped)
         self._drained: set[int] = set()
-        self._start_time = get_time()
         self._finish_time = -math.inf
 
     def is_needed(self) -> bool:
@@ -104,16 +109,19 @@ class HandOver:
         states = await self._request_step(queried, Step.QUERY)
         await self._check_loss(rounds, states)
         draining = [peer_id for peer_id in leaving if peer_id in states]
+        absent = make_bitmap(set(leaving) - states.keys())
+        if absent and not self.unconfirmed_peers:
+            self.unconfirmed_peers = absent | await self._replace_copies()
         self._drained.update(draining)
         states = {key: item for key, item in states.items() if key not in draining}
         states |= await self._request_step(draining, Step.DRAIN)
         await self._check_loss(rounds, states)
         if pending := [peer_id for peer_id, state in states.items() if state.pending_count]:
             return f"{HAND_OVER_STEP} of updates: {len(pending)} peers left, such as {roster.get_name(pending[0])}"
-        is_roll_call_stale = get_time() - self._start_time < self._context.settings.failure_timeout
-        if is_roll_call_stale and not all(peer_id in states for peer_id in leaving):
-            # A later removal relies on the roll call of this one, which must list no peer that had already failed.
-            return f"{HAND_OVER_STEP}: a leaving peer does not answer"
+        if absent := make_bitmap(set(leaving) - states.keys()):
+            if not self.unconfirmed_peers:
+                return f"{HAND_OVER_STEP}: a leaving peer has stopped answering"
+            self.unconfirmed_peers |= absent
         self._finish_time = get_time()
         return None
 
@@ -121,6 +129,12 @@ class HandOver:
         """Let the drained peers acknowledge updates again. No open round may have the change."""
         drained, self._drained, self._finish_time = self._drained, set(), -math.inf
         await self._request_step(sorted(drained), Step.CANCEL)
+
+    async def _replace_copies(self) -> int:
+        """Return the bitmap of the staying peers that may still share an update with a leaving peer."""
+        staying = self._context.roster.by_id.keys() - set(self._change.removed)
+        states = await self._request_step(sorted(staying), Step.REPLACE_COPIES)
+        return make_bitmap(item for item in staying if item not in states or states[item].pending_count)
 
     def _get_max_staleness(self) -> int:
         return (self._change.settings or self._context.settings).max_staleness
@@ -148,33 +162,13 @@ class HandOver:
     async def _check_loss(self, rounds: Loss, states: dict[int, PreparationState]) -> None:
         """Raise ChangeRefusedError unless the change accepts the loss of rounds, and that of updates by states."""
         unreachable = {peer_id for peer_id in self._change.removed if peer_id not in states}
-        unreachable |= await self._find_former_partners(unreachable)
-        ledger = self._context.ledger
         if self._lowers_max_staleness():  # Peers that are off get less time to return with their updates.
-            unreachable |= ledger.roster.by_id.keys() - states
-        owners = list_unverified_owners(unreachable, self._parts.recovery.known_started)
+            unreachable |= self._context.roster.by_id.keys() - states
+        owners = await self._absent_holders.find_owners(unreachable, self._parts.recovery.known_started)
+        ledger = self._context.ledger
         base_rounds = get_expiring_base_rounds(ledger, self._get_max_staleness())
         held_keys = {key for state in states.values() for key in state.held_keys}
         keys = [key for key in held_keys if key[1] in base_rounds and ledger.settled.is_open(key)]
         loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners)
         if refusal := explain_refusal(ledger, self._change, loss):
             raise ChangeRefusedError(refusal)
-
-    async def _find_former_partners(self, unreachable: Collection[int]) -> set[int]:
-        """Return the removed peers that may have left the last copy of an update with one of unreachable."""
-        ledger = self._context.ledger
-        partners = set()
-        for former in ledger.roster.former_members:
-            is_recent = former.last_round > ledger.settled.oldest_base_round
-            if is_recent and unreachable and await self._was_any_absent(unreachable, former):
-                partners.add(former.member.id)
-        return partners
-
-    async def _was_any_absent(self, peer_ids: Collection[int], former: FormerMember) -> bool:
-        """Return whether one of peer_ids may not have run since former's removal, and so made no new copy."""
-        ledger, present = self._context.ledger, 0
-        round_number = min(former.last_round + 1, ledger.round)
-        with suppress(PrunedError, UnavailableError):
-            present = (await self._parts.history.fetch_record(round_number)).record.present
-        electorate = ledger.roster.get_electorate(former.last_round)
-        return any(has_bit(electorate & ~present, peer_id) for peer_id in peer_ids)

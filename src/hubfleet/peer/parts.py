@@ -92,7 +92,7 @@ class Parts:
 
         # Each of these calls a part that is constructed from it.
         transfers.wait_for_download = spread.wait_for_download
-        transfers.is_leaving_with = self.drain.is_leaving_with
+        transfers.takes_originals = lambda: recovery.has_joined and not self.drain.is_active
         store.report_error = state.report_error
         links.throttle.is_lagging = lambda: spread.is_lagging
         links.hears_quorum = lambda: follower.is_connected() or recovery.is_poll_recent()

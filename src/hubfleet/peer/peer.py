@@ -13,7 +13,7 @@ from hubfleet.aggregation.manifest import Metrics
 from hubfleet.context import PeerContext
 from hubfleet.distribution.latest_model import publish_latest_model
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
-from hubfleet.ledger.bitmap import has_bit, list_bits
+from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, compute_weight, get_adjustment, parse_update_key
@@ -322,11 +322,10 @@ class Peer:
         self._check_ownership(base_round)
         await self._wait_for_ledger()
         self._check_ownership(base_round)
-        context, recovery = self._context, self.parts.recovery
-        # A removal looks for updates only on the members that have started.
+        context = self._context
         if reason := context.messenger.admission.denial_reason:
             raise UnavailableError(f"this peer is locked out: {reason}")
-        if self.parts.state.fence is None and not has_bit(recovery.known_started, context.peer_id):
+        if not self.parts.recovery.has_joined:
             raise UnavailableError("this peer has not joined the fleet yet")
         if context.is_stopped_by_fork:
             raise UnavailableError(

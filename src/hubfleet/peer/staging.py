@@ -23,6 +23,8 @@ class ProposeChange(Message, frozen=True):
     """Only count, and accept nothing."""
     was_offered: bool = False
     """An earlier ballot of this round may have the change, so only the round's commit can show its outcome."""
+    unconfirmed_peers: bytes = b""
+    """For Record.unconfirmed_peers."""
 
 
 class Staging:
@@ -31,6 +33,8 @@ class Staging:
         self.change = change
         self.is_needed = roster.bitmap != old_roster.bitmap
         """Without a change of membership, the voters are a majority of the new roster themselves."""
+        self.unconfirmed_peers = 0
+        """For Record.unconfirmed_peers."""
         self._roster = roster
         self._roll_call = roll_call
         self._holders = 0

@@ -65,10 +65,6 @@ class UpdateDrain:
     def is_active(self) -> bool:
         return bool(self._leases)
 
-    def is_leaving_with(self, peer_id: int) -> bool:
-        """Return whether peer_id may be removed together with this peer. A restart forgets who is leaving."""
-        return any(peer_id in lease.leaving or not lease.leaving for lease in self._leases.values())
-
     async def load(self) -> None:
         """Raises OSError."""
         disk = self._context.disk
@@ -94,6 +90,26 @@ class UpdateDrain:
         if lease.copy_tasks:  # The answer comes as soon as short copies are done.
             await asyncio.wait(lease.copy_tasks.values(), timeout=self._context.heartbeat_interval)
         return sum(not task.done() for task in lease.copy_tasks.values())
+
+    async def replace_copies(self, leaving: frozenset[int]) -> int:
+        """On a staying peer, return the number of held updates with no other staying holder after one heartbeat."""
+        context = self._context
+        others = context.roster.by_id.keys() - leaving - {context.peer_id}
+        entries = [
+            entry
+            for entry in self._inbox.list_complete(Purpose.ORIGINAL)
+            if others.isdisjoint((entry.manifest.updates[0].peer, entry.other_holder))
+        ]
+        tasks = []
+        for entry in entries:
+            is_foreign = (
+                entry.manifest.updates[0].peer != context.peer_id
+            )  # The courier copies an own update.
+            copying = self._repair.ensure_other_copy(entry, leaving, may_copy=is_foreign)
+            tasks.append(context.tasks.spawn(self._inbox.run_while_present(entry, copying)))
+        if tasks:
+            await asyncio.wait(tasks, timeout=context.heartbeat_interval)
+        return sum(self._inbox.contains(entry) and entry.other_holder not in others for entry in entries)
 
     def end_lease(self, lease_id: Hashable) -> None:
         """The caller knows that its change is not offered to any open round."""
