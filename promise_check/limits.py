@@ -34,53 +34,61 @@ def is_limited(update: dict) -> bool:
     return update["clip_factor"] != 1 or update["capped_sample_count"] != update["sample_count"]
 
 
-class Baseline:
-    """The latest non-zero count or norm of each enrolled peer, with their median and peak."""
+def _compute_median(intervals: Iterable[Interval]) -> Interval:
+    lows, highs = zip(*intervals, strict=True)
+    return Interval(statistics.median_low(lows), statistics.median_high(highs))
+
+
+class Table:
+    """The first and the latest non-zero count or norm of each enrolled peer."""
 
     def __init__(self, memory_rounding: float) -> None:
         self.memory_rounding = memory_rounding
         self.first: dict[str, Interval] = {}
+        self.previous: dict[str, Interval] = {}  # As of the previous round.
         self.latest: dict[str, Interval] = {}
-        self.median = self.peak = Interval(0, 0)
-        self.stored_peak = Interval(0, 0)
+        self._exact: dict[str, Interval] = {}
+
+    def _round_up(self, interval: Interval) -> Interval:
+        return Interval(interval.low, interval.high * self.memory_rounding)
 
     def advance_round(self, members: set[str], values: Iterable[tuple[str, float, bool]]) -> None:
         """`values` has the peer and the value of each settled update, and whether it is included."""
+        self.previous = {peer: self._round_up(interval) for peer, interval in self._exact.items()}
         candidates, replaced_peers = defaultdict(list), set()
         for peer, value, is_included in values:
             if value:
                 candidates[peer].append(value)
                 replaced_peers |= {peer} if is_included else set()
         for peer, peer_values in candidates.items():
-            peer_values += () if peer in replaced_peers else self.latest.get(peer, ())
-            self.latest[peer] = Interval(min(peer_values), max(peer_values))
-            if peer in replaced_peers:
-                self.first.setdefault(peer, self.latest[peer])
-        self.latest = {peer: interval for peer, interval in self.latest.items() if peer in members}
-        if not self.latest:
-            return
-        intervals = [
-            (low, high if peer in replaced_peers else high * self.memory_rounding)
-            for peer, (low, high) in self.latest.items()
-        ]
-        lows, highs = (sorted(bounds, reverse=True) for bounds in zip(*intervals, strict=True))
-        self.median = Interval(statistics.median_low(lows), statistics.median_high(highs))
-        previous = self.stored_peak
-        if len(lows) > (index := len(members) // 2):
-            self.stored_peak = Interval(
-                *(
-                    max(peak, min(2 * peak or math.inf, bounds[index]))
-                    for peak, bounds in zip(previous, (lows, highs), strict=True)
-                )
-            )
-        first = [self.first.get(peer, interval) for peer, interval in self.latest.items()]
-        self.peak = Interval(
-            max(previous.low, statistics.median_low(low for low, _ in first)),
-            max(
-                self.stored_peak.high,
-                self.memory_rounding * statistics.median_high(high for _, high in first),
-            ),
-        )
+            peer_values += () if peer in replaced_peers else self._exact.get(peer, ())
+            self._exact[peer] = Interval(min(peer_values), max(peer_values))
+            self.first.setdefault(peer, self._round_up(self._exact[peer]))
+        self.latest = {
+            peer: interval if peer in replaced_peers else self._round_up(interval)
+            for peer, interval in self._exact.items()
+            if peer in members
+        }
+
+
+def _is_imbalanced(
+    norms: dict[str, Interval], first: dict[str, Interval], counts: dict[str, Interval], is_certain: bool
+) -> bool:
+    """Whether, under every reading or under one, peers that grew twice as much have a third of the weighted norms."""
+    if not (peers := norms.keys() & counts.keys()):
+        return False
+    own, other = (0, 1) if is_certain else (1, 0)  # Indices into the intervals.
+    median, first_median, count_median = (
+        _compute_median(map(table.get, peers)) for table in (norms, first, counts)
+    )
+    outgrown_sum = other_sum = 0
+    for peer in peers:
+        ratio = max(1, counts[peer][other] / count_median[own], first[peer][other] / first_median[own])
+        if norms[peer][own] > 2 * ratio * median[other]:
+            outgrown_sum += counts[peer][own] * norms[peer][own]
+        else:
+            other_sum += counts[peer][other] * norms[peer][other]
+    return 2 * outgrown_sum > other_sum
 
 
 class Floor:
@@ -94,6 +102,47 @@ class Floor:
         quartile, norm = tolerance * self.quartile, rms * math.sqrt(self.value_count)
         model_norm = quartile * math.sqrt(self.model_value_count)
         return min(0.5, 2 * quartile / norm * min(1, model_norm / norm) ** 2)
+
+
+class NormLimit:
+    """The threshold above which one kind of norm is clipped, and the norm to which it is."""
+
+    def __init__(self, kind: str, floor: Floor) -> None:
+        self.kind, self.floor, self.table = kind, floor, Table(MEMORY_ROUNDING)
+        self.peak = [0.0, 0.0]
+        self.threshold, self.target = [math.inf, math.inf], [0.0, 0.0]
+
+    def advance_round(self, members: set[str], values: list[tuple[str, float, bool]], counts: Table) -> None:
+        table = self.table
+        table.advance_round(members, values)
+        if not table.latest or not values:
+            return
+        median_count, peak_count = CLIP_THRESHOLDS[self.kind]
+        median, first_median = (
+            _compute_median(table.latest.values()),
+            _compute_median(map(table.first.get, table.latest)),
+        )
+        previous_peak = [max(bounds) for bounds in zip(self.peak, first_median, strict=True)]
+        for index in (0, 1):  # The strictest reading, and the most permissive one.
+            is_held = median[index] < median_count * previous_peak[1 - index] and all(
+                _is_imbalanced(
+                    {peer: norms[peer] for peer in norms.keys() & members},
+                    table.first,
+                    counts.latest,
+                    is_certain=bool(index),
+                )
+                for norms in (table.previous, table.latest)
+            )
+            norms = sorted((interval[index] for interval in table.latest.values()), reverse=True)
+            if len(norms) > len(members) // 2 and not is_held:
+                majority_norm = min(norms[len(members) // 2], 2 * self.peak[index] or math.inf)
+                self.peak[index] = max(self.peak[index], majority_norm)
+            peak = max(previous_peak[index], self.peak[index] if index else 0)
+            self.target[index] = max(median[index], peak)
+            self.threshold[index] = min(
+                max(median_count * median[index], peak_count * peak),
+                max(median_count * peak, 2 * median[index]) if is_held else math.inf,
+            )
 
 
 def _create_floors(settings: Settings) -> dict[str, Floor]:
@@ -116,38 +165,38 @@ def _list_capped_counts(sample_count: int, counts: list[int], median: Interval) 
 
 
 def _list_clip_factors(
-    update: dict, rms: dict[str, float], baselines: dict[str, Baseline], floors: dict[str, Floor]
+    update: dict, rms: dict[str, float], count_median: Interval, limits: dict[str, NormLimit]
 ) -> list[float]:
     """Return the `clip_factor` for the strictest and for the most permissive reading."""
     results = []
-    for index, tolerance in enumerate((1 - NORM_TOLERANCE, 1 + NORM_TOLERANCE)):
-        ratio = update["sample_count"] / baselines["count"].median[1 - index]
+    for index, sign in enumerate((-1, 1)):
+        tolerance = 1 + sign * NORM_TOLERANCE
+        ratio = update["sample_count"] / count_median[1 - index]
         is_capped = update["capped_sample_count"] != update["sample_count"]
         growth = 1 if is_capped else max(1, math.sqrt(ratio), ratio / 10)
         factors = [1.0]
         for kind, value in rms.items():
-            median, peak = (
-                tolerance * bounds[index] for bounds in (baselines[kind].median, baselines[kind].peak)
-            )
-            median_count, peak_count = CLIP_THRESHOLDS[kind]
-            if value > growth * max(median_count * median, peak_count * peak):
-                floor_factor = floors[kind].compute_factor(value, 1 + (2 * index - 1) * QUARTILE_TOLERANCE)
-                factors.append(max(median / value, peak / value, floor_factor))
+            limit = limits[kind]
+            if value > tolerance * growth * limit.threshold[index]:
+                floor_factor = limit.floor.compute_factor(value, 1 + sign * QUARTILE_TOLERANCE)
+                factors.append(max(tolerance * limit.target[index] / value, floor_factor))
         results.append(min(factors))
     return results
 
 
 def _find_round_errors(
-    history: History, record: dict, baselines: dict[str, Baseline], floors: dict[str, Floor]
+    history: History, record: dict, count_median: Interval, limits: dict[str, NormLimit]
 ) -> Iterator[str]:
     sites, shared_factors, wrong_factors = history.settings.assign_sites(), set(), []
     counts = [update["sample_count"] for update in record["updates"]]
     for update in record["updates"]:
         key, factor = get_update_key(update), update["clip_factor"]
-        allowed = _list_capped_counts(update["sample_count"], counts, baselines["count"].median)
+        allowed = _list_capped_counts(update["sample_count"], counts, count_median)
         if not min(allowed) <= update["capped_sample_count"] <= max(allowed):
             yield f"{key} has capped_sample_count {update['capped_sample_count']}, expected {allowed}"
-        low, high = _list_clip_factors(update, history.sends.get(key, {"rms": {}})["rms"], baselines, floors)
+        low, high = _list_clip_factors(
+            update, history.sends.get(key, {"rms": {}})["rms"], count_median, limits
+        )
         if low <= factor <= high:
             shared_factors.add((sites.get(update["peer"]), factor))
         else:
@@ -160,8 +209,8 @@ def _find_round_errors(
 
 
 def check_limits(history: History) -> Iterator[str]:
-    baselines = {"count": Baseline(1), **{kind: Baseline(MEMORY_ROUNDING) for kind in CLIP_THRESHOLDS}}
-    floors = _create_floors(history.settings)
+    counts = Table(memory_rounding=1)
+    limits = {kind: NormLimit(kind, floor) for kind, floor in _create_floors(history.settings).items()}
     keys = {answer["update_id"]: get_update_key(answer) for answer in history.acknowledgements}
     for number, record in sorted(history.rounds.items()):
         settled = [(get_update_key(update), True) for update in record["updates"]]
@@ -171,16 +220,14 @@ def check_limits(history: History) -> Iterator[str]:
             if rejection["update_id"] in history.outlier_ids
         ]
         members = history.get_members(number)
-        baselines["count"].advance_round(members, [(key[0], key[2], included) for key, included in settled])
-        for kind in CLIP_THRESHOLDS:
-            baselines[kind].advance_round(
-                members,
-                [
-                    (key[0], history.sends[key]["rms"].get(kind, 0), is_included)
-                    for key, is_included in settled
-                    if key in history.sends
-                ],
-            )
-        if baselines["count"].latest:
-            for error in _find_round_errors(history, record, baselines, floors):
+        counts.advance_round(members, [(key[0], key[2], is_included) for key, is_included in settled])
+        for kind, limit in limits.items():
+            norms = [
+                (key[0], history.sends[key]["rms"].get(kind, 0), is_included)
+                for key, is_included in settled
+                if key in history.sends
+            ]
+            limit.advance_round(members, norms, counts)
+        if counts.latest:
+            for error in _find_round_errors(history, record, _compute_median(counts.latest.values()), limits):
                 yield f"in round {number}, {error}"

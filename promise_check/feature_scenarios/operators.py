@@ -42,12 +42,19 @@ async def observe_removal(fleet: Fleet, peers: list[str], *options: str, refusal
 async def run_site_removals(fleet: Fleet) -> None:
     """A healthy site leaves during an outage. A cut-off one with acknowledged updates cannot, until it returns."""
     first_site, second_site = map(fleet.list_site_members, fleet.random.sample(["s0", "s1", "s2", "s3"], 2))
-    await fleet.random.choice(OUTAGES)(fleet, [fleet.random.choice(fleet.list_other_members(first_site))])
+    victim = fleet.random.choice(fleet.list_other_members(first_site))
+    await fleet.random.choice(OUTAGES)(fleet, [victim])
     await observe_removal(fleet, first_site)
     await hold_and_heal(fleet, 0)
     await faults.partition_peers(fleet, second_site)
     await fleet.wait_for_progress()
-    await observe_removal(fleet, second_site, refusal=f"--accept-update-loss {','.join(second_site)}")
+    result = await remove_peers(fleet, second_site)
+    named_peers = set(result["stderr"].partition("--accept-update-loss")[2].strip().split(","))
+    if victim in second_site:  # It was off while the first site left, so the two may share an update.
+        named_peers -= set(first_site)
+    fleet.record_value(
+        "exit code and peers of the refusal", [1, second_site], [result["exit_code"], sorted(named_peers)]
+    )
     await faults.kill_peers(fleet, second_site)
     await observe_removal(fleet, second_site, refusal="--accept-update-loss")
     faults.heal_faults(fleet)

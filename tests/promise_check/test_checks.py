@@ -302,6 +302,12 @@ FEATURE_EDITS = {
         ("limits", limit_first_update(5, 0.01)),  # The floor is above half of the norm.
         ("limits", set_rms("a", 4, 2e-3)),
     ],
+    combine_edits(set_rms("cde", 6, 0.1), set_rms("ab", 6, 1)): [
+        (
+            "limits",
+            set_rms("ab", 5, 0.5),
+        ),  # A minority has outgrown the rest for two rounds, so the peak is held.
+    ],
     combine_edits(set_rms("ab", range(4, 30), 0), set_rms("c", 6, 0.7)): [
         ("limits", set_rms("c", 6, 0.8)),  # Zeros neither lower nor raise the median.
     ],
