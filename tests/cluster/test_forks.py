@@ -12,6 +12,7 @@ import pytest
 
 from tests.cluster.admin_commands import parse_lines, run_as_admin, run_through_peer
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, Workload, WorkloadFactory, wait_until
+from tests.programs import find_program
 
 IMAGE_BYTES = 1024 * 2**20  # Sparse. A smaller disk would count as low.
 
@@ -24,7 +25,7 @@ class LoopDisk:
         self._mount_path: Path | None = None
         with self._image_path.open("wb") as file:
             file.truncate(IMAGE_BYTES)
-        subprocess.run(["mkfs.ext4", "-q", "-O", "^has_journal", self._image_path], check=True)
+        subprocess.run([find_program("mkfs.ext4"), "-q", "-O", "^has_journal", self._image_path], check=True)
 
     def replace_directory(self, path: Path) -> None:
         """Mount the image at path, with the content that path had."""

@@ -10,10 +10,19 @@ from hubfleet import Client
 from hubfleet.cluster.local_fleet import open_local_fleet
 from hubfleet.errors import ConfigurationError
 from tests.launcher.support import COMMAND, TIMEOUT_SECONDS, assert_error_line
+from tests.programs import find_program
 
 
 def build_run_command(path, option, limit_megabytes):
-    return ["prlimit", f"{option}={limit_megabytes * 10**6}", *COMMAND, "run", path, "--trainer", "noop"]
+    return [
+        find_program("prlimit"),
+        f"{option}={limit_megabytes * 10**6}",
+        *COMMAND,
+        "run",
+        path,
+        "--trainer",
+        "noop",
+    ]
 
 
 @pytest.mark.parametrize("option", ["--as", "--data"])
