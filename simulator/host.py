@@ -35,6 +35,8 @@ class Host(Machine):
         super().__init__(fleet, member, rng)
         self.arithmetic_fault: ArithmeticFault | None = None
         self.has_had_hardware_fault = False
+        self.has_lacked_space = False
+        """Whether the disk has ever been full or limited."""
         self._misreads_files = False
         """Whether a read fault can make an intact file look damaged."""
         self.reported_round = -1
@@ -79,7 +81,7 @@ class Host(Machine):
 
     def set_disk_full(self, is_full: bool) -> None:
         if is_full != self.disk.is_full:
-            self.disk.is_full = is_full
+            self.disk.is_full, self.has_lacked_space = is_full, True
             self._fleet.record_fault(self.name, f"has {'a full disk' if is_full else 'disk space'}")
 
     def set_read_errno(self, code: int | None) -> None:
@@ -150,13 +152,13 @@ class Host(Machine):
     def set_disk_capacity(self, byte_count: int | None) -> None:
         """Limit the total size of the files. None is unlimited."""
         if byte_count != self.disk.capacity_bytes:
-            self.disk.capacity_bytes = byte_count
+            self.disk.capacity_bytes, self.has_lacked_space = byte_count, True
             self._fleet.record_fault(self.name, f"has a disk of {byte_count or 'unlimited'} bytes")
 
     def set_space_limit(self, byte_count: int | None) -> None:
         """Like set_disk_capacity, but the host does not count as healthy meanwhile."""
         if byte_count != self.disk.space_limit:
-            self.disk.space_limit = byte_count
+            self.disk.space_limit, self.has_lacked_space = byte_count, True
             self._fleet.record_fault(self.name, f"has a space limit of {byte_count} bytes")
 
     def set_extra_disk_latency(self, seconds: float) -> None:

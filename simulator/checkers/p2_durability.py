@@ -75,7 +75,8 @@ class DurabilityChecker(Checker):
 
     def _check_removal(self, host: Host, path: str) -> None:
         """A peer without working space may act on a signed prune that has not committed yet."""
-        versions = self.fleet.membership.list_possible_versions()
+        membership = self.fleet.membership
+        versions = membership.list_possible_versions() if host.has_lacked_space else membership.versions
         released_count = max(version.pruned_round_count for version in versions)
         round_number, model_hash = store.parse_model_path(path) or (0, "")
         report = self.history.reports.get(round_number)

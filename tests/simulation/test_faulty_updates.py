@@ -6,6 +6,7 @@ import pytest
 from hubfleet.aggregation import batching
 from hubfleet.aggregation.inbox import Purpose
 from hubfleet.aggregation.limits import Limits
+from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.size_history import SizeHistory
 from simulator import Simulation, Site, create_sites
@@ -162,7 +163,14 @@ def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_was_mixed(
 
         view = run_to_round(simulation, 2)
 
-        assert set(list_included_names(view)) >= {host.name for host in simulation.hosts[1:]}
+        faulty, *others = simulation.hosts
+        assert list_included_names(view) == sorted(host.name for host in others)
+        # The absurd update would need a third upload, and max_staleness allows no later round.
+        update_id = simulation.history.submissions[faulty.name, 1][0].update_id
+        simulation.wait_for_round(2, others)
+        state = simulation.call_peer(others[-1], lambda peer: peer.get_update(update_id))
+        assert (state.state, state.reason) == ("rejected", "expired")
+        assert decode_bitmap(others[-1].ledger.record.size_history.clipped_peers) == 1 << faulty.id
         simulation.finish()
 
 

@@ -17,6 +17,7 @@ from hubfleet.ledger.change import Change, SignedChange, count_valid_rounds
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.round_ranges import contains_round, parse_ranges
+from hubfleet.peer.hand_over import PreparationState, PrepareChange, Step
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.transport.channel import RefusedError
 from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store
@@ -458,8 +459,12 @@ def test_hand_over_reaches_peers_that_returned_after_the_last_roll_call():
 def test_peer_whose_own_removal_was_abandoned_accepts_the_hand_over_of_another():
     with run_fleet(*[1] * 4, settings=PERIODIC) as simulation:
         via, staying, leaving, _ = simulation.hosts
-        roster = via.ledger.build_roster(simulation.operator.sign_change(via, removed=[staying]))
+        signed = simulation.operator.sign_change(via, removed=[staying])
+        roster, request = via.ledger.build_roster(signed), PrepareChange(signed, Step.DRAIN)
         simulation.call_peer(via, lambda peer: peer.parts.archive.start_hand_over().advance(roster))
+        simulation.call_peer(
+            via, lambda peer: peer.parts.context.messenger.call(staying.id, request, PreparationState)
+        )
         run_rounds(simulation, 1)
         start_time = simulation.now
         commit_change(simulation, via, removed=[leaving])

@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from hubfleet.consensus.state import mark_portable
+from hubfleet.distribution.archive_holders import compute_grace_period
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Host, Simulation, create_sites
@@ -85,6 +86,8 @@ def test_round_survives_the_destruction_of_its_archive_holders_one_after_another
             simulation.run_until(
                 lambda: len(simulation.list_round_holders(1)) >= copy_count, 600, "the repair"
             )
+        timeout = compute_grace_period(simulation.settings) + 600
+        simulation.run_until(lambda: len(simulation.list_round_holders(1)) >= 5, timeout, "5 copies")
         reader = simulation.list_other_hosts(holders)[0]
         model = simulation.call_peer(reader, lambda peer: peer.get_model(1))
         assert hashlib.sha256(model).hexdigest() == simulation.history.reports[1].model_hash

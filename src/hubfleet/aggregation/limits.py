@@ -178,15 +178,12 @@ class Limits:
     def measure_excess(self, item: MeasuredUpdate) -> float:
         """Return the largest ratio of a norm to its threshold. The update is clipped if that is above 1."""
         pairs = zip(self._norm_limits, item.norms, strict=False)
-        return max(norm / limit.threshold for limit, norm in pairs) / self._compute_threshold_factor(
-            item.update
-        )
+        factor = self._compute_threshold_factor(item.update)
+        return max(norm / limit.threshold for limit, norm in pairs) / factor
 
     def compute_clip_factor(self, item: MeasuredUpdate) -> float:
-        factor, pairs = (
-            self._compute_threshold_factor(item.update),
-            zip(self._norm_limits, item.norms, strict=False),
-        )
+        pairs = zip(self._norm_limits, item.norms, strict=False)
+        factor = self._compute_threshold_factor(item.update)
         return min(
             (limit.compute_clip_factor(norm) for limit, norm in pairs if norm / limit.threshold / factor > 1),
             default=1.0,

@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+import random
 
 import msgspec
 import numpy as np
@@ -79,6 +80,46 @@ def test_large_half_of_a_fleet_may_have_norms_in_proportion_to_its_counts(counts
         fleet.commit(*map(fleet.create_manifest, range(len(counts)), np.divide(counts, 1e3).tolist(), counts))
         == {}
     )
+
+
+@pytest.mark.parametrize("peer_count", [2, 3, 8])
+@pytest.mark.parametrize("factor", [1000, 3e38])
+def test_absurd_update_is_limited_in_every_round_from_the_first(peer_count, factor):
+    fleet = Fleet(peer_count)
+    for norm in (1.0, 0.1, 0.1):
+        expected = {0: "rejected" if factor > 1000 else 1}
+        assert fleet.commit_norms([factor * norm, *[norm] * (peer_count - 1)]) == expected
+
+
+def test_absurd_update_among_zero_updates_is_rejected():
+    assert Fleet().commit_norms([0, 0, 3e38]) == {2: "rejected"}
+
+
+def test_large_heterogeneous_fleet_loses_no_update_and_has_a_small_history():
+    """Of these distributions, 1.2% of the norms exceed 15 medians, and 1.1% of the counts exceed 100 medians."""
+    fleet, rng = Fleet(4000), random.Random(1)
+    for _ in range(3):
+        manifests = [
+            fleet.create_manifest(peer, rng.lognormvariate(0, 1.2), 1 + int(rng.lognormvariate(5, 2)))
+            for peer in range(1, 4000)
+        ]
+        limited = fleet.commit(fleet.create_manifest(0, 1000), *manifests)
+        assert "rejected" not in limited.values()
+        assert limited[0][1] < 0.002 and len(limited) < 0.025 * 4000
+    assert len(msgspec.msgpack.encode(fleet.ledger.record.size_history)) < 8 * 4000
+
+
+def test_stale_update_with_the_norm_of_its_base_round_is_not_limited():
+    fleet = Fleet(7)
+    for index in range(200):
+        fleet.commit_norms([0.9**index] * 4)
+    fresh = [fleet.create_manifest(peer, 0.9**200) for peer in range(4)]
+    stale = [
+        fleet.create_manifest(4, 1.0, age=200),
+        fleet.create_manifest(5, 0.9**100, age=100),
+        fleet.create_manifest(6, 1000 * 0.9**50, age=150),
+    ]
+    assert fleet.commit(*fresh, *stale).keys() == {6}
 
 
 def test_cap_is_exact_when_the_median_is_that_of_absent_peers():

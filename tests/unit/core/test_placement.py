@@ -4,7 +4,7 @@ import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hubfleet.distribution.placement import ARCHIVE_COPY_COUNT, Placement
+from hubfleet.distribution.placement import ARCHIVE_COPY_COUNT, MAX_ENTRY_COUNT, Placement
 from hubfleet.ledger.change import Change, CommittedChange, SignedChange, apply_changes
 from hubfleet.ledger.ranking import mix_seed, shuffle_peers
 from hubfleet.ledger.roster import Member
@@ -31,14 +31,14 @@ def test_holder_is_selected_in_every_subset_that_contains_it(roster, round_numbe
 @SEEDED
 @given(ROSTERS, ROUND_NUMBERS, st.data())
 def test_holders_are_distinct_available_peers_in_as_many_sites_as_possible(roster, round_number, data):
-    available = draw_subset(data, roster.by_id)
-    holders = Placement(roster).select_holders(round_number, available.__contains__)
+    placement, available = Placement(roster), draw_subset(data, roster.by_id)
+    holders = placement.select_holders(round_number, available.__contains__)
     assert set(holders) <= available
     assert len(holders) == len(set(holders)) == min(ARCHIVE_COPY_COUNT, len(available))
     site_count = len({roster.by_id[peer_id].site for peer_id in available})
-    if (
-        len(roster.members) <= 15
-    ):  # In a larger fleet, the load limit comes first: see test_archive_balance.py.
+    max_entry_count = round(max(map(placement.get_share, roster.by_id)) * len(roster.members))
+    # The load limit has priority over the sites: see test_archive_balance.py.
+    if len(roster.members) <= 15 or max_entry_count < MAX_ENTRY_COUNT:
         assert len({roster.by_id[peer_id].site for peer_id in holders}) == min(ARCHIVE_COPY_COUNT, site_count)
 
 
