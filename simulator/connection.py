@@ -88,6 +88,10 @@ class VirtualConnection:
             self._release()
             self._propagate(_RESET)
 
+    def reset(self) -> None:
+        """There is no kernel buffer here, so close already discards every unsent frame."""
+        self.close()
+
     async def perform_handshake(self) -> None:
         """Raises ConnectionResetError. Waits for as long as the other process is paused or unreachable."""
         self._handshake = self._interface.loop.create_future()

@@ -149,7 +149,10 @@ class Channel:
         finally:
             timer.cancel()
             self.pending_payload_bytes -= len(payload)
-            del self._pending[request_id]
+            if self._pending.pop(request_id).cancelled() and len(payload):
+                # Only a reset withdraws a payload from a slow link. The messenger repeats the other requests.
+                self.connection.reset()
+                self.close()
             # Another request may allow more time, for a large reply that this one was queued behind.
             if self.has_timed_out and not self._pending:
                 self.close()

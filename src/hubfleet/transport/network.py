@@ -36,6 +36,9 @@ class Connection(Protocol):
     def close(self) -> None:
         """Abort the connection. Idempotent. on_close follows from the event loop, never from this call."""
 
+    def reset(self) -> None:
+        """Like close, but also discard the bytes that the kernel would still transmit."""
+
 
 class FrameHandler(Protocol):
     """Receives the events of all connections, inbound and outbound."""

@@ -6,7 +6,9 @@ straight into the payload's buffer, and no per-connection buffer grows (journal/
 
 import asyncio
 import logging
+import socket
 import ssl
+import struct
 from collections import deque
 from collections.abc import Callable
 
@@ -21,6 +23,8 @@ TLS_RECORD_BYTES = 16 * 2**10
 MAX_SEND_QUEUE_BYTES = 64 * 2**20
 _RECORDS_PER_CALLBACK = 64
 """How many TLS records one connection reads or writes before the event loop serves the others."""
+_ZERO_LINGER = struct.pack("ii", 1, 0)
+"""With this struct linger, close discards the send buffer and sends a TCP reset."""
 
 _logger = logging.getLogger(__name__)
 
@@ -103,6 +107,11 @@ class TlsConnection:
         self._decoder = None  # Breaks the reference cycle, so a partial payload is freed at once.
         self._on_release(self)
         self._loop.call_soon(self._handler.on_close, self)
+
+    def reset(self) -> None:
+        if not self._is_closed:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ZERO_LINGER)
+            self.close()
 
     def _fail(self, level: int, reason: object) -> None:
         _logger.log(level, "closing the connection to peer %d: %s", self.peer_id, reason)
