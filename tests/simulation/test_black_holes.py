@@ -5,8 +5,11 @@ import pytest
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site, create_sites
 from simulator.runner import run_seed
+from tests.simulation.round_closes import record_round_closes
 
 FAULTY_ROUND_COUNT = 12
+REPORT_SECONDS = 0.1
+"""The time in which the report of an acknowledged update reaches the coordinator."""
 
 
 def create_config(**settings):
@@ -42,8 +45,9 @@ def select_sides(simulation, target):
 @pytest.mark.parametrize("target", ["coordinator", "hub", "site-mates", "site", "tunnel"])
 @pytest.mark.parametrize(("max_staleness", "has_large_handshakes"), [(1, False), (1, True), (288, False)])
 def test_updates_of_connected_peers_are_included(
-    max_staleness, has_large_handshakes, target, direction, seed=0
+    max_staleness, has_large_handshakes, target, direction, monkeypatch, seed=0
 ):
+    """Promise P3 exempts only an update that is acknowledged while its last round closes."""
     with Simulation(create_config(collect_timeout=2.0, max_staleness=max_staleness), seed) as simulation:
         simulation.network.has_large_handshakes = has_large_handshakes
         simulation.start_all()
@@ -51,7 +55,7 @@ def test_updates_of_connected_peers_are_included(
         simulation.run_until(lambda: len(simulation.find_hosts_with_role("coordinator")) == 1, 10, "a plan")
         sides, connected = select_sides(simulation, target)
         names, checker = {host.name for host in connected}, simulation.monitor.exactly_once
-        fault_time = simulation.now
+        fault_time, closes = simulation.now, record_round_closes(simulation, monkeypatch)
 
         sides = sides[::-1] if direction == "inbound" else sides
         simulation.partition(*sides, is_one_way=direction != "both", is_black_hole=True)
@@ -65,7 +69,11 @@ def test_updates_of_connected_peers_are_included(
         seconds = simulation.wait_for_round(first_round + FAULTY_ROUND_COUNT, connected)
 
         assert {item.submission.peer for item in acknowledged.values()} == names
-        assert acknowledged.keys() <= checker.included_rounds.keys()
+        close_times = {close.round: close.time for close in closes}
+        for update_id in acknowledged.keys() - checker.included_rounds.keys():
+            item = acknowledged[update_id]
+            last_round = simulation.roster.get_last_round(item.submission.base_round)
+            assert item.time + REPORT_SECONDS > close_times[last_round], f"{update_id} is not included"
         assert seconds < 10 * FAULTY_ROUND_COUNT
         for round_number in range(first_round, first_round + FAULTY_ROUND_COUNT):
             assert set(simulation.history.views[round_number].hubs) <= names

@@ -5,6 +5,7 @@ from collections import Counter
 import msgspec
 import pytest
 
+from hubfleet.distribution.import_policy import IMPORT_FAN_OUT
 from hubfleet.ledger.roster import Settings
 from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.overlay.links import REMOTE_DEGREE
@@ -43,14 +44,18 @@ def test_only_gateways_have_links_to_other_sites():
     with create_simulation(create_sites(20, 20, 3, 1, 1), seed=0, round_period=300.0) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
-        simulation.run_for(150)  # The importers have retired their links to the round's coordinator.
+        simulation.run_for(150)  # A peer that is no gateway has retired the links that it dialled.
 
         degrees = [len(list_remote_links(simulation, host)) for host in simulation.hosts]
 
         for site in degrees[:20], degrees[20:40]:
             assert all(site[:GATEWAY_COUNT])
             assert sum(site) <= GATEWAY_COUNT * (REMOTE_DEGREE + 1)
-            assert sum(site[GATEWAY_COUNT:]) <= 2
+
+        # An importer's link to the round's coordinator lasts until it is the oldest at a redraw.
+        coordinator = simulation.hosts_by_name[simulation.history.views[1].hubs[0]]
+        for peer_id in *range(GATEWAY_COUNT, 20), *range(20 + GATEWAY_COUNT, 40):
+            assert degrees[peer_id] <= (IMPORT_FAN_OUT if peer_id == coordinator.id else 0)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "partition"])

@@ -2,12 +2,15 @@
 
 import asyncio
 import itertools
+import statistics
 from collections import Counter
 
 import pytest
 
+from hubfleet.aggregation.batching import SEPARATION_MARGIN
 from hubfleet.aggregation.collector import Collector
 from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.limits import MAX_COUNT_RATIO
 from hubfleet.aggregation.site_tree import FAN_IN, SiteTree
 from hubfleet.aggregation.transfer import Offer, Piece
 from hubfleet.ledger.roster import Settings
@@ -204,6 +207,20 @@ def test_no_peer_in_a_site_of_100_receives_more_than_about_twice_fan_in_vectors(
         simulation.finish()
 
 
+def count_expected_batches(simulation, site, round_number):
+    """Return one, plus the updates of site that travel alone since their sample_count is near the cap.
+
+    The workload's counts have a long tail. A relay knows those of its site and of the previous round.
+    """
+    previous, current = (
+        {update.peer: update.sample_count for update in simulation.history.views[number].updates}
+        for number in (round_number - 1, round_number)
+    )
+    counts = {name: count for name, count in current.items() if simulation.hosts_by_name[name].site == site}
+    cap = MAX_COUNT_RATIO * statistics.median((previous | counts).values())
+    return 1 + sum(SEPARATION_MARGIN * count > cap for count in counts.values())
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_one_batch_leaves_and_one_model_enters_each_site_per_round(seed):
     """A site with a hub also receives slices and sums, so only its upload is compared."""
@@ -228,10 +245,13 @@ def test_one_batch_leaves_and_one_model_enters_each_site_per_round(seed):
                 received_bytes = sum(
                     frame.payload_size for frame in wan_frames if frame.destination.site == site
                 )
+                batch_bytes = (
+                    count_expected_batches(simulation, site, round_number) * 4 * config.coordinate_count
+                )
                 if site in hub_sites:
-                    assert 0 < sent_bytes < 4 * config.coordinate_count
+                    assert 0 < sent_bytes < batch_bytes
                 else:
-                    assert sent_bytes == 4 * config.coordinate_count
+                    assert sent_bytes == batch_bytes
                     assert received_bytes == len(simulation.initial_model)
         simulation.finish()
 

@@ -5,7 +5,7 @@ import pytest
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
 from simulator.network import NetworkInterface
-from tests.simulation.test_commit_gap import wait_for_closing_coordinator
+from tests.simulation.round_closes import record_round_closes
 
 SETTINGS = Settings(round_period=0.0, collect_timeout=180.0, hub_count=4)
 CONFIG = FleetConfig(create_sites(*[2] * 8), SETTINGS, training_time=30.0, irregular_update_probability=0.0)
@@ -99,7 +99,9 @@ def test_coordinator_keeps_its_ballot_while_a_quorum_waits_for_its_disks(seed):
 
 
 @pytest.mark.parametrize(("fault", "hub_count"), [("kill", 1), ("pause", 1), ("pause", 2)])
-def test_round_with_a_short_collect_timeout_waits_for_the_replacement_of_a_silent_hub(fault, hub_count):
+def test_round_with_a_short_collect_timeout_waits_for_the_replacement_of_a_silent_hub(
+    fault, hub_count, monkeypatch
+):
     settings = Settings(round_period=0.0, collect_timeout=2.0)
     config = FleetConfig(
         create_sites(*[3] * 4), settings, training_time=0.3, irregular_update_probability=0.0
@@ -107,13 +109,16 @@ def test_round_with_a_short_collect_timeout_waits_for_the_replacement_of_a_silen
     with Simulation(config) as simulation:
         simulation.start_all()
         simulation.wait_for_round(3, simulation.hosts)
-        pulse = get_pulse(wait_for_closing_coordinator(simulation))
-        failed = [simulation.hosts[peer_id] for peer_id in pulse.hubs[-hub_count:]]
+        closes = record_round_closes(simulation, monkeypatch)
+        while not closes:
+            simulation.run_for(0.001)  # Below the WAN latency, so no other hub has sent its sum.
+        (close,) = closes
+        failed = [simulation.hosts[peer_id] for peer_id in close.hubs[-hub_count:]]
         for host in failed:
             getattr(host, fault)()
 
-        simulation.run_until(lambda: pulse.round in simulation.history.views, 30, "the view of the round")
+        simulation.run_until(lambda: close.round in simulation.history.views, 30, "the view of the round")
 
-        view = simulation.history.views[pulse.round]
+        view = simulation.history.views[close.round]
         assert view.updates
         assert {f"p{host.id}" for host in failed}.isdisjoint(view.hubs)
