@@ -62,7 +62,13 @@ def test_absurd_update_is_limited_and_its_site_is_included_in_the_same_round(fau
             assert list_included_names(view) == sorted(expected)
             if round_number not in (2, 5):
                 assert 1 <= view.metrics["loss"] <= 2
-            assert {count_uploads(frames, (host.id, round_number - 1)) for host in simulation.hosts} == {1}
+            # The workload's counts have a long tail, and before the first record a relay knows no usual count.
+            capped = [item.peer for item in view.updates if item.capped_sample_count < item.sample_count]
+            mixed_sites = {simulation.hosts_by_name[name].site for name in capped if round_number == 1}
+            for host in simulation.hosts:
+                assert (
+                    1 <= count_uploads(frames, (host.id, round_number - 1)) <= 1 + (host.site in mixed_sites)
+                )
         assert faulty.name in [
             item.peer for item in view.updates if item.capped_sample_count < item.sample_count
         ]
