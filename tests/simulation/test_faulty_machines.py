@@ -111,7 +111,16 @@ def test_wrong_8_bit_coding_is_not_committed(kernel, role, monkeypatch):
             )
             for n in (1, 2)
         ]
-    assert (weights[1] != weights[0]).all(), "each update changes one weight"
+    # Each update changes one weight by 1 to 2 times its share, unless that is below half a code of its batch.
+    sites = {update.peer: simulation.hosts_by_name[update.peer].site for update in view.updates}
+    negligible_count = sum(
+        any(
+            sites[item.peer] == sites[other.peer] and other.weight >= 127 * item.weight
+            for other in view.updates
+        )
+        for item in view.updates
+    )
+    assert (weights[1] == weights[0]).sum() <= negligible_count
     assert (len(view.updates), list_accused(timeline)) == (12, [host.name])
 
 

@@ -62,9 +62,9 @@ def test_absurd_update_is_limited_and_its_site_is_included_in_the_same_round(fau
             assert list_included_names(view) == sorted(expected)
             if round_number not in (2, 5):
                 assert 1 <= view.metrics["loss"] <= 2
-            # The workload's counts have a long tail, and before the first record a relay knows no usual count.
+            # Ordinary counts are redrawn from a long tail, so a relay can miss one that is just above the cap.
             capped = [item.peer for item in view.updates if item.capped_sample_count < item.sample_count]
-            mixed_sites = {simulation.hosts_by_name[name].site for name in capped if round_number == 1}
+            mixed_sites = {simulation.hosts_by_name[name].site for name in capped if name != faulty.name}
             for host in simulation.hosts:
                 assert (
                     1 <= count_uploads(frames, (host.id, round_number - 1)) <= 1 + (host.site in mixed_sites)

@@ -219,7 +219,7 @@ def test_both_branches_stop_if_each_has_a_quorum_of_its_own_roster():
 
         def remove_peers(side):
             if hosts[0] in side:  # The minority of 3 is a quorum of the remaining 5.
-                commit_change(simulation, side[0], removed=(5, 6))
+                commit_change(simulation, side[0], removed=(5, 6), abandoned_update_owners=(5, 6))
 
         minority, majority = create_fork(simulation, (1, 1), remove_peers)
         start_hosts(minority)
@@ -240,8 +240,8 @@ def test_branch_that_the_other_has_removed_stops():
 
         def remove_peers(side):
             if hosts[0] in side:
-                commit_change(simulation, side[0], removed=(5, 6))
-                commit_change(simulation, side[0], removed=(3, 4))
+                commit_change(simulation, side[0], removed=(5, 6), abandoned_update_owners=(5, 6))
+                commit_change(simulation, side[0], removed=(3, 4), abandoned_update_owners=(3, 4))
                 side.pop()
 
         minority, majority = create_fork(simulation, (1, 4), remove_peers)
