@@ -577,3 +577,57 @@ The machines were as above. They had 3 partitions and 6 power losses: of 1 machi
 The fix for finding 11 trusted a pulse, which may have been in transit for any time. A 404 or 422 for something unknown now needs a poll that began after the request.
 With a rate limit per peer, 1 and 24 looping clients caused 3,303 and 33,051 poll frames in 20 s among 24 simulated peers, beside about 2,400 others.
 A peer now also waits a heartbeat after any poll that it has heard. The gain of that was not measured.
+
+## Operator mistakes and odd training
+
+Release 0.2.4 passed this check, and still lost rounds to `members remove` and made variances negative: every scenario had an operator who followed the manual,
+and clients whose updates were ordinary or absurd. This check covers the changes since 58b758e, and adds 14 scenarios in which neither holds.
+
+### Changes to the checks
+
+| before | now | why it is as strict |
+| --- | --- | --- |
+| 300 medians and a count of 2^40 are rejected, and 150 medians pass | `limits` replays the manual's rules on the counts and norms that the clients sent | Every update of every scenario is checked, and an ordinary one must have a factor of exactly 1. The record's own factors enter `formula` only because of this |
+| A 16-bit value is the nearest one | It is either neighbour, and `rounding` bounds the bias | The first half was changed with the product, and alone accepted the old rounding to nearest. Its tests now refuse rounding to nearest, down, towards zero and by a coin |
+| `rolling_upgrade` | `upgrade` | The releases cannot connect. The random faults now follow the upgrade, and every old record is compared |
+| 410 for any pruned round | Only outside the staleness window | Stricter |
+| | `statistics`, tied tensors, and the bits of unchanged values | New |
+
+The manual does not say which middle value is the median, or which of a peer's updates in one round is its latest. `limits` therefore computes a strictest and a most
+permissive reading. I read the product's source for the scale of the floor and for the held peak, so those two parts are not independent.
+
+### Findings
+
+| | at fault | finding | outcome |
+| --- | --- | --- | --- |
+| 21 | product | **`members remove` lost a round, with exit code 0.** The stopped box was a substitute, and had the only intact copy. Only rounds that the placement gave to an absent box were verified | 177370f. `remove_substitute` fails before it and passes after it |
+| 22 | product | **A statistic froze.** An on-time update with a zero delta counted as a change, so the late peers that measured it were left out: 1.05 instead of 0.38 | e9a221f compares the bytes |
+| 23 | product | The copies of a refused removal stayed until the next roster change: 9 instead of 5 | ed5bfc5 releases them when the signed change expires. `remove_expired` checks both sides of that time |
+| 24 | product | Four cut-off peers stayed `active` for 16 s, at a load average of about 90. Old votes had committed a round 2.9 s after the cut, which counted as hearing a quorum | ed5bfc5 |
+| 25 | manual | Clip factors were up to 0.3% off, since a record rounds the norms that it remembers | Documented, and allowed for remembered norms only |
+| 26 | manual | A box that restarted during its refused removal answered 503 for 8 rounds, not 1 | Its lease is documented, and allowed for those peers only |
+| 27 | checker | A statistic's tolerance ignored the rounding of a result above its previous value | The tolerance is now the sum of the three roundings |
+| 28 | checker | `odd_training` expected no capped peer, but its zero updates had a count of 40, and another one over 4,000 | The cap was right. Ordinary counts now stay below 100 times 40 |
+| 29 | checker | In `random_7`, a minority seemed to commit. Its paused peers had resumed as the shell that began the run exited: the kernel sends SIGCONT to an orphaned process group | A resumed peer is now reported as a failed fault. Start a background run with `setsid` |
+| 30 | checker | In `slow_link`, 12 models of the final audit timed out in the slow peer's queue. The deadline equalled one request's timeout, so no other peer was asked | One other peer is always asked after a timeout |
+| 31 | checker | A refusal also named a site that had left while one of the boxes was off, as the manual says | Those names are allowed in that case only |
+
+The first `remove_holders` drew the last intact holder at random, and found 21 by luck. Each of the two kinds of holder now has a step of its own.
+
+### Runs
+
+All used real processes on a 32-core VM that other work shared, so no time is a benchmark. The product and the checker changed between the runs.
+
+| scenarios | commit | seed | passed | findings | mean / highest load average |
+| --- | --- | --- | --- | --- | --- |
+| 42, with the earlier checker | f33515d | 782369 | 41 | 24 | 116 / 163 |
+| 14 | a425cd2 | 675916 | 8 | 23, 25, 27, 28 | 125 / 165 |
+| 8 | ee02415 | 610429 | 7 | 21, 23 | 44 / 66 |
+| All 57 | 96d7363 | 98394 | 53 | 21, 22, 29, 30 | 51 / 83 |
+| 3 | 0810b0b | 734434 | 1 | 21, 26 | 45 / 51 |
+| 5 | 2f06418 | 949952 | 4 | 22 | 64 / 85 |
+| All 58 | 177370f | 89135 | 56 | 22, 31 | 58 / 88 |
+| 6 | 2fb8475 | 813804 | 6 | | 79 / 88 |
+| 10 | 0a1bfd0 | 993988 | 10 | | 53 / 75 |
+
+A complete run took 14 minutes with `--jobs 12`. None has followed the fix of finding 22 yet, whose situation arose in one round of the last two runs. `large` and the separate machines were not run.
