@@ -23,6 +23,8 @@ class DurabilityChecker(Checker):
     def __init__(self, fleet: Fleet) -> None:
         super().__init__(fleet)
         self._known_holders: dict[int, list[Host]] = {}  # Tried first, to avoid a scan of all hosts.
+        self._released_rounds: set[int] = set()
+        """A copy was deleted for a signed prune. That stands even if another change commits in its place."""
         fleet.remove_callbacks.append(self._check_removal)
 
     def check_new_round(self, round_number: int) -> None:
@@ -80,7 +82,11 @@ class DurabilityChecker(Checker):
         released_count = max(version.pruned_round_count for version in versions)
         round_number, model_hash = store.parse_model_path(path) or (0, "")
         report = self.history.reports.get(round_number)
-        if report and report.model_hash == model_hash and round_number >= released_count:
+        if not report or report.model_hash != model_hash:
+            return
+        if round_number < released_count:
+            self._released_rounds.add(round_number)
+        elif round_number not in self._released_rounds:
             self._check_copy_count(round_number, f"{host} removes {path}")
 
     def _iterate_hosts(self, round_number: int) -> Iterator[Host]:
