@@ -8,6 +8,8 @@ import pytest
 from hubfleet.distribution.placement import Placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
+from simulator import store
+from simulator.history import Submission
 from tests.simulation import test_membership
 from tests.simulation.test_absent_holders import submit_update
 from tests.simulation.test_archive_repair import REPAIR_SECONDS, corrupt_model, has_intact_model, run_fleet
@@ -200,3 +202,25 @@ def test_boxes_that_were_off_for_a_whole_staleness_window_need_no_option():
 
         commit_change(simulation, via, removed=dead[:2])
         commit_change(simulation, via, removed=dead[2:])
+
+
+@pytest.mark.parametrize("unreadable_count", [1, 2])
+def test_update_that_leaving_peers_cannot_read_is_copied_by_another_or_named(unreadable_count):
+    with run_idle_fleet(2, 3, 3) as simulation:
+        pair, via = simulation.hosts[:2], simulation.hosts[-1]
+        cut_id = simulation.partition(pair, simulation.list_other_hosts(pair))
+        key = pair[0].name, pair[0].ledger.round
+        simulation.history.submissions[key] = [Submission(*key, 1, 0, 0.0, simulation.now)]
+        update_id = submit_update(simulation, pair[0])
+        for host in pair[:unreadable_count]:
+            host.corrupt_reads(errno.ENOMEM, store.VECTOR_PREFIXES)
+        simulation.heal_partition(cut_id)
+        simulation.run_for(20.0)
+
+        if unreadable_count == 1:
+            commit_change(simulation, via, removed=pair)
+            included_rounds = simulation.monitor.exactly_once.included_rounds
+            simulation.run_until(lambda: update_id in included_rounds, 2 * 3600, "the update's inclusion")
+        else:
+            assert "cannot read the deferred updates of p0" in get_refusal(simulation, via, removed=pair)
+            commit_change(simulation, via, removed=pair, abandoned_update_owners=(0,))

@@ -77,6 +77,8 @@ class Entry:
     is_unacknowledged: bool = False
     """The request that created this own update has timed out, and it has never had a second copy."""
     is_created: bool = False
+    is_unreadable: bool = False
+    """The latest read has failed without showing damage."""
     other_holder: int | None = None
     """The peer that last offered this vector, or confirmed a copy of it."""
     used_time: float = field(default_factory=get_time)
@@ -352,7 +354,9 @@ class Inbox:
         def read_terms() -> Iterable[tuple[Coefficient, Buffer]]:
             for coefficient, entry in terms:
                 current[:] = [entry]
-                yield coefficient, self._read_blocks(entry, blocks)
+                data = self._read_blocks(entry, blocks)
+                entry.is_unreadable = False
+                yield coefficient, data
 
         def compute_sum() -> Buffer:
             if len(terms) == 1 and terms[0][0] == 1.0:
@@ -363,6 +367,7 @@ class Inbox:
             return await self._context.disk.run(compute_sum)
         except OSError as error:
             if current and self.contains(current[0]):
+                current[0].is_unreadable = True
                 self._context.faults.report_own_fault(f"it cannot read a vector: {error}")
                 if is_damage(error):
                     self.remove(current)

@@ -70,6 +70,6 @@ class ReplicaLocator:
 
     async def _serve_state(self, sender: int, request: GetReplicaState, payload: Buffer) -> Reply:
         entry, key = self._inbox.find_original(request.update_id), parse_update_key(request.update_id)
-        if entry and await self._inbox.is_stored(entry):
+        if entry and not entry.is_unreadable and await self._inbox.is_stored(entry):
             return ReplicaState(True, True, entry.other_holder), b""
         return ReplicaState(key is not None and self._context.ledger.settled.is_open(key)), b""

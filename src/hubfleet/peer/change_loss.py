@@ -22,6 +22,8 @@ class Loss:
     """Held updates that a lower max_staleness expires."""
     unverified_owners: Collection[int] = ()
     """Peers that may have an acknowledged update of which no answering peer has a copy."""
+    unreadable_keys: Collection[UpdateKey] = ()
+    """Held updates that a leaving peer cannot read."""
 
 
 def get_expiring_base_rounds(ledger: Ledger, max_staleness: int) -> range:
@@ -39,7 +41,10 @@ def explain_refusal(ledger: Ledger, change: Change, loss: Loss) -> str | None:
     earlier_ranges = list_abandoned_ranges(ledger.changes)
     unavailable = [number for number in loss.unavailable_rounds if not contains_round(earlier_ranges, number)]
     rounds = [*unavailable, *loss.unplaced_rounds]
-    owners = {*loss.unverified_owners, *(peer_id for peer_id, _ in loss.expiring_keys)}
+    owners = {
+        *loss.unverified_owners,
+        *(peer_id for peer_id, _ in (*loss.expiring_keys, *loss.unreadable_keys)),
+    }
     options = [f"--accept-round-loss {format_ranges(build_ranges(rounds))}"] if rounds else []
     if owners:
         options.append(f"--accept-update-loss {','.join(_list_names(ledger, owners))}")
@@ -73,10 +78,11 @@ def _describe_loss(ledger: Ledger, loss: Loss, unavailable_rounds: Collection[in
             f"{_format_rounds(loss.unplaced_rounds)}, or can make an intact copy"
         )
     if loss.expiring_keys:
-        keys = [
-            f"{ledger.roster.get_name(peer)} (base round {base})" for peer, base in sorted(loss.expiring_keys)
-        ]
-        clauses.append(f"the lower --max-staleness expires the deferred updates of {_format_list(keys)}")
+        keys = _format_keys(ledger, loss.expiring_keys)
+        clauses.append(f"the lower --max-staleness expires the deferred updates of {keys}")
+    if loss.unreadable_keys:
+        keys = _format_keys(ledger, loss.unreadable_keys)
+        clauses.append(f"a leaving peer cannot read the deferred updates of {keys}")
     if loss.unverified_owners:
         clauses.append(
             f"{_format_list(_list_names(ledger, loss.unverified_owners))} may have acknowledged updates "
@@ -87,6 +93,12 @@ def _describe_loss(ledger: Ledger, loss: Loss, unavailable_rounds: Collection[in
 
 def _list_names(ledger: Ledger, peer_ids: Collection[int]) -> list[str]:
     return sorted(set(map(ledger.roster.get_name, peer_ids)))
+
+
+def _format_keys(ledger: Ledger, keys: Collection[UpdateKey]) -> str:
+    return _format_list(
+        [f"{ledger.roster.get_name(peer)} (base round {base})" for peer, base in sorted(keys)]
+    )
 
 
 def _format_rounds(rounds: Collection[int]) -> str:

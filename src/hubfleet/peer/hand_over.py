@@ -10,7 +10,7 @@ import enum
 import math
 from collections.abc import Collection
 
-from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.inbox import Entry, Purpose
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError
@@ -45,6 +45,8 @@ class PreparationState(Message, frozen=True):
     pending_count: int
     """The updates that are not handed over yet. 1 if the peer cannot tell yet."""
     held_keys: tuple[UpdateKey, ...] = ()
+    unreadable_keys: tuple[UpdateKey, ...] = ()
+    """The updates that the peer cannot hand over. They are not in pending_count."""
 
 
 class HandOverService:
@@ -62,15 +64,21 @@ class HandOverService:
             change = request.change.decode()
         except ValueError as error:
             raise RefusedError(str(error)) from error
-        pending_count = 0
+        pending_count, unreadable = 0, []
         if context.roster.version != change.base_version:
             pending_count = 1  # Asked again until one of the two peers has caught up.
         elif request.step == Step.DRAIN:
-            pending_count = await drain.renew_lease(lease_id, frozenset(change.removed))
+            pending = await drain.renew_lease(lease_id, frozenset(change.removed))
+            unreadable = [entry for entry in pending if entry.is_unreadable]
+            pending_count = len(pending) - len(unreadable)
         elif request.step == Step.REPLACE_COPIES:
             pending_count = await drain.replace_copies(frozenset(change.removed))
         entries = self._parts.inbox.list_complete(Purpose.ORIGINAL)
-        return PreparationState(pending_count, tuple(item.manifest.updates[0].key for item in entries)), b""
+        return PreparationState(pending_count, _list_keys(entries), _list_keys(unreadable)), b""
+
+
+def _list_keys(entries: Collection[Entry]) -> tuple[UpdateKey, ...]:
+    return tuple(entry.manifest.updates[0].key for entry in entries)
 
 
 class HandOver:
@@ -169,6 +177,9 @@ class HandOver:
         base_rounds = get_expiring_base_rounds(ledger, self._get_max_staleness())
         held_keys = {key for state in states.values() for key in state.held_keys}
         keys = [key for key in held_keys if key[1] in base_rounds and ledger.settled.is_open(key)]
-        loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners)
+        unreadable_keys = {key for state in states.values() for key in state.unreadable_keys}
+        for state in states.values():  # Another holder can hand them over.
+            unreadable_keys -= set(state.held_keys).difference(state.unreadable_keys)
+        loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners, unreadable_keys)
         if refusal := explain_refusal(ledger, self._change, loss):
             raise ChangeRefusedError(refusal)

@@ -72,8 +72,8 @@ class UpdateDrain:
         if self._has_marker:
             self._start_lease(MARKER_PATH, frozenset())
 
-    async def renew_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> int:
-        """Start or continue a drain, and return the number of held updates that lack two copies outside leaving."""
+    async def renew_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> list[Entry]:
+        """Start or continue a drain, and return the held updates that lack two copies outside leaving."""
         is_new = lease_id not in self._leases
         lease = self._start_lease(lease_id, leaving) if is_new else self._leases[lease_id]
         lease.renewal_time = get_time()
@@ -89,7 +89,7 @@ class UpdateDrain:
         await self._update_marker()
         if lease.copy_tasks:  # The answer comes as soon as short copies are done.
             await asyncio.wait(lease.copy_tasks.values(), timeout=self._context.heartbeat_interval)
-        return sum(not task.done() for task in lease.copy_tasks.values())
+        return [entry for entry, task in lease.copy_tasks.items() if not task.done()]
 
     async def replace_copies(self, leaving: frozenset[int]) -> int:
         """On a staying peer, return the number of held updates with no other staying holder after one heartbeat."""
