@@ -6,6 +6,7 @@ failed on their fixed seed. I ran each with 1,000, 2,000 and so on added to its 
 | test | 0.2.4 | new code | cause | result |
 | --- | --- | --- | --- | --- |
 | A lagging peer, P4 | 1 of 24 | 3 of 12 | Slices of a finished plan filled its downlink | Product fixed: 0 of 48 |
+| A slow coordinator leaves the elections | 2 of 8 | 4 of 8 | It withdrew after giving up its model, but not after giving up its sums | Product fixed: 0 of 12 |
 | A hub fails as its round closes | 5 of 12 | 9 of 12 | The test polled every 0.1 s, and the hub had often sent its sum by then | The fault is injected at the close: 0 of 36 |
 | One batch leaves each site | no limits | 5 of 20 | A count above 50 medians travels alone | Exactly those batches are expected: 0 of 18 |
 | An absurd update costs no second upload | no limits | 1 of 32 | A healthy peer's count was above the cap, but not its relay's estimate | Allowed for the site of such a peer |
@@ -18,7 +19,7 @@ failed on their fixed seed. I ran each with 1,000, 2,000 and so on added to its 
 Three causes are one: the workload draws sample counts from a log-normal distribution, whose tail reaches the cap of 100 medians.
 
 ## The lagging peer
-Its downlink drops to 0.05 Mbit/s, or 16 s per model of 100 KB. I first blamed chunks that time out and are requested again. A trace showed more: if the peer was a hub, up to 200 KB
+Its downlink drops to 0.05 Mbit/s, or 16 s per model of 100 KB. The first suspect was chunks that time out and are requested again. A trace showed more: if the peer was a hub, up to 200 KB
 of slices were under way. Their senders had cancelled them within 2 s, but the bytes kept arriving for over 30 s. The chunks timed out because of them.
 
 | option | seeds | longest time behind, s: median | maximum |

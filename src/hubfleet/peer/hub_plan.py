@@ -77,8 +77,8 @@ class HubPlan:
         """If several hubs lag, at once or in turn, the cause is the coordinator's own downlink."""
         if len(lagging_hubs) == 1 and not self._has_sum_lagged:
             self._has_sum_lagged = self.exclude_hub(lagging_hubs[0], "its sum arrives too slowly")
-        elif lagging_hubs:
-            self.exclude_hub(self._context.peer_id, "the sums reach it too slowly")
+        elif lagging_hubs and self.exclude_hub(self._context.peer_id, "the sums reach it too slowly"):
+            self._parts.elevator.note_slow_link()
 
     def _mark_unfit(self, peer_id: int) -> None:
         """A site shares one link, so the replacement comes from another site if there are enough."""
