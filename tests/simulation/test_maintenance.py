@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from hubfleet.distribution.archive_pruning import Pruner
+from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.distribution.history import History
 from hubfleet.errors import PrunedError
 from hubfleet.ledger.roster import Settings
@@ -38,6 +39,12 @@ def test_prune_passes_the_audit():
 def test_pruned_round_that_stays_on_a_disk_is_a_violation(monkeypatch):
     monkeypatch.setattr(Pruner, "_remove_pruned_rounds", lambda pruner: asyncio.sleep(0))
     with pytest.raises(Violation, match=r"the pruned round \d still has files"):
+        run_prune()
+
+
+def test_deletion_before_the_commit_of_a_prune_is_a_violation_on_a_disk_with_space(monkeypatch):
+    monkeypatch.setattr(ArchiveSpace, "lacks_working_space", True)
+    with pytest.raises(Violation, match=r"P2.*removes"):
         run_prune()
 
 
