@@ -13,7 +13,7 @@ wrong model, a fork or a lost round.
 | `test_peer_whose_own_removal_was_abandoned…` | The peer was no longer told of its removal | It is drained, and then takes another peer's hand-over |
 | `test_holders_are_distinct_available_peers_in_as_many_sites…` | Sites were not checked above 15 peers | They are checked unless a peer is at the load limit |
 | `test_outliers.py`, deleted with the rules that it tested | A fleet of 4,000 with its record size, stale norms, fleets of 2 and 3, and an absurd update among zeros had no successor | In `test_limits.py` |
-| The simulator's P2 checker | Any peer could delete a round for a prune that had not committed | Only one whose disk has lacked space. A planted bug that the relaxed checker missed now fails |
+| The simulator's P2 checker | Any peer could delete a round for a prune that had not committed | Only one whose disk has lacked space. A planted bug that the relaxed checker missed now fails. Further deletions of such a round are exempt too, but the heal requires it to be pruned or on 5 disks |
 
 Two results of the product showed while restoring them:
 
