@@ -8,7 +8,7 @@ import pytest
 from hubfleet.distribution.placement import Placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
-from simulator import store
+from simulator import operator, store
 from simulator.history import Submission
 from tests.simulation import test_membership
 from tests.simulation.test_absent_holders import submit_update
@@ -224,3 +224,21 @@ def test_update_that_leaving_peers_cannot_read_is_copied_by_another_or_named(unr
         else:
             assert "cannot read the deferred updates of p0" in get_refusal(simulation, via, removed=pair)
             commit_change(simulation, via, removed=pair, abandoned_update_owners=(0,))
+
+
+def test_change_is_refused_if_its_new_majority_needs_a_peer_that_verifies_no_model(monkeypatch):
+    with test_membership.run_fleet(*[1] * 7, spares=(0, 0), is_audited=False) as simulation:
+        hubs = simulation.find_hosts_with_role("hub")
+        via, *_, faulty, first, second = [*hubs, *simulation.list_other_hosts(hubs)]
+        faulty.corrupt_arithmetic("sha256")
+        first.kill()
+        second.kill()
+        simulation.run_for(30.0)
+        monkeypatch.setattr(
+            operator, "CHANGE_TIMEOUT_SECONDS", 900.0
+        )  # Two rounds wait for a staging timeout.
+
+        request = submit_change(simulation, via, added_count=2)
+
+        simulation.run_until(lambda: request.error, 900, "the refusal")
+        assert "no majority of the new roster stored the model" in str(request.error)

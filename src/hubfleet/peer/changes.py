@@ -5,7 +5,7 @@ the client can ask again, through any peer.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from hubfleet.consensus.messages import Pulse
 from hubfleet.consensus.paxos import Ballot
@@ -21,6 +21,8 @@ from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
 
 RETRY_HEARTBEATS = 0.5
+MAX_STAGING_COUNT = 2
+"""A round that stages the change and commits without it has waited for a timeout. A crash can cause that once."""
 
 
 @dataclass
@@ -30,6 +32,7 @@ class _Attempt:
     offered_round: int = -1
     """The latest round whose coordinator may have accepted the change."""
     accepted_ballot: Ballot | None = None
+    staged_rounds: set[int] = field(default_factory=set)
     unconfirmed_peers: int = 0
     expiry_time: float = -math.inf
     is_running: bool = False
@@ -142,6 +145,13 @@ class Changes:
             raise ChangeRefusedError(str(error)) from None
 
     async def _offer_once(self, pulse: Pulse, roster: Roster, attempt: _Attempt, hand_over: HandOver) -> None:
+        if len(attempt.staged_rounds) >= MAX_STAGING_COUNT and pulse.round > attempt.offered_round:
+            if attempt.offered_round <= self._context.ledger.round:
+                raise ChangeRefusedError(
+                    f"no majority of the new roster stored the model of round {max(attempt.staged_rounds)}, "
+                    "although one answers; start more members, or repair those that `hubfleet status` names"
+                )
+            return
         if hand_over.is_needed():
             if not await self._call_coordinator(pulse, roster, attempt, is_probe=True):
                 return
@@ -161,6 +171,8 @@ class Changes:
             step = "close"
             if (latest := self._find_pulse()) and latest.candidate:
                 step = "get its votes" if latest.proposal else "reach a majority of the new roster"
+                if latest.staged and latest.ballot == attempt.accepted_ballot:
+                    attempt.staged_rounds.add(latest.round)
             attempt.waiting_for = f"round {pulse.round} to {step}"
 
     async def _call_coordinator(
