@@ -45,7 +45,7 @@ class RetentionFaults:
         for name in ("MIN_RESERVE_BYTES", "BLOCK_OVERHEAD_BYTES"):  # Both are far above a simulated model.
             fleet.patches.enter_context(mock.patch.object(archive_space, name, 0))
         for host in rng.choice((fleet.all_hosts, fleet.all_hosts, context.select_targets())):
-            round_count = archive_space.WORKING_ROUND_COUNT + rng.randint(*SPARE_ROUND_RANGE)
+            round_count = archive_space.count_working_rounds(fleet.roster) + rng.randint(*SPARE_ROUND_RANGE)
             self._capacities[host] = round_count * self._estimate_round_bytes()
             host.set_disk_capacity(self._capacities[host])
         self._start_watching()

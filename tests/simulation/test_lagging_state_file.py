@@ -1,8 +1,11 @@
 """The state file is written after a round's record and model, so a stop can leave it behind them."""
 
+from unittest import mock
+
 import pytest
 
 from hubfleet.errors import UnavailableError
+from hubfleet.ledger.roster import Settings
 from simulator import store
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
 
@@ -41,3 +44,20 @@ def test_round_ahead_of_the_stored_roster_is_not_described_with_that_roster():
         simulation.run_for(30)
         with pytest.raises(UnavailableError, match="has not fetched the roster"):
             simulation.call_peer(host, lambda peer: peer.get_round(host.reported_round))
+
+
+def test_hard_link_backup_from_before_a_late_download_is_fenced():
+    """The peer saved the commit before the backup, and has no vote or promise to save after the download."""
+    with run_fleet(4, 4, 4, settings=Settings(round_period=100.0, collect_timeout=15.0)) as simulation:
+        host, *others = simulation.hosts
+        with mock.patch.object(host.peer.parts.spread, "_request_chunks"):
+            simulation.wait_for_round(3, others)
+            simulation.run_for(10)
+            backup = host.create_backup(uses_hard_links=True)
+        simulation.wait_for_round(3, [host])
+        simulation.run_for(1)
+        simulation.partition([host], others)
+        host.restore_backup(backup, "move")
+        host.start()
+        simulation.run_for(30)
+        assert host.get_status().fence_reason is not None

@@ -228,7 +228,7 @@ class Recovery:
     def _advance(self) -> None:
         self._check_store()
         state, ledger, result = self._state, self._context.ledger, self.poller.result
-        state.held_round = max(state.held_round, self._spread.held_round)
+        state.set_held_round(self._spread.held_round)
         if (
             state.fence
             and state.fence.highest_round is not None

@@ -228,6 +228,13 @@ class DurableState:
         self.request_save()  # The next success clears the error.
         self.changed.notify()
 
+    def set_held_round(self, round_number: int) -> None:
+        """Some write must follow a new round, or a hard-link backup from before it has the current state file."""
+        is_new = round_number > self.held_round
+        self.held_round = max(self.held_round, round_number)
+        if is_new and self._saved_generation == self._requested_generation:
+            self.request_save()
+
     def request_save(self) -> int:
         self._requested_generation += 1
         self._requested.notify()

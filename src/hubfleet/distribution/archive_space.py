@@ -56,6 +56,11 @@ def count_rounds_until_full(free_bytes: int, round_bytes: int, share: float) -> 
     return max(0, math.floor((free_bytes / round_bytes - WORKING_ROUND_COUNT) / share))
 
 
+def count_working_rounds(roster: Roster) -> int:
+    """A hub holds its slice of every site's batch, and half of the working space must suffice for a round."""
+    return max(WORKING_ROUND_COUNT, 2 * math.ceil(len(roster.by_site) / roster.hub_count))
+
+
 def get_min_holder_count(roster: Roster) -> int:
     """Return the confirmations that archive a round. A small fleet may have no more than a quorum running."""
     return min(ARCHIVE_COPY_COUNT, roster.quorum_size)
@@ -100,7 +105,7 @@ class ArchiveSpace:
     @property
     def lacks_working_space(self) -> bool:
         """Whether over half of the working space is in use, so that the next round may not fit."""
-        return self._is_below(WORKING_ROUND_COUNT // 2)
+        return self._is_below(count_working_rounds(self._context.roster) // 2)
 
     def get_forecast(self) -> DiskForecast:
         context, share = self._context, self._placement.get_share(self._context.peer_id)
@@ -132,7 +137,7 @@ class ArchiveSpace:
         was_low, was_full, reserve = self.state.is_low, self.is_full, compute_reserve(round_bytes)
         rounds = sorted(self._store.archived_rounds) if free_bytes < reserve else []
         self.state = compute_space_state(self.state, free_bytes, round_bytes, rounds)
-        self.is_full = self._is_below(WORKING_ROUND_COUNT)
+        self.is_full = self._is_below(count_working_rounds(self._context.roster))
         if self.state.is_low and not was_low:
             logger.warning(
                 "low disk: %d MiB are free, below the reserve of %d MiB; moving archive copies to other peers",
