@@ -1,8 +1,8 @@
 PYTHON ?= python3
 VENV := .venv
 BIN := $(VENV)/bin
-# Many tests start several peers, so there is one worker for every four cores.
-TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 + 1 )))
+# Many tests start several peers, so there is one worker for every three cores.
+TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 + 1 )))
 
 .PHONY: run test test-adapters lint benchmark
 

@@ -18,5 +18,6 @@ def run_federated_averaging(model, trainers, round_count):
         total_count = sum(update.sample_count for update in updates)
         terms = [(update.sample_count / total_count, update.vector) for update in updates]
         model = layout.apply_delta(model, layout.sum_weighted(0, terms))
-        history.append(updates[0].metrics)
+        metrics = updates[0].metrics.items()
+        history.append({name: item[0] if isinstance(item, tuple) else item for name, item in metrics})
     return model, history
