@@ -26,7 +26,7 @@ class RetentionFaults:
         self._rng = context.fleet.create_rng("retention")
         self._operator = operator
         self._interval = REACTION_HEARTBEATS * context.heartbeat
-        self._released_count = 0
+        self._released_count = self._hub_bytes = 0
         self._is_watching = False
         self._capacities: dict[Host, int] = {}
 
@@ -45,7 +45,7 @@ class RetentionFaults:
         for name in ("MIN_RESERVE_BYTES", "BLOCK_OVERHEAD_BYTES"):  # Both are far above a simulated model.
             fleet.patches.enter_context(mock.patch.object(archive_space, name, 0))
         for host in rng.choice((fleet.all_hosts, fleet.all_hosts, context.select_targets())):
-            round_count = archive_space.count_working_rounds(fleet.roster) + rng.randint(*SPARE_ROUND_RANGE)
+            round_count = archive_space.WORKING_ROUND_COUNT + rng.randint(*SPARE_ROUND_RANGE)
             self._capacities[host] = round_count * self._estimate_round_bytes()
             host.set_disk_capacity(self._capacities[host])
         self._start_watching()
@@ -65,6 +65,16 @@ class RetentionFaults:
     def _estimate_round_bytes(self) -> int:
         return FILES_PER_ROUND * len(self._fleet.initial_model)
 
+    def _compute_hub_bytes(self) -> int:
+        """Return the working space beyond WORKING_ROUND_COUNT. No prune helps a disk that is smaller than that."""
+        ledgers = [host.ledger for host in self._operator.list_current_hosts()]
+        if ledgers:
+            round_count = (
+                archive_space.count_working_rounds(ledgers[0].roster) - archive_space.WORKING_ROUND_COUNT
+            )
+            self._hub_bytes = max(self._hub_bytes, round_count * len(self._fleet.initial_model))
+        return self._hub_bytes
+
     def _start_watching(self) -> None:
         if not self._is_watching:
             self._is_watching = True
@@ -74,11 +84,14 @@ class RetentionFaults:
         """Prune when a disk is full, and repeat a prune until it commits, also after the faults have ended."""
         fleet = self._fleet
         pruned_count = fleet.membership.versions[-1].pruned_round_count
+        hub_bytes = self._compute_hub_bytes()
         for host, capacity in self._capacities.items():
             if (
                 host.disk.capacity_bytes is not None
             ):  # What no prune removes is negligible beside a real model.
-                host.disk.capacity_bytes = capacity + store.count_ledger_bytes(host.disk.files, pruned_count)
+                host.disk.capacity_bytes = (
+                    capacity + hub_bytes + store.count_ledger_bytes(host.disk.files, pruned_count)
+                )
         hosts = self._operator.list_current_hosts()
         if any(host.disk.max_bytes is not None and host.get_status().is_disk_full for host in hosts):
             self._released_count = max(

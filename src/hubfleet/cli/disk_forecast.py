@@ -14,7 +14,7 @@ def describe_archive_growth(roster: Roster, model_size: int, free_bytes: int) ->
     share = max(map(Placement(roster).get_share, roster.by_id))
     round_bytes = model_size + RECORD_BYTES_PER_UPDATE * len(roster.members) + BLOCK_OVERHEAD_BYTES
     round_count, period = (
-        count_rounds_until_full(free_bytes, round_bytes, share),
+        count_rounds_until_full(roster, free_bytes, round_bytes, share),
         roster.settings.round_period,
     )
     rate = f"{_format_bytes(share * round_bytes)} per round"

@@ -18,11 +18,13 @@ from hubfleet.runtime.tasks import Signal, get_time
 logger = logging.getLogger(__name__)
 
 WORKING_ROUND_COUNT = 16
-"""The working space, in saved rounds. A round needs about a dozen model-sized files on a relay."""
+"""The least working space, in saved rounds. A round needs about a dozen model-sized files on a relay."""
+HUB_OWN_ROUND_COUNT = 8
+"""What a hub needs besides the vectors of other sites."""
 BLOCK_OVERHEAD_BYTES = 2 * 4096
 """The two files of a round each fill their last block."""
 MIN_RESERVE_BYTES = 256 * 2**20
-RESERVE_ROUND_COUNT = 2 * WORKING_ROUND_COUNT
+RESERVE_FACTOR = 2  # Times the working space.
 TARGET_RESERVE_FACTOR = 1.25
 NORMAL_RESERVE_FACTOR = 2
 CHECK_HEARTBEATS = 2
@@ -47,18 +49,22 @@ def compute_round_bytes(record: EncodedRecord) -> int:
     return record.body.model.size + len(record.data) + BLOCK_OVERHEAD_BYTES
 
 
-def compute_reserve(round_bytes: int) -> int:
-    return max(MIN_RESERVE_BYTES, RESERVE_ROUND_COUNT * round_bytes)
-
-
-def count_rounds_until_full(free_bytes: int, round_bytes: int, share: float) -> int:
-    """share is the fraction of all rounds that the peer holds."""
-    return max(0, math.floor((free_bytes / round_bytes - WORKING_ROUND_COUNT) / share))
-
-
 def count_working_rounds(roster: Roster) -> int:
-    """A hub holds its slice of every site's batch, and half of the working space must suffice for a round."""
-    return max(WORKING_ROUND_COUNT, 2 * math.ceil(len(roster.by_site) / roster.hub_count))
+    """Return the working space in saved rounds. Any peer may become a hub.
+
+    A hub stores a slice of each site's batch, and the second copies for its share of the one-peer sites.
+    """
+    vector_count = sum(1 + (len(peer_ids) == 1) for peer_ids in roster.by_site.values())
+    return max(WORKING_ROUND_COUNT, HUB_OWN_ROUND_COUNT + math.ceil(vector_count / roster.hub_count))
+
+
+def compute_reserve(round_bytes: int, working_count: int = WORKING_ROUND_COUNT) -> int:
+    return max(MIN_RESERVE_BYTES, RESERVE_FACTOR * working_count * round_bytes)
+
+
+def count_rounds_until_full(roster: Roster, free_bytes: int, round_bytes: int, share: float) -> int:
+    """share is the fraction of all rounds that the peer holds."""
+    return max(0, math.floor((free_bytes / round_bytes - count_working_rounds(roster)) / share))
 
 
 def get_min_holder_count(roster: Roster) -> int:
@@ -75,14 +81,18 @@ def is_archive_full(roster: Roster, peer_count: int, full_peer_count: int) -> bo
 
 
 def compute_space_state(
-    state: SpaceState, free_bytes: int, round_bytes: int, archived_rounds: list[int]
+    state: SpaceState,
+    free_bytes: int,
+    round_bytes: int,
+    archived_rounds: list[int],
+    working_count: int = WORKING_ROUND_COUNT,
 ) -> SpaceState:
     """Return the state after a measurement. archived_rounds is sorted.
 
     Below the reserve, the limit excludes as many of the newest copies as restore it. The limit ends only at
     twice the reserve, so that the space which those copies leave does not bring them back.
     """
-    reserve = compute_reserve(round_bytes)
+    reserve = compute_reserve(round_bytes, working_count)
     if free_bytes >= NORMAL_RESERVE_FACTOR * reserve:
         return SpaceState()
     if free_bytes >= reserve:
@@ -111,7 +121,7 @@ class ArchiveSpace:
         context, share = self._context, self._placement.get_share(self._context.peer_id)
         if self.free_bytes is None or not share:
             return DiskForecast()
-        round_count = count_rounds_until_full(self.free_bytes, self._get_round_bytes(), share)
+        round_count = count_rounds_until_full(context.roster, self.free_bytes, self._get_round_bytes(), share)
         round_seconds = context.settings.round_period
         if not round_seconds and (first := self._first_commit) and context.ledger.round > first[1]:
             round_seconds = (get_time() - first[0]) / (context.ledger.round - first[1])
@@ -134,10 +144,12 @@ class ArchiveSpace:
         except OSError as error:
             logger.debug("cannot measure the free disk space: %s", error)
             return
-        was_low, was_full, reserve = self.state.is_low, self.is_full, compute_reserve(round_bytes)
+        was_low, was_full = self.state.is_low, self.is_full
+        working_count = count_working_rounds(self._context.roster)
+        reserve = compute_reserve(round_bytes, working_count)
         rounds = sorted(self._store.archived_rounds) if free_bytes < reserve else []
-        self.state = compute_space_state(self.state, free_bytes, round_bytes, rounds)
-        self.is_full = self._is_below(count_working_rounds(self._context.roster))
+        self.state = compute_space_state(self.state, free_bytes, round_bytes, rounds, working_count)
+        self.is_full = self._is_below(working_count)
         if self.state.is_low and not was_low:
             logger.warning(
                 "low disk: %d MiB are free, below the reserve of %d MiB; moving archive copies to other peers",
