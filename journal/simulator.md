@@ -77,7 +77,14 @@ to that release's interfaces, and its operator pruned only outside the staleness
 | 1 of 2,000 | At a start, the newest round failed its check while the state file still named the one before. No fence was set, and the peer published the older model. |
 | 1 of 600 | A peer whose state file lagged described a stored round with an older roster. |
 | 1 of 1,000 | After a failed fsync of `archive/`, no prune removed that round's files. |
+| 1 of 1,000 | Ten rounds closed early for a change and left it out. Each postponed the next opening by a period, so a healthy fleet with the default settings stalled for 50 minutes. |
+| 2 of 5,000 | A peer wrote no state file after a late download, so a hard-link backup from before it came back unfenced. It now saves. A restore within that one write is still unseen; only delaying every report by the write would close it. |
+| 1 of 1,000 | The working space of 16 rounds ignored a hub's slices: 45 models with 45 sites and one hub, and 15 with 300 sites and 20 hubs. |
+| 1 of 1,000, not fixed | Two peers with a wrong SHA-256 restart together and forget their faults. Their objections depose one healthy coordinator, which names itself as faulty for 10 rounds. No model is wrong and no update is lost. |
 | a profile | A holder with corrupt reads fetched and wrote one record 151 times in 6 rounds. |
+
+Seeds 0 to 69, run at the same time on a loaded machine, took 4.45 s of CPU each (median 3.32 s) with release 0.2.4 and its
+simulator, and 5.39 s (median 3.33 s) with the new faults and the fixes.
 
 ### Wrong guesses
 - The budget first counted every undamaged host. A peer that has never started is in no quorum (rule S10), and 13 of 150 seeds
