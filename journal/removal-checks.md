@@ -30,6 +30,9 @@ Such a copy is the last intact one only if all 5 holders have undetected damage.
 The removal does not wait for a confirmation, so a second faulty box cannot block it. A box that answered its own removal has copied its updates to two
 staying peers, and takes no further copy, so it is nobody's partner. A peer takes no copy before it is registered as started, either.
 
+A box that is wiped after its answer forgets that it is leaving. In seed 7101307 two such boxes acknowledged an update with each other, and the removal then committed.
+A wiped box is fenced until it has seen a later round, so an update needs one of its two copies on a peer that is not fenced.
+
 ## Updates: boxes that have been off for long
 Two boxes that never answer again may have acknowledged an update a second ago, if one of them has learned of a recent round. No protocol can exclude that while a pair without a quorum may answer 202.
 

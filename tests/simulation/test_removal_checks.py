@@ -242,3 +242,19 @@ def test_change_is_refused_if_its_new_majority_needs_a_peer_that_verifies_no_mod
 
         simulation.run_until(lambda: request.error, 900, "the refusal")
         assert "no majority of the new roster stored the model" in str(request.error)
+
+
+def test_two_wiped_peers_do_not_acknowledge_with_each_other_alone():
+    """They may have been drained for a removal that is about to commit."""
+    with test_membership.run_fleet(2, 3, 3) as simulation:
+        pair = simulation.hosts[:2]
+        simulation.workload.is_submitting = False
+        simulation.partition(pair, simulation.list_other_hosts(pair))
+        for host in pair:
+            host.wipe_disk()
+            host.start()
+        simulation.run_for(30.0)
+        vector = bytes(4 * simulation.config.coordinate_count)
+
+        with pytest.raises(UnavailableError, match="no second peer"):
+            simulation.call_peer(pair[0], lambda peer: peer.submit_update(0, 1, vector))

@@ -41,6 +41,7 @@ class Offer(Message, frozen=True):
     purpose: Purpose
     start: int
     stop: int
+    is_sender_fenced: bool = False
 
 
 class OfferReply(Message, frozen=True):
@@ -71,6 +72,7 @@ class Transfers:
         layout: Layout,
         can_write: Callable[[], bool],
         disk_changed: Signal,
+        is_fenced: Callable[[], bool],
     ) -> None:
         """disk_changed is notified when the result of can_write changes."""
         self.find_conflicts: Callable[[Manifest], list[UpdateKey]] = lambda manifest: []
@@ -82,6 +84,7 @@ class Transfers:
         self._inbox = inbox
         self._layout = layout
         self._can_write = can_write
+        self._is_fenced = is_fenced
         self._disk_changed = disk_changed
         self._signed_targets: WeakKeyDictionary[Entry, int] = WeakKeyDictionary()
         """The peer that last accepted the signatures of each entry."""
@@ -243,7 +246,8 @@ class Transfers:
         self._check_branch()
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
-            offer, may_detour = Offer(manifest, purpose, blocks.start, blocks.stop), purpose == Purpose.SLICE
+            offer = Offer(manifest, purpose, blocks.start, blocks.stop, self._is_fenced())
+            may_detour = purpose == Purpose.SLICE
             return (await self._context.messenger.call(target, offer, OfferReply, may_detour=may_detour))[0]
 
         unsigned = msgspec.structs.replace(manifest, signatures=())
@@ -281,9 +285,14 @@ class Transfers:
             raise RefusedError("an update of this batch is already settled")
         manifest = offer.manifest
         known = self._inbox.entries.get((manifest.id, offer.purpose, blocks))
-        if offer.purpose == Purpose.ORIGINAL and not known and not self.takes_originals():
+        if offer.purpose == Purpose.ORIGINAL and not known:
             # A removal would miss this copy, with which sender would acknowledge the update.
-            raise RefusedError("this peer has not joined the fleet yet, or is being removed")
+            if not self.takes_originals():
+                raise RefusedError("this peer has not joined the fleet yet, or is being removed")
+            if offer.is_sender_fenced and self._is_fenced() and manifest.updates[0].peer == sender:
+                raise RefusedError(
+                    "both peers are fenced, and may have forgotten that they are being removed"
+                )
         if not is_slice and not (known and known.manifest.signatures):
             verify_signatures(self._context.keyring, manifest.updates, manifest.signatures)
             if known:  # Release 0.1.0 stored it.

@@ -41,7 +41,14 @@ class Parts:
 
         self.inbox = inbox = Inbox(context, layout, board, state.report_error, state.request_save)
         self.routes = routes = Routes(context, links, board)
-        transfers = Transfers(context, inbox, layout, lambda: state.storage_error is None, state.changed)
+        transfers = Transfers(
+            context,
+            inbox,
+            layout,
+            lambda: state.storage_error is None,
+            state.changed,
+            lambda: state.fence is not None,
+        )
         uploader = Uploader(context, board, routes, inbox, transfers)
         self.courier = Courier(context, board, routes, inbox, transfers, uploader)
         self.site_wait = SiteWait(context, board, routes, uploader)
