@@ -115,8 +115,9 @@ class NormLimit:
     def advance_round(self, members: set[str], values: list[tuple[str, float, bool]], counts: Table) -> None:
         table = self.table
         table.advance_round(members, values)
-        if not table.latest or not values:
+        if not table.latest:
             return
+        # An empty round also updates the peak, from the remembered norms.
         median_count, peak_count = CLIP_THRESHOLDS[self.kind]
         median, first_median = (
             _compute_median(table.latest.values()),
@@ -219,6 +220,8 @@ def check_limits(history: History) -> Iterator[str]:
             for rejection in record["rejected"]
             if rejection["update_id"] in history.outlier_ids
         ]
+        if record.get("is_recovered") and not settled:
+            continue  # The round of a recovery keeps the limits of its parent.
         members = history.get_members(number)
         counts.advance_round(members, [(key[0], key[2], is_included) for key, is_included in settled])
         for kind, limit in limits.items():

@@ -574,3 +574,22 @@ def test_only_the_trainer_imports_from_the_repository():
         for line in re.findall(r"(?m)^ *(?:from|import) (?:hubfleet|simulator|testbed)\b.*", path.read_text())
     ]
     assert imports == [("trainer.py", "from hubfleet import FitResult")]
+
+
+@pytest.mark.parametrize(
+    ("round_fields", "rounding", "is_violation"),
+    [
+        ({"updates": []}, 1.0029, False),
+        ({"updates": []}, 1.0031, True),
+        ({}, 1.0029, True),
+        ({"updates": [], "is_recovered": True}, 1.0029, True),
+    ],
+)
+def test_empty_round_raises_the_peak_to_the_remembered_norm(round_fields, rounding, is_violation):
+    violations = find_violations(
+        set_rms("abcde", 4, 0.08),
+        set_fields("round", {"round": 6}, **round_fields),
+        set_rms("a", 6, 10),
+        limit_first_update(7, rounding * 0.08 / 10),
+    )
+    assert ("limits" in violations) == is_violation
