@@ -50,10 +50,11 @@ async def run_site_removals(fleet: Fleet) -> None:
     await fleet.wait_for_progress()
     result = await remove_peers(fleet, second_site)
     named_peers = set(result["stderr"].partition("--accept-update-loss")[2].strip().split(","))
-    if victim in second_site:  # It was off while the first site left, so the two may share an update.
-        named_peers -= set(first_site)
+    # first_site was removed inside the staleness window, so second_site may hold its updates.
     fleet.record_value(
-        "exit code and peers of the refusal", [1, second_site], [result["exit_code"], sorted(named_peers)]
+        "exit code and peers of the refusal",
+        [1, sorted(first_site + second_site)],
+        [result["exit_code"], sorted(named_peers)],
     )
     await faults.kill_peers(fleet, second_site)
     await observe_removal(fleet, second_site, refusal="--accept-update-loss")
