@@ -98,6 +98,10 @@ Its smaller requests add about 7 messages per peer and round. Alternated at 500 
 In `sites-1000`, p50 is unchanged, but p99 was 25.4, 26.0 and 29.5 s against 23.9 and 25.2 s. Those runs were not alternated, so a longer tail is neither shown nor excluded.
 With 200 peers at the same link bound, one run each, p99 was 18.9 s against 19.4 s.
 
+## Checked sums and the stable-path copy against 0.2.4
+Alternated at 200 peers, a round took 2.06 s against 1.22 s, and 0.164 s of CPU per peer against 0.115 s. The two causes were not measured apart, and the
+difference is not profiled yet. On yard links a round is bound by the links, where the effect has not been measured.
+
 ## Not built
 - **No fsync for an update that commits within a heartbeat.** The acknowledgement rule allows it, and it would remove two thirds of the
   bytes from these benchmarks. It gains nothing with 5-minute rounds, and the figures would no longer include the durability that a
