@@ -631,3 +631,12 @@ All used real processes on a 32-core VM that other work shared, so no time is a 
 | 10 | 0a1bfd0 | 993988 | 10 | | 53 / 75 |
 
 A complete run took 14 minutes with `--jobs 12`. None has followed the fix of finding 22 yet, whose situation arose in one round of the last two runs. `large` and the separate machines were not run.
+
+### Rounds lost in `founding`
+
+On 587748b with seed 34255, rounds 2 to 4 answered 503, as did the states of their 9 updates. The scenario was at fault. It drew the three founders as the peers to re-image,
+a chance of 1 in 10. Those rounds had committed before the two late peers held a model, and the fleet was killed 3.6 s after the first of them had started. Holders check on each other
+every 4 to 8 s there, so all 3 copies were destroyed before the repair, which P2 excludes. `recover` listed exactly these rounds as missing.
+
+The scenario now requires every peer to hold the earlier rounds within 30 s, repeats a kill that leaves a round on the victims alone, and requires that `recover` lists no missing round.
+It then passed with seeds 1, 2 and 34255, which again re-imaged the three founders.

@@ -8,7 +8,7 @@ import subprocess
 from promise_check import faults
 from promise_check.clients import wait_until
 from promise_check.feature_scenarios.recovery import recover_fleet
-from promise_check.fleet import Fleet, require_condition
+from promise_check.fleet import Fleet, ScenarioError, require_condition
 from promise_check.scenarios import extend_sample, hold_and_heal, run_random_faults
 
 # The commands that back up and restore `data`, in the peer's directory. `image` is the `data` from `init`.
@@ -68,6 +68,26 @@ async def observe_start(fleet: Fleet, peer: str, exit_code: int, is_changed: boo
     )
 
 
+def list_stored_rounds(fleet: Fleet, peers: list[str]) -> set[int]:
+    return {int(path.name[:10]) for path in faults.list_files(fleet, peers, "*/0*.safetensors")}
+
+
+async def kill_fleet_after_repair(fleet: Fleet, victims: list[str]) -> None:
+    """Kill every peer, with no round stored only on `victims`: P2 needs one copy to outlive the repair."""
+    rounds = set(range(fleet.clients.latest_round + 1))
+    await fleet.observe_value(
+        f"peers that lack one of the first {len(rounds)} rounds",
+        [],
+        lambda: [peer for peer in fleet.members if rounds - list_stored_rounds(fleet, [peer])],
+    )
+    for _ in range(5):  # `victims` are a quorum, so a round in progress may be stored on them alone.
+        await faults.kill_peers(fleet, fleet.members)
+        if list_stored_rounds(fleet, victims) <= list_stored_rounds(fleet, fleet.list_other_members(victims)):
+            return
+        await hold_and_heal(fleet, 0)
+    raise ScenarioError(f"a round was stored only on {victims} after each of 5 kills")
+
+
 async def run_founding(fleet: Fleet) -> None:
     """Three of five peers found the fleet by `hubfleet start`. Later three are re-imaged while two are off."""
     save_images(fleet)
@@ -86,7 +106,7 @@ async def run_founding(fleet: Fleet) -> None:
     await hold_and_heal(fleet, 0)
     await observe_start(fleet, fleet.random.choice(fleet.members), 0, False)
     victims = sorted(extend_sample(fleet, [], 3))
-    await faults.kill_peers(fleet, fleet.members)
+    await kill_fleet_after_repair(fleet, victims)
     for peer in victims:
         restore_store(fleet, peer, "re-image")
     await wait_until(lambda: not fleet.clients.list_active_peers(), 30)
@@ -96,7 +116,8 @@ async def run_founding(fleet: Fleet) -> None:
     fleet.start_peers(fleet.list_other_members(victims))
     await observe_silence(fleet, victims, is_unused=True)
     await observe_start(fleet, victims[0], 1, None)
-    await recover_fleet(fleet, [])
+    result = await recover_fleet(fleet, [])
+    fleet.record_value("rounds lost with the re-imaged peers", [], result["missing_rounds"])
     await fleet.wait_for_progress()
 
 
