@@ -22,6 +22,7 @@ A false fence is as bad: one that hits every box stops the fleet. Taking a backu
 | Write the state in place | A hard link then never holds an old version, but `cp` over the file passes, and a torn write needs two slots. |
 | Truncate the replaced inode through an open descriptor | A crash after the rename leaves that inode valid for ever, and `recover` loses the backup's ledger. |
 | **Chosen:** keep a second name for the replaced inode, and mark it if it is shared | The next write finishes an interrupted one. The mark overwrites 8 bytes of the checksum, so it needs no space and the content stays readable. |
+| **Chosen:** also set the extended attribute `user.hubfleet.replaced` on that inode | A `cp -r` backup of the same version, written over the hard-link backup, erased the mark in the content. `cp` keeps the attribute. `cp -a` would restore a mode or `st_mtime`. The mark stays for file systems without attributes. It adds one fsync to the last row below, which was measured without it. |
 | **Chosen:** the `statx` birth time where there is no generation | No copy can set it. An identity without one, from store version 2, is compared without it. |
 
 Only the chosen ones were built. Median milliseconds per write of a 4 KB state on ext4, on a loaded shared VM, in 3 runs of

@@ -121,6 +121,14 @@ class VirtualDisk:
         """Like a file system without birth times."""
         return False
 
+    def set_replaced_attribute(self, path: str) -> None:
+        self._begin_change()
+        self.files.get_file(path).has_replaced_attribute = True
+
+    def has_replaced_attribute(self, path: str) -> bool:
+        self._begin_read()
+        return self.files.get_file(path).has_replaced_attribute
+
     def get_free_bytes(self) -> int:
         self._begin_read()
         if self.is_full:

@@ -16,6 +16,8 @@ class Inode:
     data: bytes = b""
     durable_data: bytes = b""
     is_corrupt: bool = False
+    has_replaced_attribute: bool = False
+    """An extended attribute, so it survives replace_content."""
     link_count: int = 0
     """The names in the file system."""
     backup_link_count: int = 0

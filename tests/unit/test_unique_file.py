@@ -33,6 +33,8 @@ def read_version(disk):
         ("cp -al data backup", "rm -r data; mv backup data"),
         ("cp -al data backup; chmod a-w backup/state", "cp -alf backup/. data"),
         ("cp -al data backup", "cp backup/state data/state"),
+        ("cp -al data backup; cp -r data copy", "rm -r data; mv backup data; cp -r copy/. data"),
+        ("cp -al data backup; cp -a data copy", "cp -a copy/. backup; mv backup/state data/state"),
         ("cp -a data backup", "cp -a backup/. data"),
         ("cp -a data backup", "mv backup/state data/state"),
         ("tar -cf backup data", "tar -xf backup"),
@@ -64,7 +66,7 @@ def test_write_without_a_backup_syncs_one_file_and_one_directory(tmp_path, monke
     assert calls == ["fdatasync", "fsync"]
 
 
-@pytest.mark.parametrize("operation_count", range(13))
+@pytest.mark.parametrize("operation_count", range(14))
 def test_power_loss_neither_damages_the_file_nor_leaves_its_backup_valid(operation_count):
     for seed in range(30):
         disk = VirtualDisk(0.0, random.Random(seed))

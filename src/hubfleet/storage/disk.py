@@ -42,6 +42,12 @@ class Disk(Protocol):
     def is_relinked(self, path: str) -> bool:
         """Return whether a file is known to have been linked or moved into a directory that is newer than it."""
 
+    def set_replaced_attribute(self, path: str) -> None:
+        """Durably mark the inode, not its content, as replaced, if the file system can store such an attribute."""
+
+    def has_replaced_attribute(self, path: str) -> bool:
+        """Return whether set_replaced_attribute has marked the inode. Overwriting the file keeps the attribute."""
+
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         """Write buffers consecutively at offset of an existing file, extending it as needed."""
 

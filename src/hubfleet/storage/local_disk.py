@@ -22,6 +22,8 @@ _IOV_MAX = os.sysconf("SC_IOV_MAX")
 _LONG_SIZE = struct.calcsize("l")
 _FS_IOC_GETVERSION = 0x80007601 | _LONG_SIZE << 16  # _IOR('v', 1, long) in linux/fs.h
 _UNSUPPORTED_IOCTL_ERRORS = (errno.ENOTTY, errno.EOPNOTSUPP, errno.EINVAL, errno.ENOSYS)
+_REPLACED_ATTRIBUTE = "user.hubfleet.replaced"
+_UNAVAILABLE_ATTRIBUTE_ERRORS = (errno.ENODATA, errno.EOPNOTSUPP, errno.ENOSYS, errno.ENOSPC, errno.EDQUOT)
 _AT_EMPTY_PATH = 0x1000
 _STATX_BTIME = 0x800
 _STATX = struct.Struct("=I76xqI164x")  # stx_mask and stx_btime of struct statx in linux/stat.h
@@ -87,6 +89,25 @@ class LocalDisk:
             file_time, directory_time = _read_birth_time(descriptor), _read_birth_time(directory)
             change_time = divmod(os.fstat(descriptor).st_ctime_ns, 10**9)
         return bool(file_time and directory_time and file_time < directory_time <= change_time)
+
+    def set_replaced_attribute(self, path: str) -> None:
+        with self._open_file(path, os.O_RDONLY) as descriptor:
+            try:
+                os.setxattr(descriptor, _REPLACED_ATTRIBUTE, b"1")
+            except OSError as error:
+                if error.errno not in _UNAVAILABLE_ATTRIBUTE_ERRORS:
+                    raise
+            else:
+                os.fsync(descriptor)  # fdatasync may omit extended attributes.
+
+    def has_replaced_attribute(self, path: str) -> bool:
+        try:
+            os.getxattr(self._resolve_path(path), _REPLACED_ATTRIBUTE)
+        except OSError as error:
+            if error.errno not in _UNAVAILABLE_ATTRIBUTE_ERRORS:
+                raise
+            return False
+        return True
 
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         views = [memoryview(buffer) for buffer in buffers if len(buffer)]

@@ -1,7 +1,8 @@
 """A file of which only the latest version, in its own inode, passes as the original (rule S7).
 
 Each version is a new inode, and contains that inode's identity, so a copy or an overwrite with an older version
-does not match. A hard link keeps the identity, so a replaced inode that still has another name is marked in place.
+does not match. A hard link keeps the identity, so a replaced inode that still has another name is marked in place:
+in its content, which works on any file system, and by an attribute, which survives an overwrite with an unmarked copy.
 The functions block, so call them in Disk.run. journal/restores.md compares the alternatives.
 """
 
@@ -41,7 +42,7 @@ def read_unique_file(disk: Disk, path: str) -> tuple[bytes, bool]:
     data = disk.read(path)
     if data.startswith(REPLACED_MARKER):
         return compute_digest(data[DIGEST_SIZE:])[: len(REPLACED_MARKER)] + data[len(REPLACED_MARKER) :], True
-    return data, False
+    return data, disk.has_replaced_attribute(path)
 
 
 def replace_unique_file(disk: Disk, path: str, encode: Callable[[str], bytes]) -> str:
@@ -70,4 +71,5 @@ def _retire_replaced_file(disk: Disk, path: str) -> None:
         disk.sync_directory(posixpath.dirname(path) or ".")
         disk.write(replaced_path, 0, [REPLACED_MARKER])
         disk.sync_file(replaced_path)
+        disk.set_replaced_attribute(replaced_path)
     disk.remove(replaced_path)
