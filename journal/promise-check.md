@@ -640,3 +640,13 @@ every 4 to 8 s there, so all 3 copies were destroyed before the repair, which P2
 
 The scenario now requires every peer to hold the earlier rounds within 30 s, repeats a kill that leaves a round on the victims alone, and requires that `recover` lists no missing round.
 It then passed with seeds 1, 2 and 34255, which again re-imaged the three founders.
+
+### Two wrong expectations
+
+The same run on 587748b failed two more scenarios. Both times the product followed the manual, and the checker was corrected.
+
+- **`odd_training_random`.** Two clip factors of round 10 were 0.13% too high. Round 9 was empty, and raised the peak from 4.890594e-5 to the remembered value of that norm,
+  4.901086e-5, which is exactly the norm of both clipped updates. The checker skipped empty rounds, and now skips only that of a recovery. No tolerance changed.
+  The rounding does not accumulate: all 65,536 codes return to themselves when they are decoded and encoded. The record now passes, and 56 others of that run still pass `limits`.
+- **`remove_sites`.** The refusal also named a site that had been removed before. Since 8a0dec1, it names every box that was removed inside the staleness window, whose updates a hand-over
+  may have left on the absent ones. The scenario still had the condition of finding 31. It now requires exactly both sites, and passed with seed 34255.
