@@ -1,5 +1,7 @@
 """Voters that reject right models must not depose the coordinators that computed them."""
 
+import pytest
+
 from tests.simulation.test_membership import run_fleet
 
 
@@ -13,3 +15,26 @@ def test_two_peers_with_a_wrong_hash_depose_no_healthy_coordinator():
         for host in healthy:
             host.set_extra_disk_latency(0.2)  # The objections arrive before the first vote.
         simulation.wait_for_round(simulation.history.latest_round + 6, healthy)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_outbid_coordinator_does_not_wait_for_the_vote_of_a_faulty_peer(seed):
+    """Its promises are a quorum only with that peer, as two others promised a higher ballot during a partition."""
+    with run_fleet(1, 2, 3, seed=seed) as simulation:
+        faulty, *healthy = simulation.hosts
+        faulty.corrupt_arithmetic("sha256")
+        simulation.wait_for_round(simulation.history.latest_round + 2, healthy)
+        open_round = simulation.history.latest_round + 1
+
+        def list_promisers():
+            return [host for host in healthy if host.peer.parts.state.acceptor.promised]
+
+        simulation.run_until(lambda: list_promisers() == healthy, 30, "the promises")
+        pulse = healthy[0].peer.parts.follower.pulse
+        for host in [host for host in healthy if host.id != pulse.coordinator][:2]:
+            acceptor = host.peer.parts.state.acceptor.promise((pulse.ballot[0] + 1, 0, host.id, 0))
+            simulation.call_peer(host, lambda peer, acceptor=acceptor: peer.parts.voter._release(acceptor))
+
+        start_time = simulation.now
+        simulation.wait_for_round(open_round, healthy)
+        assert simulation.now - start_time < 2 * simulation.settings.collect_timeout

@@ -28,7 +28,7 @@ class HubPlan:
         self._is_successor = previous is not None
         self._unfit_peers = 0
         """The peers whose link is too slow for a hub."""
-        self._faulty_peers = 0
+        self.faulty_peers = 0
         """The peers that are reported to have computed or read wrongly in recent rounds."""
         self._failed_hubs = 0
         """The hubs that have refused a sum, or returned a wrong one, in this ballot. They count as dead."""
@@ -54,7 +54,7 @@ class HubPlan:
 
     def on_report(self, report: Report) -> None:
         self._unfit_peers |= make_bitmap(report.slow_peers)
-        self._faulty_peers |= make_bitmap(report.faulty_peers)
+        self.faulty_peers |= make_bitmap(report.faulty_peers)
 
     def note_failed_hubs(self, hubs: list[int]) -> None:
         self._failed_hubs |= make_bitmap(hubs)
@@ -119,8 +119,8 @@ class HubPlan:
     def _list_hub_candidates(self) -> int:
         """Return the bitmap of the healthy peers, without the faulty and the unfit ones if enough remain."""
         healthy = self._roll_call.get_healthy(get_time()) & ~self._failed_hubs
-        if 2 * (healthy & self._faulty_peers).bit_count() < healthy.bit_count():
-            healthy &= ~self._faulty_peers
+        if 2 * (healthy & self.faulty_peers).bit_count() < healthy.bit_count():
+            healthy &= ~self.faulty_peers
         fit = healthy & ~self._unfit_peers
         return fit if fit.bit_count() >= len(self.hubs) else healthy
 
@@ -129,7 +129,7 @@ class HubPlan:
         own_id = self._context.peer_id
         if self._context.faults.own_fault_time >= self.start_time or has_bit(self._failed_hubs, own_id):
             return True
-        is_unfit = has_bit(self._unfit_peers | self._faulty_peers, own_id)
+        is_unfit = has_bit(self._unfit_peers | self.faulty_peers, own_id)
         is_excluded = is_unfit and not has_bit(self._list_hub_candidates(), own_id)
         return is_excluded and self._parts.elevator.current.is_filtered
 
