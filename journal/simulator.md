@@ -83,13 +83,14 @@ to that release's interfaces, and its operator pruned only outside the staleness
 | 1 of 1,000, not fixed | Two peers with a wrong SHA-256 restart together and forget their faults. Their objections depose one healthy coordinator, which names itself as faulty for 10 rounds. No model is wrong and no update is lost. Waiting until the objections rule out a quorum would fix it, but only neighbours can object to a wrong chunk digest. |
 | seed 7101662 | A `cp -al` backup was moved back, and a `cp -r` backup of the same state file was written over it. That erased the mark of the replaced inode, and the peer voted with an old state. An extended attribute now marks the inode too. See [restores.md](restores.md). |
 | seed 7101307 | Two wiped boxes forgot that they were being removed, and acknowledged an update with each other. See [removal-checks.md](removal-checks.md). |
-| seed 8204582 | A coordinator's promises were a quorum only with a peer that could verify no model, since two others had promised a higher ballot. It waited for the stall timeout, which was 127 s there. It now takes a higher ballot when the peers that can vote are no quorum. |
+| seeds 8204582, 9304300 | A coordinator's promises were a quorum only with a peer that could verify no model, since two others had promised a higher ballot. It waited for the stall timeout, which was 127 s there. It now takes a higher ballot when the peers that can vote are no quorum. |
 | a profile | A holder with corrupt reads fetched and wrote one record 151 times in 6 rounds. |
 
 Seeds 0 to 69, run at the same time on a loaded machine, took 4.45 s of CPU each (median 3.32 s) with release 0.2.4 and its
 simulator, and 5.39 s (median 3.33 s) with the new faults and the fixes.
 
 ### Wrong guesses
+- An overwriting restore did not sync its directory. In seed 9304476 a power loss undid it, and the peer rightly voted with its last durable state, while the checker expected a fence.
 - The budget first counted every undamaged host. A peer that has never started is in no quorum (rule S10), and 13 of 150 seeds
   stalled, most of them for a `hubfleet start` that nobody ran. Founders that turn out to be damaged, and a store that is
   erased while the command runs, showed the same mistake again in 3 of 3,000.

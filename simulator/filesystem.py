@@ -197,6 +197,8 @@ class FileSystem:
         else:
             inode.replace_content(data)
             self.update_change_time(inode)
+            for change in self._changes.pop(get_parent(path), []):
+                self._commit_change(change)
 
     def corrupt_file(self, path: str, data: bytes) -> None:
         """Change the content of a file in place, keeping its identity."""

@@ -176,8 +176,8 @@ class Coordinator:
 
     def _can_gain_majority(self) -> bool:
         """Return whether a quorum has voted or can. A peer may promise, and then fail to verify or store a model."""
-        now, roll_call = get_time(), self._roll_call
-        able_peers = roll_call.get_promised(now) & roll_call.get_healthy(now) & ~self._hub_plan.faulty_peers
+        now, failing_peers = get_time(), self._hub_plan.faulty_peers | self._objecting_peers
+        able_peers = self._roll_call.get_promised(now) & self._roll_call.get_healthy(now) & ~failing_peers
         return self._ledger.roster.is_quorum(self._voters | able_peers)
 
     def _check_standing(self) -> Outcome | None:
@@ -186,8 +186,11 @@ class Coordinator:
         is_displaced = self._pulse and follower.pulse and follower.pulse.ballot != self._ballot
         if context.ledger is not self._ledger or is_displaced:
             return Outcome.ENDED
-        if self._needs_higher_ballot or (self._is_outbid and self._voters and not self._can_gain_majority()):
-            return Outcome.OUTBID  # The next ballot adopts the proposal from its votes.
+        if self._needs_higher_ballot:
+            return Outcome.OUTBID
+        # After the first vote, the next ballot adopts the proposal. A staged record gets no vote.
+        if self._is_outbid and (self._voters or self._staged) and not self._can_gain_majority():
+            return Outcome.OUTBID
         if self._has_quorum():
             self._quorum_time = now
         elif self._is_outbid and now - self._quorum_time > context.heartbeat_interval / 4:
