@@ -119,3 +119,14 @@ def test_wrong_arithmetic_affects_only_its_host(kind):
         assert healthy.loop.call_now(compute_results) == expected
         assert faulty.loop.call_now(lambda: hashlib.sha256(model).digest()) == expected[2]
         assert fault.error_count == 1
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_overwriting_restore_survives_a_power_loss(disk, seed):
+    backup = Backup(disk.files, uses_hard_links=False)
+    disk.run_now(lambda: (disk.create("a/newer"), disk.rename("a/newer", "a/file")))
+    identity = disk.files.get_file("a/file").identity
+    backup.restore("overwrite")
+    disk.files.lose_power(random.Random(seed))
+    assert disk.files.get_file("a/file").identity == identity
+    assert read_file(disk) == OLD_CONTENT
