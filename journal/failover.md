@@ -89,6 +89,9 @@ does not wait for peers that are still training, and closes 540 s after the prev
 
 Each failover costs one slice from every site, so no deadline covers an arbitrary number of them.
 
+With four losses, 1 of 30 seeds later missed P5 by 0.3 s: two failovers after the close took 20 s, and the sum and the spread took 40 s. The round now closes one
+failure timeout earlier, and all 30 are in time.
+
 A round that has fallen back to one hub has no successor in its plan, so the previous round's hubs take over. With three losses, 3 of 6 simulated runs missed P5 before, and none after.
 
 ## Dividing P5's ten minutes

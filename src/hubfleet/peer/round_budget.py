@@ -88,4 +88,5 @@ class RoundBudget:
         ):
             return math.inf
         reserve_seconds = max(COMMIT_RESERVE_SECONDS, self._estimate_commit_seconds())
+        reserve_seconds += self._settings.failure_timeout  # To detect the loss of the closing coordinator.
         return max(commit_limit - reserve_seconds, collect_deadline)
