@@ -630,7 +630,10 @@ All used real processes on a 32-core VM that other work shared, so no time is a 
 | 6 | 2fb8475 | 813804 | 6 | | 79 / 88 |
 | 10 | 0a1bfd0 | 993988 | 10 | | 53 / 75 |
 
-A complete run took 14 minutes with `--jobs 12`. None has followed the fix of finding 22 yet, whose situation arose in one round of the last two runs. `large` and the separate machines were not run.
+A complete run took 14 minutes with `--jobs 12`. Two more followed: 55 of 58 passed on 587748b with seed 34255, for the reasons below, and **all 58 on 3c65141** with seed 577979. `large` was not run.
+
+On 66a56cb, 100 peers on 5 separate machines went through 4 real power losses, 2 of them of the whole fleet, and one partition. All 4,381 acknowledged updates were included,
+no peer was fenced, and the longest commit gap was 10.2 s.
 
 ### Rounds lost in `founding`
 

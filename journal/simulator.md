@@ -89,6 +89,25 @@ to that release's interfaces, and its operator pruned only outside the staleness
 Seeds 0 to 69, run at the same time on a loaded machine, took 4.45 s of CPU each (median 3.32 s) with release 0.2.4 and its
 simulator, and 5.39 s (median 3.33 s) with the new faults and the fixes.
 
+### Runs of fresh seeds
+No run of 5,000 seeds has been free of violations yet.
+
+| commit | first seed | seeds | failed |
+| --- | --- | --- | --- |
+| ed5bfc5 | 5000000 | 2,000 | 16 |
+| 0a1bfd0 | 6000000 | 5,000 | 4 |
+| 587748b | 7100000 | 5,000 | 2 |
+| 3c65141 | 8200000 | 5,000 | 1 |
+| b205961 | 9300000 | 5,000 | 2 |
+| 7f962f3 | 10400000 | 5,000 | 3 |
+
+The last three are **not fixed**, and fail in the same way on 3c65141. None forks, loses data or gives a wrong model before it ends.
+
+| seed | what is known |
+| --- | --- |
+| 10400065, 10403924 | A prune waits for 90 s during a partition. The larger side is exactly a quorum, and 1 or 2 of its peers cannot write their state file (`ENOSPC`), each with about 30 held updates. Either the working space is too small for those updates, or the checker wrongly counts such peers as a majority. |
+| 10401926 | After failed fsyncs, one peer keeps `rounds/0000000003.record` although that round is pruned. |
+
 ### Wrong guesses
 - An overwriting restore did not sync its directory. In seed 9304476 a power loss undid it, and the peer rightly voted with its last durable state, while the checker expected a fence.
 - The budget first counted every undamaged host. A peer that has never started is in no quorum (rule S10), and 13 of 150 seeds
