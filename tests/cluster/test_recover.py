@@ -31,6 +31,9 @@ def record_history(workload: Workload) -> list[RoundView]:
 
 
 def assert_history_is_kept(workload: Workload, views: list[RoundView]) -> None:
+    """The survivors replace the lost copies in the background, and the audit requires 3 of each round."""
+    client = workload.fleet.clients[workload.fleet.list_running()[0]]
+    wait_until(lambda: all(len(client.get_holders(view.round)) >= 3 for view in views), "repaired")
     hashes = [view.record_hash for view in workload.verify_history()]
     assert hashes[: len(views)] == [view.record_hash for view in views]
 
