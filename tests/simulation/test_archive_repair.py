@@ -57,15 +57,18 @@ def test_sites_that_lose_the_wan_copy_nothing_during_the_outage_or_after_it():
         assert not [path for path in written_paths if path.startswith("rounds/") and int(path[7:17]) <= 6]
 
 
+def force_substitute_copy(simulation):
+    """Kill 3 of the 5 holders of round 1, and wait for a substitute's copy. Return the original holders."""
+    holders = simulation.list_round_holders(1)
+    for host in holders[:3]:
+        host.kill()
+    simulation.run_until(lambda: len(simulation.list_round_holders(1)) > 5, REPAIR_SECONDS, "a third copy")
+    return holders
+
+
 def test_round_with_two_reachable_copies_gets_a_third_at_once_and_no_fourth():
     with run_fleet(*[1] * 11) as simulation:
-        holders = simulation.list_round_holders(1)
-
-        for host in holders[:3]:
-            host.kill()
-        simulation.run_until(
-            lambda: len(simulation.list_round_holders(1)) > 5, REPAIR_SECONDS, "a third copy"
-        )
+        holders = force_substitute_copy(simulation)
 
         simulation.run_for(2 * REPAIR_SECONDS)
         assert len(simulation.list_round_holders(1)) == 6

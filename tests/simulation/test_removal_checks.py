@@ -12,7 +12,13 @@ from simulator import operator, store
 from simulator.history import Submission
 from tests.simulation import test_membership
 from tests.simulation.test_absent_holders import submit_update
-from tests.simulation.test_archive_repair import REPAIR_SECONDS, corrupt_model, has_intact_model, run_fleet
+from tests.simulation.test_archive_repair import (
+    REPAIR_SECONDS,
+    corrupt_model,
+    force_substitute_copy,
+    has_intact_model,
+    run_fleet,
+)
 from tests.simulation.test_membership import commit_change, submit_change
 from tests.unit.core.builders import create_roster
 
@@ -26,12 +32,7 @@ def get_refusal(simulation, via, **fields):
 
 def test_stopped_substitute_with_the_last_intact_copy_is_not_removed():
     with run_fleet(*[1] * 11) as simulation:
-        holders = simulation.list_round_holders(1)
-        for host in holders[:3]:
-            host.kill()
-        simulation.run_until(
-            lambda: len(simulation.list_round_holders(1)) > 5, REPAIR_SECONDS, "a third copy"
-        )
+        holders = force_substitute_copy(simulation)
         simulation.run_for(REPAIR_SECONDS)
         (substitute,) = set(simulation.list_round_holders(1)) - set(holders)
         substitute.kill()
