@@ -16,8 +16,8 @@ from types import SimpleNamespace
 
 from benchmarks.browser import open_browser
 from hubfleet.api.monitoring.access import build_dashboard_url
-from hubfleet.api.monitoring.census import Census
 from hubfleet.api.monitoring.diagnosis import Observation
+from hubfleet.api.monitoring.fleet_status import FleetStatus
 from hubfleet.api.monitoring.overview import build_overview
 from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.api.monitoring.routes import list_monitoring_routes
@@ -55,21 +55,21 @@ class GeneratedMonitor:
         ledger = Ledger.from_genesis(Genesis.create(b"fleet id", Roster(members, Settings()), bytes(64)))
         self._context = SimpleNamespace(ledger=ledger, ledger_changed=Signal())
         self._round_log = RoundLog(
-            SimpleNamespace(context=self._context, recovery=SimpleNamespace(is_polled=True))
+            SimpleNamespace(context=self._context, recovery=SimpleNamespace(has_read_quorum=True))
         )
         for rounds_left in range(round_count, 0, -1):
             self._commit_round(rounds_left)
 
     def _commit_round(self, rounds_left: int) -> None:
         ledger = self._context.ledger
-        present = [
+        live_peers = [
             peer_id
             for index, peer_ids in enumerate(ledger.roster.by_site.values())
             if index % 10 or not rounds_left <= index <= 200
             for peer_id in peer_ids
         ]
         updates = [
-            Update(peer, ledger.round, 10, bytes(16)) for peer in present if peer % 7 or rounds_left > 1
+            Update(peer, ledger.round, 10, bytes(16)) for peer in live_peers if peer % 7 or rounds_left > 1
         ]
         self._rng.shuffle(updates)
         record = ledger.build_record(
@@ -80,14 +80,14 @@ class GeneratedMonitor:
                 f"loss{self._text}": 2 / (1 + ledger.round / 20),
                 "accuracy": 1 - 1 / (2 + ledger.round),
             },
-            present=make_bitmap(present),
+            live_peers=make_bitmap(live_peers),
         )
-        self._context.ledger = ledger.advance(Commit(record, record.present))
+        self._context.ledger = ledger.advance(Commit(record, record.live_peers))
         self._context.ledger_changed.notify()
 
     async def fetch_overview(self) -> Overview:
         ledger = self._context.ledger
-        roster, present = ledger.roster, encode_bitmap(ledger.record.present)
+        roster, live_peers = ledger.roster, encode_bitmap(ledger.record.live_peers)
         hubs = [member.name for member in roster.members[::200]]
         status = Status(
             hubs[0], roster.members[0].site, "active", True, ledger.round, "", hubs, hubs[0], [], 0, None, None,
@@ -95,9 +95,11 @@ class GeneratedMonitor:
         )  # fmt: skip
         notices = [(peer_id, Condition.DEFERRED_UPDATE, ledger.round - 1) for peer_id in range(0, 4000, 7)]
         notices += [(peer_id, Condition.TRAINER_ERROR, 0) for peer_id in range(1, 4000, 150)]
-        census = Census(ledger.round + 1, present, present, tuple(notices))
+        fleet_status = FleetStatus(ledger.round + 1, live_peers, live_peers, tuple(notices))
         start_time = time.perf_counter()
-        overview = build_overview(Observation(status, ledger, census, None, 0.0, 0.0), self._round_log, ())
+        overview = build_overview(
+            Observation(status, ledger, fleet_status, None, 0.0, 0.0), self._round_log, ()
+        )
         self.build_seconds.append(time.perf_counter() - start_time)
         return overview
 

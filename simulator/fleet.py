@@ -92,7 +92,7 @@ class Fleet:
     def is_founded(self) -> bool:
         """Whether any peer has joined, or knows of one that may have."""
         return any(
-            host.has_joined or (hasattr(host, "peer") and not host.peer.parts.recovery.is_unfounded)
+            host.has_joined or (hasattr(host, "peer") and not host.peer.components.catch_up.is_unfounded)
             for host in self.hosts
         )
 

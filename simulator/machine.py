@@ -60,7 +60,7 @@ class Machine(abc.ABC):
     @property
     def ledger(self) -> Ledger:
         """What the latest process of this host knows to be committed."""
-        return self.peer.parts.context.ledger
+        return self.peer.components.context.ledger
 
     def move(self, member: Member) -> None:
         self.member, self._fleet.network.addresses[self.id] = member, member.address
@@ -113,7 +113,7 @@ class Machine(abc.ABC):
         self._fleet.record_fault(self.name, f"has key generation {self.keyring.key_generation}")
 
     def _load_key(self) -> None:
-        admission = self.peer.parts.context.messenger.admission
+        admission = self.peer.components.context.messenger.admission
         admission.key_generation = self._interface.key_generation = self.keyring.key_generation
 
     def kill(self) -> None:

@@ -30,7 +30,7 @@ class Request:
     round: int | None = None
     error: HubfleetError | None = None
     waiting_for: str | None = None
-    heard_time: float = 0.0
+    heartbeat_time: float = 0.0
     """When the peer last answered, or else when the request was made."""
     outlasts_heal: bool = False
     """It is offered even once Operator.is_waiting is False."""
@@ -39,9 +39,9 @@ class Request:
 async def send_start_order(peer: Peer, is_confirmed: Callable[[], bool] = lambda: True) -> None:
     """Do what `hubfleet start` does. is_confirmed is asked between the survey and the order."""
     await peer.wait_for_start()
-    survey = await peer.founding.survey_fleet()
-    if survey.process_ids and is_confirmed():
-        await peer.founding.found_fleet(sign_start_order(survey, sign_as_admin))
+    recovery_status = await peer.founding.collect_start_status()
+    if recovery_status.process_ids and is_confirmed():
+        await peer.founding.found_fleet(sign_start_order(recovery_status, sign_as_admin))
 
 
 class Operator:
@@ -119,16 +119,18 @@ class Operator:
         return signed
 
     def submit(
-        self, via: Host, signed: SignedChange, skips_hand_over: bool = False, outlasts_heal: bool = False
+        self, via: Host, signed: SignedChange, skips_drain: bool = False, outlasts_heal: bool = False
     ) -> Request:
-        request = Request(signed, heard_time=self._fleet.now, outlasts_heal=outlasts_heal)
+        request = Request(signed, heartbeat_time=self._fleet.now, outlasts_heal=outlasts_heal)
         self.requests.append(request)
-        via.loop.spawn_task(self._wait_for_outcome(via, request, skips_hand_over), "operator")
+        via.loop.spawn_task(self._wait_for_outcome(via, request, skips_drain), "operator")
         return request
 
     def has_pending_request(self) -> bool:
         oldest_time = self._fleet.now - 2 * POLL_SECONDS
-        return any(not (item.round or item.error) and item.heard_time > oldest_time for item in self.requests)
+        return any(
+            not (item.round or item.error) and item.heartbeat_time > oldest_time for item in self.requests
+        )
 
     def _check_progress(self, via: Host, request: Request, start_time: float) -> None:
         fleet, connectivity = self._fleet, self._fleet.connectivity
@@ -143,12 +145,12 @@ class Operator:
                 "S1", f"since {since:.3f} s, a change through {via} waits for {request.waiting_for}"
             )
 
-    async def _wait_for_outcome(self, via: Host, request: Request, skips_hand_over: bool) -> None:
+    async def _wait_for_outcome(self, via: Host, request: Request, skips_drain: bool) -> None:
         fleet, start_time = self._fleet, self._fleet.now
         try:
             while request.round is None and (self.is_waiting or request.outlasts_heal):
-                view = await via.peer.changes.submit(request.signed, POLL_SECONDS, skips_hand_over)
-                request.round, request.waiting_for, request.heard_time = (
+                view = await via.peer.changes.submit(request.signed, POLL_SECONDS, skips_drain)
+                request.round, request.waiting_for, request.heartbeat_time = (
                     view.round,
                     view.waiting_for,
                     fleet.now,
@@ -173,7 +175,7 @@ class Operator:
             )
 
     def _watch_roster(self, host: Host) -> None:
-        host.peer.parts.context.roster_changed.subscribe(lambda: self._on_roster_changed(host))
+        host.peer.components.context.roster_changed.subscribe(lambda: self._on_roster_changed(host))
 
     def _on_roster_changed(self, host: Host) -> None:
         fleet, membership = self._fleet, self._fleet.membership

@@ -186,7 +186,7 @@ class Simulation(Fleet):
                 return await peer.get_update(update_id)
             except PrunedError:
                 submission = exactly_once.acknowledgements[update_id].submission
-                are_records_kept = submission.base_round >= peer.parts.context.roster.oldest_record_round
+                are_records_kept = submission.base_round >= peer.components.context.roster.oldest_record_round
                 if exactly_once.is_outcome_pruned(submission) and not are_records_kept:
                     return None
                 raise

@@ -1,5 +1,5 @@
 /*
- * The commit protocol: one Paxos instance per round, with roster change, polls and fences.
+ * The commit protocol: one Paxos instance per round, with roster change, quorum reads and fences.
  *
  * Each transition is one d_step. A message is a fact that stays readable once it is sent, and no peer
  * is obliged to act on it, which covers loss, delay, duplication, reordering, pauses and partitions.
@@ -29,18 +29,18 @@ typedef Peer {
     bit is_fenced;
     bit has_fence_round;
     unsigned fence_round : 2; /* H */
-    bit fence_roster;         /* version of the roster that the poll for H counted against */
+    bit fence_roster;         /* version of the roster that the quorum read for H counted against */
 
-    /* Volatile state of the running poll. */
-    bit is_polling;
-    unsigned poll_answers : 5;
-    unsigned poll_round : 2;
-    bit poll_roster;          /* roster version at the highest committed round among the answers */
+    /* Volatile state of the running quorum read. */
+    bit is_reading_quorum;
+    unsigned quorum_read_answers : 5;
+    unsigned quorum_read_round : 2;
+    bit quorum_read_roster;          /* roster version at the highest committed round among the answers */
 
     /* History that only the properties read. */
     unsigned lost_tip : 2;
     bit has_lost_vote;
-    bit has_polled_twice
+    bit has_read_quorum_twice
 };
 
 typedef Ballot {
@@ -103,10 +103,10 @@ end:
     :: d_step { CAN_RECEIVE_ANSWER(2) -> receive_answer(2) }
     :: d_step { CAN_RECEIVE_ANSWER(3) -> receive_answer(3) }
     :: d_step { CAN_RECEIVE_ANSWER(4) -> receive_answer(4) }
-    :: d_step { CAN_FINISH_POLL(0) -> finish_poll(0) }
-    :: d_step { CAN_FINISH_POLL(1) -> finish_poll(1) }
-    :: d_step { CAN_FINISH_INTACT_POLL -> reset_poll(false) }
-    :: d_step { NEEDS_SECOND_POLL -> reset_poll(true) }
+    :: d_step { CAN_FINISH_QUORUM_READ(0) -> finish_quorum_read(0) }
+    :: d_step { CAN_FINISH_QUORUM_READ(1) -> finish_quorum_read(1) }
+    :: d_step { CAN_FINISH_INTACT_QUORUM_READ -> reset_quorum_read(false) }
+    :: d_step { NEEDS_SECOND_QUORUM_READ -> reset_quorum_read(true) }
     :: d_step { CAN_UNFENCE -> unfence_peer() }
     :: d_step { reboot_count < MAX_REBOOTS && CONTAINS(FAULTY_PEERS, self) -> reboot_peer() }
     :: d_step { wipe_count < MAX_WIPES && CONTAINS(FAULTY_PEERS, self) -> wipe_peer() }
@@ -148,7 +148,7 @@ end:
     od
 }
 
-/* The initial state is a new fleet whose first polls have finished. */
+/* The initial state is a new fleet whose first quorum reads have finished. */
 init {
     byte index;
     atomic {

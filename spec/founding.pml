@@ -80,7 +80,7 @@ typedef Peer {
     bit has_order;
     unsigned intact_answers : 5;
     unsigned other_answers : 5;
-    unsigned new_processes : 5;     /* began after this poll, and have not answered it */
+    unsigned new_processes : 5;     /* began after this quorum read, and have not answered it */
     bit has_unused_answer;
     bit has_started_answer
 };
@@ -107,7 +107,7 @@ hidden byte agreement, founders_are_durable, witness_is_unreached, peer_index;
 #define CHECK_WITNESS(property, is_reached) \
     witness_is_unreached = !(PROPERTY == property && (is_reached)); assert(witness_is_unreached)
 
-inline reset_poll(peer) {
+inline reset_quorum_read(peer) {
     peers[peer].intact_answers = 0;
     peers[peer].other_answers = 0;
     peers[peer].new_processes = 0;
@@ -115,7 +115,7 @@ inline reset_poll(peer) {
     peers[peer].has_started_answer = false
 }
 
-/* ---- The poll of an unused or moved store ---- */
+/* ---- The quorum read of an unused or moved store ---- */
 
 #define SUPERSEDES(peer) \
     (SELF.kind == UNUSED -> CONTAINS(peers[peer].started, self) : peers[peer].known_incarnation > incarnation)
@@ -125,7 +125,7 @@ inline reset_poll(peer) {
 
 inline receive_answer(peer) {
     if
-    :: SUPERSEDES(peer) -> SELF.kind = FENCED; reset_poll(self)
+    :: SUPERSEDES(peer) -> SELF.kind = FENCED; reset_quorum_read(self)
     :: else ->
         if
         :: IS_CLAIMED(peer) || MUTATION == OWN_ANSWER_COUNTS && peer == self ->
@@ -152,7 +152,7 @@ inline receive_answer(peer) {
 inline claim_store() {
     incarnation = incarnation + (SELF.kind == MOVED && MUTATION != MOVED_STORE_IS_INTACT);
     SELF.kind = CLAIMED;
-    reset_poll(self)
+    reset_quorum_read(self)
 }
 
 /* ---- Registration ---- */
@@ -252,7 +252,7 @@ inline restart_process() {
         :: else
         fi
     }
-    reset_poll(self)
+    reset_quorum_read(self)
 }
 
 /* Once no store knows of any started peer, the history is lost as a whole, and the next founding is a new fleet. */
@@ -301,7 +301,7 @@ end:
     :: d_step { CAN_RECEIVE_ANSWER(2) -> receive_answer(2) }
     :: d_step { CAN_RECEIVE_ANSWER(3) -> receive_answer(3) }
     :: d_step { CAN_RECEIVE_ANSWER(4) -> receive_answer(4) }
-    :: d_step { SELF.new_processes != 0 -> reset_poll(self) }
+    :: d_step { SELF.new_processes != 0 -> reset_quorum_read(self) }
     :: d_step { CAN_CLAIM -> claim_store() }
     :: d_step { CAN_WRITE -> write_registry() }
     :: d_step { CAN_VOTE -> send_vote(1) }

@@ -45,7 +45,7 @@ inline stage_model() {
 /* ---- Acceptor and learner (S2 to S4) ---- */
 
 #define CAN_ACCEPT(ballot) \
-    (!SELF.is_fenced && !SELF.is_polling && BALLOT_EXISTS(NEXT_ROUND, ballot) \
+    (!SELF.is_fenced && !SELF.is_reading_quorum && BALLOT_EXISTS(NEXT_ROUND, ballot) \
      && CONTAINS(VOTERS(NEXT_ROUND), self) && ballot >= SELF.promised_ballot)
 
 #define CAN_PROMISE(ballot) \

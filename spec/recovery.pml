@@ -1,28 +1,28 @@
 /* Faults, and the transitions by which a peer recovers from them. Included by commit.pml. */
 
-/* ---- Polls and fences (S6 to S8) ---- */
+/* ---- Quorum reads and fences (S6 to S8) ---- */
 
-inline reset_poll(is_running) {
-    SELF.is_polling = is_running;
-    SELF.poll_answers = 0;
-    SELF.poll_round = 0;
-    SELF.poll_roster = 0
+inline reset_quorum_read(is_running) {
+    SELF.is_reading_quorum = is_running;
+    SELF.quorum_read_answers = 0;
+    SELF.quorum_read_round = 0;
+    SELF.quorum_read_roster = 0
 }
 
 #define CAN_RECEIVE_ANSWER(peer) \
-    (SELF.is_polling && SELF.is_fenced && CONTAINS((OLD_ROSTER | NEW_ROSTER) & ~SELF.poll_answers, peer) \
+    (SELF.is_reading_quorum && SELF.is_fenced && CONTAINS((OLD_ROSTER | NEW_ROSTER) & ~SELF.quorum_read_answers, peer) \
      && (!peers[peer].is_fenced || MUTATION == (peer == self -> OWN_ANSWER_COUNTS : FENCED_PEER_ANSWERS)))
 
 inline receive_answer(peer) {
-    SELF.poll_answers = SELF.poll_answers | BIT(peer);
-    SELF.poll_roster = MAX(SELF.poll_roster, ROSTER_VERSION(peers[peer].tip));
-    SELF.poll_round = MAX(SELF.poll_round, peers[peer].tip + (peers[peer].vote_ballot != NONE))
+    SELF.quorum_read_answers = SELF.quorum_read_answers | BIT(peer);
+    SELF.quorum_read_roster = MAX(SELF.quorum_read_roster, ROSTER_VERSION(peers[peer].tip));
+    SELF.quorum_read_round = MAX(SELF.quorum_read_round, peers[peer].tip + (peers[peer].vote_ballot != NONE))
 }
 
 /* The answers count against the roster of any ledger at least as new as their highest committed round. */
-#define CAN_FINISH_POLL(version) \
-    (SELF.is_polling && SELF.poll_roster <= version && version <= ROSTER_VERSION(latest_round) \
-     && IS_QUORUM(SELF.poll_answers, ROSTER(version)))
+#define CAN_FINISH_QUORUM_READ(version) \
+    (SELF.is_reading_quorum && SELF.quorum_read_roster <= version && version <= ROSTER_VERSION(latest_round) \
+     && IS_QUORUM(SELF.quorum_read_answers, ROSTER(version)))
 
 /*
  * H is at least the round of that ledger, of which this is the lowest possible. A quorum of a new roster
@@ -30,27 +30,27 @@ inline receive_answer(peer) {
  */
 #define LEDGER_ROUND(version) (version && MUTATION != FENCE_IGNORES_LEDGER -> CHANGE_ROUND : 0)
 
-/* An intact peer uses H only for the timeout of S8, so its poll may finish at any moment. */
-#define CAN_FINISH_INTACT_POLL (SELF.is_polling && !SELF.is_fenced)
+/* An intact peer uses H only for the timeout of S8, so its quorum read may finish at any moment. */
+#define CAN_FINISH_INTACT_QUORUM_READ (SELF.is_reading_quorum && !SELF.is_fenced)
 
-/* The poll after a reboot leaves a stored H unchanged, unless it counted against a newer roster. */
-inline finish_poll(version) {
+/* The quorum read after a reboot leaves a stored H unchanged, unless it counted against a newer roster. */
+inline finish_quorum_read(version) {
     if
     :: !SELF.has_fence_round || version > SELF.fence_roster ->
-        SELF.has_polled_twice = (PROPERTY == NO_UNFENCE_AFTER_SECOND_POLL && SELF.has_fence_round);
+        SELF.has_read_quorum_twice = (PROPERTY == NO_UNFENCE_AFTER_SECOND_QUORUM_READ && SELF.has_fence_round);
         SELF.has_fence_round = true;
-        SELF.fence_round = MAX(SELF.fence_round, SELF.poll_round);
+        SELF.fence_round = MAX(SELF.fence_round, SELF.quorum_read_round);
         SELF.fence_round = MAX(SELF.fence_round, LEDGER_ROUND(version));
         SELF.fence_roster = version
     :: else
     fi;
-    reset_poll(false)
+    reset_quorum_read(false)
 }
 
 #define HAS_VALID_FENCE_ROUND(peer) \
     (peers[peer].has_fence_round \
-     && (ROSTER_VERSION(peers[peer].tip) <= peers[peer].fence_roster || MUTATION == NO_SECOND_POLL))
-#define NEEDS_SECOND_POLL (SELF.is_fenced && !SELF.is_polling && !HAS_VALID_FENCE_ROUND(self))
+     && (ROSTER_VERSION(peers[peer].tip) <= peers[peer].fence_roster || MUTATION == NO_SECOND_QUORUM_READ))
+#define NEEDS_SECOND_QUORUM_READ (SELF.is_fenced && !SELF.is_reading_quorum && !HAS_VALID_FENCE_ROUND(self))
 #define CAN_UNFENCE (HAS_VALID_FENCE_ROUND(self) && SELF.tip >= SELF.fence_round + (MUTATION != SHORT_FENCE))
 
 inline set_fence(is_set) {
@@ -61,11 +61,11 @@ inline set_fence(is_set) {
 }
 
 inline unfence_peer() {
-    CHECK_WITNESS(NO_UNFENCE_AFTER_SECOND_POLL, SELF.has_polled_twice);
+    CHECK_WITNESS(NO_UNFENCE_AFTER_SECOND_QUORUM_READ, SELF.has_read_quorum_twice);
     SELF.has_tip_model = SELF.has_tip_model || SELF.tip == latest_round && MUTATION != UNFENCE_WITHOUT_MODEL;
     SELF.lost_tip = (SELF.tip >= SELF.lost_tip -> 0 : SELF.lost_tip);
     set_fence(false);
-    reset_poll(SELF.is_polling)
+    reset_quorum_read(SELF.is_reading_quorum)
 }
 
 /* ---- Faults ---- */
@@ -79,7 +79,7 @@ inline reboot_peer() {
     :: MUTATION == REBOOT_DROPS_STAGED_MODEL -> SELF.has_staged_model = false
     :: else
     fi;
-    reset_poll(true)
+    reset_quorum_read(true)
 }
 
 /* A damaged or visibly restored store is a wipe followed by the adoption of an old record. */
@@ -93,5 +93,5 @@ inline wipe_peer() {
     SELF.has_staged_model = false;
     clear_vote();
     set_fence(MUTATION != UNDETECTED_WIPE);
-    reset_poll(true)
+    reset_quorum_read(true)
 }

@@ -151,7 +151,7 @@ class ChangeFaults:
             return False
         signed = self._operator.sign_change(via, **fields)
         self._fields[signed] = fields
-        self._operator.submit(via, signed, skips_hand_over=context.rng.random() < 0.1)
+        self._operator.submit(via, signed, skips_drain=context.rng.random() < 0.1)
         for host in added:
             if context.rng.random() < 0.3:
                 host.start()  # Before it is enrolled.

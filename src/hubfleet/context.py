@@ -106,7 +106,7 @@ class PeerContext:
         is_descendant = ledger.round > current.round and ledger.may_descend_from(current)
         if is_descendant and self.may_adopt(ledger):
             is_roster_changed = ledger.roster.version != self.roster.version
-            if ledger.lineage_id != current.lineage_id:
+            if ledger.timeline_id != current.timeline_id:
                 self.branches = ()
             self.ledger = ledger
             self.messenger.request_timeout = self.settings.request_timeout

@@ -36,7 +36,7 @@ def test_answer_of_a_live_peer_may_take_longer_than_the_silence_timeout(fleet):
         (ProbingClient, ProbingClient.get_health),
         (AdminClient, AdminClient.get_ledger),
         (CertificateClient, lambda client: client.send_renewal_requests([])),
-        (RecoveryClient, RecoveryClient.get_survey),
+        (RecoveryClient, RecoveryClient.get_recovery_status),
     ],
 )
 def test_silent_peer_fails_a_request_before_the_request_timeout(fleet, client_type, send_request):

@@ -16,7 +16,7 @@ from hubfleet.cli.main import create_application
 from hubfleet.errors import HubfleetError, InvalidUpdateError, UnavailableError
 from hubfleet.ledger.change import SIGNATURE_PURPOSE, Change, SignedChange, sign_change
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
-from hubfleet.ledger.roster import Lineage, Settings
+from hubfleet.ledger.roster import Settings, Timeline
 from hubfleet.model.files import encode_weights
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -160,7 +160,7 @@ def test_malformed_expired_and_recovery_changes_are_refused(fleet):
         (Change(roster.version, roster.digest, 0, removed=(4,)), "expired with round 0"),
         (Change(roster.version, bytes(16), 99, removed=(4,)), "not the current roster"),
         (Change(roster.version, roster.digest, 99, removed=(2, 3, 4)), "needs at least 3"),
-        (Change(roster.version, roster.digest, 99, lineage=Lineage(b"x", 1)), "only a recovery"),
+        (Change(roster.version, roster.digest, 99, timeline=Timeline(b"x", 1)), "only a recovery"),
     ):
         data = msgspec.msgpack.encode(change)
         with pytest.raises(ChangeRefusedError, match=message):

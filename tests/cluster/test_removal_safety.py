@@ -125,7 +125,7 @@ def test_pair_in_different_sites_is_refused_when_removed_by_separate_commands(
 def test_pair_that_has_just_failed_is_refused_when_removed_by_separate_commands(
     create_workload: WorkloadFactory,
 ) -> None:
-    """The coordinator's roll call still lists both peers when the first command starts."""
+    """The coordinator's liveness check still lists both peers when the first command starts."""
     workload = create_workload(7, 7, collect_timeout=NO_COLLECT_TIMEOUT, heartbeat_interval=1.0)
     fleet = workload.fleet
     workload.run_rounds()

@@ -57,7 +57,7 @@ def record_history(fleet: StoredFleet) -> dict[str, object]:
     fleet.start(*SITE_BY_PEER)
     fleet.wait_for_round(0)
     for base_round in range(ROUND_COUNT):
-        time.sleep(SETTLE_SECONDS)  # Every peer answers the roll call, and the archive confirms.
+        time.sleep(SETTLE_SECONDS)  # Every peer answers the liveness check, and the archive confirms.
         if base_round == CHANGE_BASE_ROUND:
             options = "members update --max-staleness 4 --peer-directory peers/a --admin-directory admin"
             subprocess.run(build_command(*options.split()), cwd=fleet.directory, check=True)

@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from hubfleet.api.monitoring.census import CensusExchange
+from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
 from hubfleet.api.monitoring.monitor import FleetMonitor
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
@@ -103,7 +103,7 @@ def test_no_side_has_a_quorum():
             }
 
 
-def test_minority_that_boots_alone_counts_the_answers_to_its_poll():
+def test_minority_that_boots_alone_counts_the_answers_to_its_quorum_read():
     with run_fleet(16, 15, 14) as fleet:
         booted = fleet.boot_site_alone("s1")
         assert fleet.sample_summaries(booted) == {
@@ -112,7 +112,7 @@ def test_minority_that_boots_alone_counts_the_answers_to_its_poll():
         assert {host.get_status().heard_peer_count for host in booted} == {15}
 
 
-def test_answers_to_a_poll_are_counted_after_the_heartbeat_interval_was_raised():
+def test_answers_to_a_quorum_read_are_counted_after_the_heartbeat_interval_was_raised():
     with run_fleet(4, 4, 4, heartbeat_interval=0.25) as fleet:
         settings = Settings(round_period=10.0, collect_timeout=8.0, heartbeat_interval=2.0)
         commit_change(fleet.simulation, fleet.hosts[0], settings=settings)
@@ -221,13 +221,13 @@ def test_restarted_peer_fetches_the_earlier_rounds_once_somebody_watches():
 
 def test_all_peers_asking_at_once_cost_one_request_each_at_most(monkeypatch):
     senders = []
-    serve_census = CensusExchange._serve_census
+    serve_fleet_status = FleetStatusExchange._serve_fleet_status
 
     async def record_request(self, sender, request, payload):
         senders.append(sender)
-        return await serve_census(self, sender, request, payload)
+        return await serve_fleet_status(self, sender, request, payload)
 
-    monkeypatch.setattr(CensusExchange, "_serve_census", record_request)
+    monkeypatch.setattr(FleetStatusExchange, "_serve_fleet_status", record_request)
     with run_fleet(*[5] * 8, round_period=60.0) as fleet:
         fleet.simulation.run_for(20.0)
         assert senders == []
@@ -237,7 +237,7 @@ def test_all_peers_asking_at_once_cost_one_request_each_at_most(monkeypatch):
         assert len(senders) == len(set(senders)) == 39
 
 
-def test_peer_that_is_slow_to_answer_a_new_roll_call_is_not_unreachable_yet():
+def test_peer_that_is_slow_to_answer_a_new_liveness_check_is_not_unreachable_yet():
     with run_fleet(8, 7, round_period=30.0) as fleet:
         simulation = fleet.simulation
         simulation.run_for(28.5)
@@ -274,13 +274,13 @@ def test_ballot_that_has_just_begun_in_a_minority_is_not_read():
         tasks = []
 
         def ask_coordinator(host):
-            follower = host.peer.parts.follower
-            if follower.pulse.sequence == 1 and follower.pulse.coordinator == host.id:
+            follower = host.peer.components.follower
+            if follower.heartbeat.sequence == 1 and follower.heartbeat.coordinator == host.id:
                 follower.heard_peer_count = 0  # No earlier ballot shows how many answers to expect.
                 tasks.append(host.loop.create_task(fleet.monitors[host].fetch_health()))
 
         for host in minority:
-            host.peer.parts.follower.pulsed.subscribe(partial(ask_coordinator, host))
+            host.peer.components.follower.heartbeat_received.subscribe(partial(ask_coordinator, host))
         simulation.run_for(4 * SETTLE_SECONDS)
 
         assert {task.result().summary for task in tasks if task.done()} == {
@@ -295,7 +295,7 @@ def test_peers_with_full_disks_are_not_unreachable_just_after_a_commit():
             host.set_disk_full(True)
         simulation.run_for(SETTLE_SECONDS)
         tasks = []
-        observer.peer.parts.context.ledger_changed.subscribe(
+        observer.peer.components.context.ledger_changed.subscribe(
             lambda: tasks.append(observer.loop.create_task(fleet.monitors[observer].fetch_health()))
         )
         simulation.run_for(4 * SETTLE_SECONDS)
@@ -306,7 +306,7 @@ def test_peers_with_full_disks_are_not_unreachable_just_after_a_commit():
 def test_peers_that_answer_but_do_not_promise_are_not_healthy():
     with run_fleet(3, 2, 2) as fleet:
         for host in fleet.hosts:
-            host.peer.parts.voter._has_promised = lambda pulse: False
+            host.peer.components.voter._has_promised = lambda heartbeat: False
         fleet.simulation.run_for(SETTLE_SECONDS)
 
         summaries = fleet.sample_summaries(fleet.hosts)

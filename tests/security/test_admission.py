@@ -10,7 +10,7 @@ from hubfleet.transport import admission
 from hubfleet.transport.admission import MAX_CONNECTIONS_PER_PEER, Access
 from hubfleet.transport.channel import BusyError, Message, RefusedError
 from hubfleet.transport.credentials import CertificateKeyring
-from hubfleet.transport.detour import DetourSigner, Forward, ForwardReply
+from hubfleet.transport.forwarding import Forward, ForwardReply, ForwardSigner
 from hubfleet.transport.messenger import Messenger
 from tests.unit.tls_support import Fleet, run_on_uvloop, wait_until
 
@@ -31,7 +31,7 @@ class Node:
         self.accepted_generations, self.id_count = {0: 0, 1: 0, 2: 0}, 3
         self.senders, self.notes = [], []
         keyring = CertificateKeyring(fleet.authority.certificate, endpoint.credentials)
-        self.signer = DetourSigner(peer_id, keyring, self.get_access)
+        self.signer = ForwardSigner(peer_id, keyring, self.get_access)
         self.messenger = Messenger(peer_id, endpoint.network, TaskOwner(), self.get_address, 30.0, keyring)
         self.admission = self.messenger.admission
         self.admission.get_access = self.get_access
@@ -161,13 +161,13 @@ async def test_unknown_peer_is_served_nothing_but_can_be_asked(fleet):
 
 
 @run_on_uvloop
-async def test_detour_names_the_true_origin_until_it_is_locked_out(fleet):
+async def test_forwarding_names_the_true_origin_until_it_is_locked_out(fleet):
     origin, _, target = await start_nodes(fleet)
     cut_direct_path(origin, 2, next_hop=1)
-    assert await origin.call(2, may_detour=True) == ("hello", b"data")
+    assert await origin.call(2, may_forward=True) == ("hello", b"data")
     lock_out(target, 0, "removed")  # The peer in between still has the old roster.
     with pytest.raises(RefusedError, match="does not accept the certificate of peer 0"):
-        await origin.call(2, may_detour=True)
+        await origin.call(2, may_forward=True)
     assert target.senders == [0]
 
 
@@ -190,7 +190,7 @@ async def test_member_cannot_forward_under_the_name_of_another(fleet, forgery):
 
 
 @run_on_uvloop
-async def test_peer_on_a_detour_cannot_answer_for_the_target(fleet):
+async def test_peer_on_a_forwarding_cannot_answer_for_the_target(fleet):
     origin, forger, _ = await start_nodes(fleet)
     cut_direct_path(origin, 2, next_hop=1)
 
@@ -199,7 +199,7 @@ async def test_peer_on_a_detour_cannot_answer_for_the_target(fleet):
 
     forger.messenger.serve(Forward, answer_itself)
     with pytest.raises(RefusedError, match="not signed by peer 2"):
-        await origin.call(2, may_detour=True)
+        await origin.call(2, may_forward=True)
 
 
 @run_on_uvloop

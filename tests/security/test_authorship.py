@@ -42,8 +42,12 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
         nested = Manifest(
             Batch((own,), (single.batch,)), {}, ((1.0, 0.0),) * 2, (sign_update(keyring, own), *signatures)
         )
-        parts = forger.peer.parts
-        block_count, plan_id, reasons = len(parts.inbox.geometry.blocks), parts.board.plan.id, []
+        components = forger.peer.components
+        block_count, plan_id, reasons = (
+            len(components.inbox.geometry.blocks),
+            components.current_plan.plan.id,
+            [],
+        )
 
         async def send_forgeries():
             for target, request, response_type in (
@@ -53,7 +57,7 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
                 (coordinator, Submit(plan_id, nested), list),
             ):
                 with pytest.raises(RefusedError, match=r"is not signed by peer|has [01] signatures") as error:
-                    await parts.context.messenger.call(target.id, request, response_type)
+                    await components.context.messenger.call(target.id, request, response_type)
                 reasons.append(error.value)
 
         forger.loop.spawn_task(send_forgeries(), "forged requests")

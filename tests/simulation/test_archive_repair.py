@@ -122,13 +122,13 @@ def test_concurrent_requests_share_a_hash_that_begins_after_them():
         assert host.name not in simulation.call_peer(host, lambda peer: peer.get_holders(1))
 
 
-def run_hand_over(simulation, leaving):
+def run_drain(simulation, leaving):
     via = next(host for host in simulation.list_other_hosts(leaving) if host.is_running)
     roster = via.ledger.build_roster(simulation.operator.sign_change(via, removed=leaving))
 
     async def advance_to_end(peer):
-        hand_over = peer.parts.archive.start_hand_over()
-        while (report := await hand_over.advance(roster)).pending_count:
+        drain = peer.components.archive.start_drain()
+        while (report := await drain.advance(roster)).pending_count:
             pass
         return report
 
@@ -136,7 +136,7 @@ def run_hand_over(simulation, leaving):
 
 
 @pytest.mark.parametrize("is_running", [True, False])
-def test_hand_over_verifies_the_copies_that_stay(is_running):
+def test_drain_verifies_the_copies_that_stay(is_running):
     with run_fleet(*[1] * 9) as simulation:
         leaving, *others = simulation.list_round_holders(1)
         for host in others:
@@ -144,7 +144,7 @@ def test_hand_over_verifies_the_copies_that_stay(is_running):
         if not is_running:
             leaving.kill()
 
-        report = run_hand_over(simulation, [leaving])
+        report = run_drain(simulation, [leaving])
 
         intact_count = sum(
             has_intact_model(simulation, host, 1) for host in simulation.list_other_hosts([leaving])
@@ -153,13 +153,13 @@ def test_hand_over_verifies_the_copies_that_stay(is_running):
         assert intact_count >= 3 if is_running else intact_count == 0
 
 
-def test_hand_over_names_the_rounds_whose_holders_are_all_off():
+def test_drain_names_the_rounds_whose_holders_are_all_off():
     with run_fleet(*[1] * 11) as simulation:
         leaving = simulation.list_round_holders(1)
         for host in leaving:
             host.kill()
 
-        report = run_hand_over(simulation, leaving)
+        report = run_drain(simulation, leaving)
 
         counts = [len(set(hosts) - set(leaving)) for hosts in list_holders(simulation)]
         assert {number for number, count in enumerate(counts, 1) if count < 3} <= set(

@@ -1,4 +1,4 @@
-"""A path with a wrong MTU passes roll calls and offers, but no update or model."""
+"""A path with a wrong MTU passes liveness checks and offers, but no update or model."""
 
 import pytest
 

@@ -42,7 +42,7 @@ def start_catch_up(simulation, neighbours):
     simulation.wait_for_round(2, others)
     host.start()
     for neighbour in neighbours:
-        host.loop.call_now(partial(host.peer.parts.links.add_link, neighbour.id))
+        host.loop.call_now(partial(host.peer.components.links.add_link, neighbour.id))
     return host
 
 
@@ -67,7 +67,7 @@ def test_only_fast_source_is_used_again_after_an_outage_made_it_time_out():
 def test_peer_whose_fast_neighbour_is_busy_finds_another():
     with run_fleet(*[SLOW_SITE] * 7, *[FAST_SITE] * 8) as simulation:
         host = start_catch_up(simulation, simulation.hosts[3:8])
-        simulation.hosts[7].peer.parts.context.messenger._services["ReadModel"].free_slot_count = 0
+        simulation.hosts[7].peer.components.context.messenger._services["ReadModel"].free_slot_count = 0
 
         assert simulation.wait_for_round(2, [host]) < 1.3 * compute_transfer_seconds(30)
 
@@ -77,8 +77,10 @@ def test_site_abandons_a_download_that_became_outdated_during_an_outage(heartbea
     sites = Site(3, 100.0, 18.0), *[FAST_SITE] * 6
     with run_fleet(*sites, heartbeat_interval=heartbeat_interval) as simulation:
         site, others = simulation.hosts[:3], simulation.hosts[3:]
-        spread = site[0].peer.parts.spread
-        simulation.run_until(lambda: spread._download and spread._download.buffer.chunks, 200, "a chunk")
+        disseminator = site[0].peer.components.disseminator
+        simulation.run_until(
+            lambda: disseminator._download and disseminator._download.buffer.chunks, 200, "a chunk"
+        )
         cut_id = simulation.partition(site, others)
         simulation.wait_for_round(3, others)
         simulation.heal_partition(cut_id)
@@ -107,7 +109,7 @@ def start_repairs(simulation, hosts, round_number):
     async def repair_round(history):
         return await history.fetch_model(await history.fetch_commit(round_number), is_repair=True)
 
-    return [host.loop.create_task(repair_round(host.peer.parts.history)) for host in hosts]
+    return [host.loop.create_task(repair_round(host.peer.components.history)) for host in hosts]
 
 
 @contextlib.contextmanager
@@ -120,7 +122,7 @@ def run_fleet_with_lost_round(site_size):
         simulation.wait_for_round(3, others)
         for host in site:
             host.start()
-            host.peer.parts.archive._copies._add_job = ignore_job
+            host.peer.components.archive._copies._add_job = ignore_job
         yield simulation, site
 
 
@@ -161,9 +163,11 @@ def test_repairs_fill_an_idle_link_with_one_copy_each_and_a_short_queue(repair_c
 
 def cut_off_retired_sources(simulation, host):
     """Cut host off from a source with a pending request, whose link it has just retired."""
-    links, spread = host.peer.parts.links, host.peer.parts.spread
-    simulation.run_until(lambda: spread._download and +spread._download._request_counts, 60, "a request")
-    sources = [simulation.hosts[peer_id] for peer_id in +spread._download._request_counts]
+    links, disseminator = host.peer.components.links, host.peer.components.disseminator
+    simulation.run_until(
+        lambda: disseminator._download and +disseminator._download._request_counts, 60, "a request"
+    )
+    sources = [simulation.hosts[peer_id] for peer_id in +disseminator._download._request_counts]
     for channel in list(links.channels):
         if simulation.hosts[channel.peer_id] in sources:
             host.loop.call_now(partial(links.retire, channel))
@@ -174,7 +178,7 @@ def test_request_to_a_retired_neighbour_does_not_wait_for_the_timeout_that_an_ou
     with run_fleet(SLOW_SITE, *[FAST_SITE] * 8) as simulation:
         host = start_catch_up(simulation, [])
         # Each request that times out in an outage doubles this.
-        host.peer.parts.spread._wan_pacer.get_extra_timeout = lambda: 260.0
+        host.peer.components.disseminator._wan_pacer.get_extra_timeout = lambda: 260.0
         simulation.run_for(5.0)
         cut_off_retired_sources(simulation, host)
 
@@ -185,7 +189,7 @@ def test_request_to_a_retired_neighbour_does_not_wait_for_the_timeout_that_an_ou
 def test_peer_with_the_only_path_does_not_wait_for_the_importers_ranked_before_it(cut_off_count):
     with run_fleet(Site(32, 100.0, 30.0), *[Site(12, 500.0, 500.0)] * 3) as simulation:
         site, bridge = simulation.hosts[:32], simulation.hosts[-1]
-        site.sort(key=lambda host: -get_site_rank(simulation.roster, host.member, 2, present=0))
+        site.sort(key=lambda host: -get_site_rank(simulation.roster, host.member, 2, live_peers=0))
         host, absent = site[0], site[:cut_off_count]
         others = simulation.list_other_hosts(absent)
         cut_id = simulation.partition(absent, others)
@@ -193,7 +197,7 @@ def test_peer_with_the_only_path_does_not_wait_for_the_importers_ranked_before_i
         simulation.partition(absent, others[:-1])
         simulation.partition(absent[1:], others)
         simulation.heal_partition(cut_id)
-        simulation.run_until(lambda: bridge.id in host.peer.parts.links.get_peer_ids(), 20, "the link")
+        simulation.run_until(lambda: bridge.id in host.peer.components.links.get_peer_ids(), 20, "the link")
 
         assert simulation.wait_for_round(2, absent) < 1.4 * compute_transfer_seconds(30)
 
@@ -201,6 +205,6 @@ def test_peer_with_the_only_path_does_not_wait_for_the_importers_ranked_before_i
 def test_only_fast_source_is_used_although_it_has_withdrawn_from_the_election():
     with run_fleet(*[SLOW_SITE] * 5, FAST_SITE) as simulation:
         host = start_catch_up(simulation, simulation.hosts[1:])
-        host.peer.parts.spread.get_unfit_sources = lambda: {simulation.hosts[-1].id}
+        host.peer.components.disseminator.get_excluded_sources = lambda: {simulation.hosts[-1].id}
 
         assert simulation.wait_for_round(2, [host]) < 1.5 * compute_transfer_seconds(30)

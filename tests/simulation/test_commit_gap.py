@@ -108,7 +108,9 @@ def test_round_commits_in_time_if_the_coordinator_becomes_slow_after_a_fast_star
         (Site(1, 200.0, 200.0),) * 8, chunk_count=64, model_bytes=40e6
     ) as simulation:
         coordinator = wait_for_closing_coordinator(simulation)
-        simulation.run_until(lambda: coordinator.peer.parts.follower.pulse.proposal, 60, "the proposal")
+        simulation.run_until(
+            lambda: coordinator.peer.components.follower.heartbeat.proposal, 60, "the proposal"
+        )
         simulation.run_for(1.4)
         simulation.network.site_ports[coordinator.id].uplink.set_rate(0.3)
     assert simulation.history.reports[3].time - simulation.history.reports[2].time < 530
@@ -151,7 +153,7 @@ def test_late_failover_leaves_the_new_hub_time_to_receive_the_slices_of_all_site
     assert len(simulation.history.views[3].updates) == 11
 
 
-def test_coordinator_does_not_resign_while_its_slow_uplink_sends_the_model():
+def test_coordinator_does_not_step_down_while_its_slow_uplink_sends_the_model():
     config = FleetConfig(
         (Site(2, 10.0, 30.0),) * 6,
         Settings(),
@@ -165,4 +167,4 @@ def test_coordinator_does_not_resign_while_its_slow_uplink_sends_the_model():
         simulation.start_all()
         simulation.run_until(lambda: 1 in simulation.history.views, MAX_COMMIT_GAP_SECONDS, "round 1")
         assert len(simulation.history.views[1].updates) == 12
-        assert "resigning" not in timeline.getvalue()
+        assert "stepping down" not in timeline.getvalue()

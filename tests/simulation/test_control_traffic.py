@@ -1,4 +1,4 @@
-"""Gateways and the pulse's tree cut control traffic, and the fleet does not depend on either."""
+"""Gateways and the heartbeat's tree cut control traffic, and the fleet does not depend on either."""
 
 from collections import Counter
 
@@ -23,7 +23,9 @@ def create_simulation(sites, seed, round_period):
 
 def list_remote_links(simulation, host):
     return [
-        link for link in host.peer.parts.links.channels if simulation.hosts[link.peer_id].site != host.site
+        link
+        for link in host.peer.components.links.channels
+        if simulation.hosts[link.peer_id].site != host.site
     ]
 
 
@@ -86,36 +88,36 @@ def test_site_contributes_after_losing_all_its_gateways(fault):
         simulation.finish()
 
 
-def test_idle_link_carries_each_pulse_about_once_and_each_peer_sends_one_report():
+def test_idle_link_carries_each_heartbeat_about_once_and_each_peer_sends_one_report():
     with create_simulation(create_sites(*[4] * 6), seed=0, round_period=300.0) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
         simulation.run_for(10)
-        link_count = sum(len(host.peer.parts.links.channels) for host in simulation.hosts) / 2
+        link_count = sum(len(host.peer.components.links.channels) for host in simulation.hosts) / 2
 
         counts = count_messages(simulation, 20 * simulation.settings.heartbeat_interval)
 
-        assert 0.9 < counts["Pulse"] / 20 / link_count < 1.35  # A plain flood has 1.8.
-        assert 0.9 < counts["Report"] / 20 / len(simulation.hosts) < 1.2
+        assert 0.9 < counts["Heartbeat"] / 20 / link_count < 1.35  # A plain flood has 1.8.
+        assert 0.9 < counts["HeartbeatResponse"] / 20 / len(simulation.hosts) < 1.2
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_pulses_go_around_a_frozen_parent(seed):
+def test_heartbeats_go_around_a_frozen_parent(seed):
     with create_simulation(create_sites(*[4] * 6), seed, round_period=300.0) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
         simulation.run_for(10)
-        followers = {host: host.peer.parts.follower for host in simulation.hosts}
+        followers = {host: host.peer.components.follower for host in simulation.hosts}
         parents = Counter(item.parent.peer_id for item in followers.values() if item.parent)
-        del parents[followers[simulation.hosts[0]].pulse.coordinator]
+        del parents[followers[simulation.hosts[0]].heartbeat.coordinator]
         frozen = simulation.hosts[parents.most_common(1)[0][0]]
         frozen.pause()
         del followers[frozen]
 
         for _ in range(5):
-            sequences = {host: follower.pulse.sequence for host, follower in followers.items()}
+            sequences = {host: follower.heartbeat.sequence for host, follower in followers.items()}
             simulation.run_for(1.4 * simulation.settings.heartbeat_interval)
-            assert all(follower.pulse.sequence > sequences[host] for host, follower in followers.items())
+            assert all(follower.heartbeat.sequence > sequences[host] for host, follower in followers.items())
 
 
 def test_slow_promises_do_not_start_a_search_for_links():

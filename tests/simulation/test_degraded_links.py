@@ -1,4 +1,4 @@
-"""The link of a hub or a relay falls back to 0.5 Mbit/s, which still carries its roll calls."""
+"""The link of a hub or a relay falls back to 0.5 Mbit/s, which still carries its liveness checks."""
 
 import pytest
 
@@ -33,7 +33,7 @@ def test_round_includes_most_updates_in_time(role, direction, phase):
         if phase != "upload":
             host = wait_for_closing_coordinator(simulation)
         if phase == "spread":
-            simulation.run_until(lambda: host.peer.parts.follower.pulse.proposal, 60, "the proposal")
+            simulation.run_until(lambda: host.peer.components.follower.heartbeat.proposal, 60, "the proposal")
         if role == "hub":
             host = next(hub for hub in simulation.find_hosts_with_role("hub") if hub is not host)
         port = simulation.network.site_ports[simulation.config.site_indexes[host.id]]
@@ -56,7 +56,7 @@ def test_round_commits_in_time_if_the_uplink_slows_after_a_part_of_the_model(upl
     with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
         run_to_round(simulation, 1)
         host = wait_for_closing_coordinator(simulation)
-        simulation.run_until(lambda: host.peer.parts.follower.pulse.proposal, 60, "the proposal")
+        simulation.run_until(lambda: host.peer.components.follower.heartbeat.proposal, 60, "the proposal")
         simulation.run_for(delay)
         simulation.network.site_ports[config.site_indexes[host.id]].uplink.set_rate(uplink_mbit)
 
@@ -71,23 +71,23 @@ def test_updates_go_around_a_relay_whose_port_has_become_slow():
         hubs = simulation.find_hosts_with_role("hub")
         trees = (list_site_tree(simulation, site, base_round=1) for site in simulation.roster.by_site)
         relay, sender, _ = next(tree for tree in trees if tree[0] not in hubs)
-        courier, messenger = sender.peer.parts.courier, relay.peer.parts.context.messenger
+        replicator, messenger = sender.peer.components.replicator, relay.peer.components.context.messenger
 
         def slow_down_relay():
             """With an earlier fault, a timeout of the relay's own request can close the connection under test."""
-            if courier.list_own():
+            if replicator.list_own():
                 simulation.network.peer_ports[relay.id].downlink.set_rate(0.5)
 
-        sender.peer.parts.inbox.changed.subscribe(slow_down_relay)
-        simulation.run_until(courier.list_own, 120, "the update")
+        sender.peer.components.inbox.changed.subscribe(slow_down_relay)
+        simulation.run_until(replicator.list_own, 120, "the update")
         simulation.run_for(1)
         messenger._pool[sender.id].served_request_count += 1  # Any other request makes relay send keepalives.
         # A timeout of its own offer would end the keepalives.
         messenger._pool[sender.id].close = lambda: None
 
-        simulation.run_until(lambda: courier.replicas, 14, "the second copy")
+        simulation.run_until(lambda: replicator.replicas, 14, "the second copy")
 
-        assert relay.id not in courier.replicas.values()
+        assert relay.id not in replicator.replicas.values()
 
 
 def test_no_update_leaves_its_relay_on_a_lan_that_is_slow_for_all():
@@ -101,6 +101,6 @@ def test_no_update_leaves_its_relay_on_a_lan_that_is_slow_for_all():
     with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
         simulation.start_all()
         simulation.run_for(60)
-        parts = [host.peer.parts for host in simulation.hosts[:9]]
-        assert sum(not item.courier.replicas for item in parts) >= 7, "the transfers ended too early"
-        assert not any(item.routes._suspects for item in parts)
+        components = [host.peer.components for host in simulation.hosts[:9]]
+        assert sum(not item.replicator.replicas for item in components) >= 7, "the transfers ended too early"
+        assert not any(item.routes._suspects for item in components)

@@ -19,20 +19,20 @@ def find_planning_coordinator(simulation):
     return coordinator
 
 
-def get_pulse(host):
-    return host.peer.parts.follower.pulse
+def get_heartbeat(host):
+    return host.peer.components.follower.heartbeat
 
 
 @pytest.mark.parametrize("seed", range(4))
 def test_killed_hubs_are_replaced_within_one_failure_timeout(seed):
     with Simulation(CONFIG, seed) as simulation:
-        killed_ids = set(get_pulse(find_planning_coordinator(simulation)).hubs)
+        killed_ids = set(get_heartbeat(find_planning_coordinator(simulation)).hubs)
         for peer_id in killed_ids:
             simulation.hosts[peer_id].kill()
         survivors = [host for host in simulation.hosts if host.id not in killed_ids]
 
         def has_new_plan():
-            plans = [host.peer.parts.board.plan for host in survivors]
+            plans = [host.peer.components.current_plan.plan for host in survivors]
             return all(plan and killed_ids.isdisjoint(plan.hubs) for plan in plans)
 
         simulation.run_until(has_new_plan, SETTINGS.failure_timeout, "a plan without the killed hubs")
@@ -43,8 +43,8 @@ def test_killed_hubs_are_replaced_within_one_failure_timeout(seed):
 def test_peer_that_a_firewall_keeps_from_the_coordinator_does_not_unseat_it(seed, monkeypatch):
     with Simulation(CONFIG, seed) as simulation:
         coordinator = find_planning_coordinator(simulation)
-        ballot = get_pulse(coordinator).ballot
-        link = next(iter(coordinator.peer.parts.links.channels))
+        ballot = get_heartbeat(coordinator).ballot
+        link = next(iter(coordinator.peer.components.links.channels))
         witness = simulation.hosts[link.peer_id]
         followers = simulation.list_other_hosts([coordinator])
         connect = NetworkInterface.connect
@@ -55,8 +55,8 @@ def test_peer_that_a_firewall_keeps_from_the_coordinator_does_not_unseat_it(seed
             return await connect(interface, peer_id, *arguments)
 
         def has_short_timeout(host):
-            follower = host.peer.parts.follower
-            return follower.expiry_time - follower.heard_time < SETTINGS.failure_timeout / 2
+            follower = host.peer.components.follower
+            return follower.expiry_time - follower.heartbeat_time < SETTINGS.failure_timeout / 2
 
         async def close_link(peer):
             link.close()
@@ -67,12 +67,12 @@ def test_peer_that_a_firewall_keeps_from_the_coordinator_does_not_unseat_it(seed
         simulation.run_for(SETTINGS.failure_timeout)
 
         async def repeat_suspicion(peer):
-            peer.parts.follower.suspect_coordinator(peer.parts.follower.pulse)
+            peer.components.follower.suspect_coordinator(peer.components.follower.heartbeat)
 
         simulation.call_peer(witness, repeat_suspicion)
         simulation.run_for(0.5)
         assert not any(map(has_short_timeout, followers))
-        assert {get_pulse(host).ballot for host in simulation.hosts} == {ballot}
+        assert {get_heartbeat(host).ballot for host in simulation.hosts} == {ballot}
         simulation.finish()
 
 
@@ -86,15 +86,15 @@ def test_coordinator_keeps_its_ballot_while_a_quorum_waits_for_its_disks(seed):
                 host.set_extra_disk_latency(1e9)
 
         for host in simulation.hosts:
-            host.peer.parts.context.ledger_changed.subscribe(lambda host=host: stall_disk(host))
+            host.peer.components.context.ledger_changed.subscribe(lambda host=host: stall_disk(host))
         simulation.run_until(lambda: all(host.ledger.round == 3 for host in simulation.hosts), 200, "round 3")
         simulation.run_for(SETTINGS.request_timeout)
         (coordinator,) = simulation.find_hosts_with_role("coordinator")
-        ballot = get_pulse(coordinator).ballot
+        ballot = get_heartbeat(coordinator).ballot
 
         simulation.run_for(3 * SETTINGS.failure_timeout)
-        assert not get_pulse(coordinator).has_quorum
-        assert {get_pulse(host).ballot for host in simulation.hosts} == {ballot}
+        assert not get_heartbeat(coordinator).has_quorum
+        assert {get_heartbeat(host).ballot for host in simulation.hosts} == {ballot}
         simulation.finish()
 
 

@@ -102,7 +102,7 @@ def test_wrong_arithmetic_affects_only_its_host(kind):
     with Simulation(FleetConfig(create_sites(4))) as simulation:
         simulation.start_all()
         faulty, healthy = simulation.hosts[:2]
-        layout, model = healthy.peer.parts.layout, simulation.initial_model
+        layout, model = healthy.peer.components.layout, simulation.initial_model
         vector = np.ones(simulation.config.coordinate_count, np.float32).tobytes()
 
         def compute_results():

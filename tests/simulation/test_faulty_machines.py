@@ -193,7 +193,7 @@ def block_relaying(host, monkeypatch):
     async def wait_forever(*arguments, **options):
         await asyncio.Event().wait()
 
-    messenger = host.peer.parts.context.messenger
+    messenger = host.peer.components.context.messenger
     call = messenger.call
 
     def block_payloads(peer_id, request, response_type, payload=b"", **options):

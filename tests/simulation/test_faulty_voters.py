@@ -6,7 +6,7 @@ from tests.simulation.test_membership import run_fleet
 
 
 def test_two_peers_with_a_wrong_hash_depose_no_healthy_coordinator():
-    """The blame checker fails if a coordinator resigns for their objections, since it then names itself."""
+    """The blame checker fails if a coordinator steps down for their objections, since it then names itself."""
     with run_fleet(3, 3, 3) as simulation:
         faulty, healthy = simulation.hosts[:2], simulation.hosts[2:]
         for host in faulty:
@@ -27,13 +27,15 @@ def test_outbid_coordinator_does_not_wait_for_the_vote_of_a_faulty_peer(seed):
         open_round = simulation.history.latest_round + 1
 
         def list_promisers():
-            return [host for host in healthy if host.peer.parts.state.acceptor.promised]
+            return [host for host in healthy if host.peer.components.state.acceptor.promised]
 
         simulation.run_until(lambda: list_promisers() == healthy, 30, "the promises")
-        pulse = healthy[0].peer.parts.follower.pulse
-        for host in [host for host in healthy if host.id != pulse.coordinator][:2]:
-            acceptor = host.peer.parts.state.acceptor.promise((pulse.ballot[0] + 1, 0, host.id, 0))
-            simulation.call_peer(host, lambda peer, acceptor=acceptor: peer.parts.voter._release(acceptor))
+        heartbeat = healthy[0].peer.components.follower.heartbeat
+        for host in [host for host in healthy if host.id != heartbeat.coordinator][:2]:
+            acceptor = host.peer.components.state.acceptor.promise((heartbeat.ballot[0] + 1, 0, host.id, 0))
+            simulation.call_peer(
+                host, lambda peer, acceptor=acceptor: peer.components.voter._save_acceptor(acceptor)
+            )
 
         start_time = simulation.now
         simulation.wait_for_round(open_round, healthy)

@@ -17,10 +17,10 @@ from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.survey import install_recovery
+from hubfleet.peer.recovery_status import install_recovery
 from simulator import Host, Simulation
 from simulator.keyring import sign_as_admin
-from tests.simulation.test_recovery import freeze_survivors, run_survey
+from tests.simulation.test_recovery import collect_status, freeze_survivors
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 SEED_COUNT = int(os.environ.get("HUBFLEET_FORK_SEED_COUNT", 6))
@@ -124,13 +124,13 @@ def assert_sides(minority, majority):
 def recover_fleet(simulation, via):
     draft, order = freeze_survivors(simulation, via)
     installation = draft.create_installation(order, sign_as_admin, {})
-    simulation.call_peer(via, lambda peer: install_recovery(peer.parts, installation))
+    simulation.call_peer(via, lambda peer: install_recovery(peer.components, installation))
     return draft, order
 
 
 def assert_one_history(simulation, hosts, expected_hashes):
     simulation.run_until(
-        lambda: all(host.is_running and host.ledger.roster.lineage for host in hosts), 120, "the recovery"
+        lambda: all(host.is_running and host.ledger.roster.timeline for host in hosts), 120, "the recovery"
     )
     run_rounds(simulation, hosts, 3)
     for host in hosts:
@@ -162,7 +162,7 @@ def test_only_the_branch_with_a_quorum_continues_whichever_is_longer(round_count
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_poll_of_a_restarted_majority_takes_no_answer_from_a_longer_branch(seed):
+def test_quorum_read_of_a_restarted_majority_takes_no_answer_from_a_longer_branch(seed):
     with open_simulation(6, 4, 1, seed=seed) as simulation:
         minority, majority = create_fork(simulation, (6, 0))
         stop_hosts(majority)
@@ -273,7 +273,7 @@ def test_damage_is_no_fork_and_hides_none(path):
         assert minority[0].ledger.round <= stored_round
         expected_hashes = list_hashes(majority[0])
         draft, _ = recover_fleet(simulation, majority[0])
-        assert draft.survey.plan.fork.rejoining == [minority[0].id]
+        assert draft.recovery_status.plan.fork.rejoining == [minority[0].id]
         assert_one_history(simulation, [minority[0], *majority], expected_hashes)
 
 
@@ -295,7 +295,7 @@ def test_flipped_bit_in_a_ledger_in_memory_is_no_fork():
         run_rounds(simulation, simulation.hosts, 2)
         returning.kill()
         run_rounds(simulation, [damaged, *others], 4)
-        context = damaged.peer.parts.context
+        context = damaged.peer.components.context
         blocks = tuple(bytes(byte ^ 1 for byte in block) for block in context.ledger.ancestry.blocks)
         context.ledger = dataclasses.replace(
             context.ledger, ancestry=dataclasses.replace(context.ledger.ancestry, blocks=blocks)
@@ -357,7 +357,7 @@ def test_fork_from_before_the_migration_is_found(end_old_release, round_counts):
         assert minority[0].ledger.record.hash == stored_hash
         expected_hashes = list_hashes(majority[0])
         draft, _ = recover_fleet(simulation, majority[0])
-        assert draft.survey.plan.fork.rejoining == [host.id for host in minority]
+        assert draft.recovery_status.plan.fork.rejoining == [host.id for host in minority]
         assert_one_history(simulation, simulation.hosts, expected_hashes)
 
 
@@ -409,8 +409,10 @@ def test_fork_at_a_random_instant_is_reported_and_recovered_despite_crashes(seed
         victim.cancel_pending_faults()
         start_hosts(hosts)
 
-        assert draft.edit.removed == [] and (absent or not draft.survey.plan.missing_rounds)
+        assert draft.edit.removed == [] and (absent or not draft.recovery_status.plan.missing_rounds)
         assert_one_history(simulation, hosts, expected_hashes)
-        assert len(run_survey(simulation, via, order).plan.unfrozen) == len(hosts)  # A replay has no effect.
+        assert len(collect_status(simulation, via, order).plan.unfrozen) == len(
+            hosts
+        )  # A replay has no effect.
         with pytest.raises(ConflictError, match="needs no recovery"):
             freeze_survivors(simulation, via)

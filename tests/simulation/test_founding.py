@@ -8,7 +8,7 @@ from hubfleet.errors import ConflictError
 from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.founding import sign_start_order
-from hubfleet.storage.durable import seal_value, unseal_value
+from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum
 from simulator import Simulation, store
 from simulator.keyring import sign_as_admin
 from tests.simulation.test_scenarios import create_config, start_fleet
@@ -16,7 +16,7 @@ from tests.simulation.test_scenarios import create_config, start_fleet
 
 def read_state(host):
     data = host.disk.files.read_durable(STATE_PATH)
-    return unseal_value(data, State) if data else None
+    return decode_with_checksum(data, State) if data else None
 
 
 def start_hosts(simulation, hosts):
@@ -77,8 +77,8 @@ def test_interrupted_start_can_be_repeated_but_not_replayed(claim_count):
     with Simulation(create_config(2, 2, 1)) as simulation:
         founders, via = simulation.hosts[:3], simulation.hosts[0]
         start_hosts(simulation, founders)
-        survey = simulation.call_peer(via, lambda peer: peer.founding.survey_fleet())
-        order = sign_start_order(survey, sign_as_admin)
+        start_status = simulation.call_peer(via, lambda peer: peer.founding.collect_start_status())
+        order = sign_start_order(start_status, sign_as_admin)
         via.loop.create_task(via.peer.founding.found_fleet(order))
         run_until_durable(simulation, lambda state: not state.is_unused, claim_count)
         for host in founders:
@@ -146,7 +146,7 @@ def test_stores_that_an_older_release_left_half_founded_continue(claim_count):
             fields = msgspec.structs.asdict(read_state(host)) | {"is_unused": index >= claim_count}
             for name in ("is_moved", "incarnation", "registry"):
                 del fields[name]
-            host.disk.files.overwrite_file(STATE_PATH, seal_value(fields))
+            host.disk.files.overwrite_file(STATE_PATH, encode_with_checksum(fields))
 
         start_fleet(simulation)
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hubfleet.consensus.pulse_tree import LAZY_PULSE_HEARTBEATS
+from hubfleet.consensus.broadcast_tree import LAZY_BROADCAST_HEARTBEATS
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
 
@@ -13,7 +13,7 @@ HEARTBEAT_PHASES = [0.0, 0.25, 0.5, 0.75]
 
 
 def start_collect_phase(simulation, heartbeat_phase):
-    """Return the coordinator. heartbeat_phase shifts the current time relative to its pulses."""
+    """Return the coordinator. heartbeat_phase shifts the current time relative to its heartbeats."""
     simulation.start_all()
     simulation.wait_for_round(2, simulation.hosts)
     simulation.run_for(5 + heartbeat_phase * SETTINGS.heartbeat_interval)
@@ -36,8 +36,8 @@ def test_minority_is_isolated_within_two_failure_timeouts(seed, heartbeat_phase,
         coordinator = start_collect_phase(simulation, heartbeat_phase)
         minority = simulation.list_other_hosts([coordinator])[:6] + [coordinator] * has_coordinator
         simulation.partition(minority, simulation.list_other_hosts(minority))
-        # Without the coordinator, the timeout runs from the last pulse, which a lazy link can deliver late.
-        lazy_delay = 0.0 if has_coordinator else LAZY_PULSE_HEARTBEATS * SETTINGS.heartbeat_interval
+        # Without the coordinator, the timeout runs from the last heartbeat, which a lazy link can deliver late.
+        lazy_delay = 0.0 if has_coordinator else LAZY_BROADCAST_HEARTBEATS * SETTINGS.heartbeat_interval
         simulation.run_for(ISOLATION_TIMEOUT + lazy_delay)
         assert {host.get_status().state for host in minority} == {"isolated"}
         simulation.finish()

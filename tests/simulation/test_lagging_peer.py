@@ -34,14 +34,14 @@ def simulation():
         yield simulation
 
 
-def count_received_pulses(simulation, seconds):
-    """Return the number of pulses on each link to the lagging peer, in increasing order."""
+def count_received_heartbeats(simulation, seconds):
+    """Return the number of heartbeats on each link to the lagging peer, in increasing order."""
     counts = Counter()
 
     def count_frame(source_id, destination_id, header, payload):
         if (
             destination_id == LAGGING_ID
-            and msgspec.msgpack.decode(header, type=Envelope).type_name == "Pulse"
+            and msgspec.msgpack.decode(header, type=Envelope).type_name == "Heartbeat"
         ):
             counts[source_id] += 1
 
@@ -58,7 +58,7 @@ def test_downloads_finish_although_each_outlasts_the_cache_of_commits(simulation
 
 
 def test_all_links_but_one_are_throttled_until_the_peer_has_caught_up(simulation):
-    *throttled_counts, unthrottled_count = count_received_pulses(simulation, 24)
+    *throttled_counts, unthrottled_count = count_received_heartbeats(simulation, 24)
     assert len(throttled_counts) >= 3
     assert max(throttled_counts) <= 10
     assert unthrottled_count >= 24
@@ -66,16 +66,18 @@ def test_all_links_but_one_are_throttled_until_the_peer_has_caught_up(simulation
 
     simulation.network.site_ports[-1].downlink.set_rate(100.0)
     simulation.run_for(10)
-    assert not any(link.is_throttled for host in simulation.hosts for link in host.peer.parts.links.channels)
+    assert not any(
+        link.is_throttled for host in simulation.hosts for link in host.peer.components.links.channels
+    )
 
 
 def test_other_peers_archive_the_skipped_rounds_until_the_peer_has_caught_up(simulation):
     simulation.run_for(30)
-    assert len(simulation.hosts[0].peer.parts.store.recent_rounds) < 12
+    assert len(simulation.hosts[0].peer.components.store.recent_rounds) < 12
 
     skipped_rounds = set(range(simulation.history.latest_round))
     simulation.network.site_ports[-1].downlink.set_rate(100.0)
-    store = simulation.hosts[LAGGING_ID].peer.parts.store
+    store = simulation.hosts[LAGGING_ID].peer.components.store
     simulation.run_until(lambda: skipped_rounds <= store.archived_rounds.keys(), 120, "a copy in each site")
 
 
@@ -86,7 +88,7 @@ def test_small_model_of_an_earlier_release_gets_small_chunks(monkeypatch):
     )
     with Simulation(CONFIG) as simulation:
         simulation.start_all()
-        context = simulation.hosts[0].peer.parts.context
+        context = simulation.hosts[0].peer.components.context
         assert len(context.ledger.record.body.model.chunk_digests) == 1
         simulation.wait_for_round(5, simulation.hosts)
         assert len(context.ledger.record.body.model.chunk_digests) == 13

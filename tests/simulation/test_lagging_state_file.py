@@ -50,7 +50,7 @@ def test_hard_link_backup_from_before_a_late_download_is_fenced():
     """The peer saved the commit before the backup, and has no vote or promise to save after the download."""
     with run_fleet(4, 4, 4, settings=Settings(round_period=100.0, collect_timeout=15.0)) as simulation:
         host, *others = simulation.hosts
-        with mock.patch.object(host.peer.parts.spread, "_request_chunks"):
+        with mock.patch.object(host.peer.components.disseminator, "_request_chunks"):
             simulation.wait_for_round(3, others)
             simulation.run_for(10)
             backup = host.create_backup(uses_hard_links=True)

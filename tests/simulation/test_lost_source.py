@@ -17,7 +17,7 @@ def test_chunks_are_requested_again_once_the_link_to_their_source_fails(seed, mo
 
         def list_requests():
             """Return each downloading host with a source that it waits for."""
-            downloads = ((host, host.peer.parts.spread._download) for host in simulation.hosts)
+            downloads = ((host, host.peer.components.disseminator._download) for host in simulation.hosts)
             return [
                 (host, simulation.hosts[source])
                 for host, download in downloads

@@ -17,7 +17,7 @@ from hubfleet.ledger.change import Change, SignedChange, count_valid_rounds
 from hubfleet.ledger.record import Commit
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.round_ranges import contains_round, parse_ranges
-from hubfleet.peer.hand_over import PreparationState, PrepareChange, Step
+from hubfleet.peer.member_drain import PreparationState, PrepareChange, Step
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.transport.channel import RefusedError
 from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store
@@ -46,10 +46,10 @@ def run_fleet(*site_sizes, spares=(), settings=SETTINGS, is_audited=True, seed=0
             simulation.finish()
 
 
-def submit_change(simulation, via, skips_hand_over=False, **fields):
-    if skips_hand_over:
+def submit_change(simulation, via, skips_drain=False, **fields):
+    if skips_drain:
         fields["abandoned_update_owners"] = tuple(host.id for host in fields["removed"])
-    return simulation.operator.submit(via, simulation.operator.sign_change(via, **fields), skips_hand_over)
+    return simulation.operator.submit(via, simulation.operator.sign_change(via, **fields), skips_drain)
 
 
 def commit_change(simulation, via, **fields):
@@ -129,7 +129,7 @@ def test_update_of_a_dead_peer_is_included_after_its_removal():
 
 @pytest.mark.parametrize("stop", [Host.kill, Host.lose_power])
 def test_box_that_has_just_died_is_replaced_without_waiting_for_it(stop):
-    """The last roll call lists it, so the request to hand over takes a detour, which another peer refuses."""
+    """The last liveness check lists it, so the request to hand over takes a detour, which another peer refuses."""
     with run_fleet(4, 3, spares=(0,), settings=PERIODIC) as simulation:
         via, dead, *_ = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))
         stop(dead)
@@ -138,7 +138,7 @@ def test_box_that_has_just_died_is_replaced_without_waiting_for_it(stop):
         assert simulation.now - start_time < 25
 
 
-def test_hand_over_passes_over_holders_that_have_just_stopped():
+def test_drain_passes_over_holders_that_have_just_stopped():
     with run_fleet(*[1] * 9, settings=PERIODIC) as simulation:
         simulation.run_for(10.0)
         leaving, *others = [host for host in simulation.hosts if store.list_archive_paths(host.disk.files)]
@@ -185,7 +185,9 @@ def test_peer_with_a_new_address_keeps_contributing():
             host.kill()
             host.start()
         run_rounds(simulation, 3)
-        assert simulation.call_peer(via, lambda peer: peer.parts.context.messenger.open_channel(target.id))
+        assert simulation.call_peer(
+            via, lambda peer: peer.components.context.messenger.open_channel(target.id)
+        )
         view = simulation.history.views[simulation.history.latest_round]
         assert target.name in {update.peer for update in view.updates}
 
@@ -236,7 +238,7 @@ def test_new_heartbeat_interval_reaches_every_timeout():
             settings=msgspec.structs.replace(SETTINGS, heartbeat_interval=0.5),
         )
         run_rounds(simulation, 2)
-        assert {host.peer.parts.context.messenger.request_timeout for host in simulation.hosts} == {1.25}
+        assert {host.peer.components.context.messenger.request_timeout for host in simulation.hosts} == {1.25}
         (lost,) = simulation.find_hosts_with_role("coordinator")
         lost.lose_power()
         assert (
@@ -245,22 +247,22 @@ def test_new_heartbeat_interval_reaches_every_timeout():
         )
 
 
-@pytest.mark.parametrize("skips_hand_over", [False, True])
-def test_removing_all_holders_of_a_round_loses_it_only_if_the_operator_accepts_that(skips_hand_over):
-    with run_fleet(*[1] * 11, is_audited=not skips_hand_over) as simulation:
+@pytest.mark.parametrize("skips_drain", [False, True])
+def test_removing_all_holders_of_a_round_loses_it_only_if_the_operator_accepts_that(skips_drain):
+    with run_fleet(*[1] * 11, is_audited=not skips_drain) as simulation:
         run_rounds(simulation, 5)
         holders = simulation.list_round_holders(1)
         assert len(holders) == 5
         via = simulation.list_other_hosts(holders)[0]
-        fields = {"removed": holders, "skips_hand_over": skips_hand_over}
-        if skips_hand_over:
+        fields = {"removed": holders, "skips_drain": skips_drain}
+        if skips_drain:
             request = submit_change(simulation, via, **fields)
             simulation.run_until(lambda: request.error, 60, "the refusal")
             ranges = parse_ranges(re.search(r"--accept-round-loss (\S+)", str(request.error))[1])
             assert contains_round(ranges, 1)
             fields["abandoned_rounds"] = tuple(ranges)
         commit_change(simulation, via, **fields)
-        assert (len(simulation.list_round_holders(1)) >= 3) != skips_hand_over
+        assert (len(simulation.list_round_holders(1)) >= 3) != skips_drain
         run_rounds(simulation, 1)
         retire_hosts(holders)
 
@@ -291,7 +293,7 @@ def remove_old_majority(seed):
         leaving += simulation.list_other_hosts(leaving)[: 5 - len(leaving)]
         staying = simulation.list_other_hosts(leaving)
         simulation.run_for(10.0)
-        request = submit_change(simulation, staying[0], removed=leaving, skips_hand_over=True)
+        request = submit_change(simulation, staying[0], removed=leaving, skips_drain=True)
         simulation.run_for(1.5)
         for host in staying:
             host.set_extra_disk_latency(1.0)
@@ -316,7 +318,7 @@ def test_round_commits_without_the_change_if_the_new_roster_loses_its_majority()
         hubs = simulation.find_hosts_with_role("hub")
         via, *others = [*hubs, *simulation.list_other_hosts(hubs)]
         simulation.run_for(10.0)
-        request = submit_change(simulation, via, removed=others[1:3], skips_hand_over=True)
+        request = submit_change(simulation, via, removed=others[1:3], skips_drain=True)
         simulation.run_for(1.0)
         for host in others[3:]:
             host.lose_power()
@@ -326,7 +328,7 @@ def test_round_commits_without_the_change_if_the_new_roster_loses_its_majority()
 
 
 def fetch_ledger(channel, peer):
-    return peer.parts.records._transfer.fetch_ledger(channel)
+    return peer.components.records._transfer.fetch_ledger(channel)
 
 
 def test_member_cannot_change_the_roster_without_the_admin_key():
@@ -335,7 +337,7 @@ def test_member_cannot_change_the_roster_without_the_admin_key():
         simulation.run_for(10.0)
         (coordinator,) = simulation.find_hosts_with_role("coordinator")
         forger, victim, *_ = simulation.list_other_hosts([coordinator])
-        context, ledger = forger.peer.parts.context, forger.ledger
+        context, ledger = forger.peer.components.context, forger.ledger
         data = msgspec.msgpack.encode(Change(0, ledger.roster.digest, 99, removed=(victim.id,)))
         forged = SignedChange(data, context.keyring.sign("roster-change", data).value)
         request = ProposeChange(ledger.round + 1, forged)
@@ -343,7 +345,7 @@ def test_member_cannot_change_the_roster_without_the_admin_key():
             simulation.call_peer(forger, lambda _: context.messenger.call(coordinator.id, request, int))
         record = ledger.build_record(ledger.record.body.model, change=forged)
         with pytest.raises(ValueError, match="not signed"):
-            victim.loop.call_now(lambda: victim.peer.parts.records.add_candidate(record))
+            victim.loop.call_now(lambda: victim.peer.components.records.add_candidate(record))
 
         for round_count in (1, 4):  # Neighbours are sent the next commit, and then a snapshot.
             forged_ledger = ledger.advance(Commit(record, ledger.roster.bitmap))
@@ -351,9 +353,9 @@ def test_member_cannot_change_the_roster_without_the_admin_key():
                 next_record = forged_ledger.build_record(ledger.record.body.model)
                 forged_ledger = forged_ledger.advance(Commit(next_record, ledger.roster.bitmap))
             context.ledger = forged_ledger
-            forger.peer.parts.store.remember_commit(forged_ledger.commit)
+            forger.peer.components.store.remember_commit(forged_ledger.commit)
             channel = simulation.call_peer(
-                coordinator, lambda peer: peer.parts.context.messenger.open_channel(forger.id)
+                coordinator, lambda peer: peer.components.context.messenger.open_channel(forger.id)
             )
             with pytest.raises(ValueError, match="not signed"):
                 simulation.call_peer(coordinator, partial(fetch_ledger, channel))
@@ -362,7 +364,7 @@ def test_member_cannot_change_the_roster_without_the_admin_key():
     assert {host.get_status().roster_version for host in simulation.hosts} == {0}
 
 
-def test_wiped_peer_polls_again_when_it_learns_of_a_newer_roster():
+def test_wiped_peer_quorum_reads_again_when_it_learns_of_a_newer_roster():
     """A quorum of the first roster never adopts the change, and tells the wiped peer an H that is far too low."""
     with run_fleet(9, settings=PERIODIC) as simulation:
         simulation.run_for(10.0)
@@ -370,20 +372,22 @@ def test_wiped_peer_polls_again_when_it_learns_of_a_newer_roster():
         wiped, *others = simulation.list_other_hosts([coordinator])
         staying, leaving = [coordinator, *others[:2]], others[2:]
         for host in leaving:
-            host.peer.parts.context.may_adopt = lambda ledger: ledger.roster.version == 0
+            host.peer.components.context.may_adopt = lambda ledger: ledger.roster.version == 0
         round_number = commit_change(simulation, coordinator, removed=leaving, settings=SETTINGS)
         run_rounds(simulation, 4)
         cut_id = simulation.partition([wiped, *leaving], staying)
         wiped.wipe_disk()
         wiped.start()
-        state = wiped.peer.parts.state
+        state = wiped.peer.components.state
         simulation.run_until(
-            lambda: state.fence and state.fence.highest_round, 60, "a poll of the first roster"
+            lambda: state.fence and state.fence.highest_round, 60, "a quorum read of the first roster"
         )
         assert state.fence.highest_round == round_number
         simulation.heal_partition(cut_id)
         simulation.run_until(lambda: wiped.get_status().roster_version, 60, "the newer roster")
-        simulation.run_until(lambda: state.fence is None or state.fence.roster_version, 60, "a second poll")
+        simulation.run_until(
+            lambda: state.fence is None or state.fence.roster_version, 60, "a second quorum read"
+        )
         assert state.fence and state.fence.highest_round >= wiped.erased_round
         retire_hosts(leaving)
 
@@ -442,7 +446,7 @@ def test_change_that_lost_its_live_majority_is_refused_without_waiting_for_the_r
         assert "no live majority" in str(request.error)
 
 
-def test_hand_over_reaches_peers_that_returned_after_the_last_roll_call():
+def test_drain_reaches_peers_that_returned_after_the_last_liveness_check():
     with run_fleet(*[1] * 7, settings=PERIODIC) as simulation:
         leaving, staying = simulation.hosts[:4], simulation.hosts[4:]
         for host in staying:
@@ -456,14 +460,14 @@ def test_hand_over_reaches_peers_that_returned_after_the_last_roll_call():
         assert simulation.now - start_time < PERIODIC.round_period / 2
 
 
-def test_peer_whose_own_removal_was_abandoned_accepts_the_hand_over_of_another():
+def test_peer_whose_own_removal_was_abandoned_accepts_the_drain_of_another():
     with run_fleet(*[1] * 4, settings=PERIODIC) as simulation:
         via, staying, leaving, _ = simulation.hosts
         signed = simulation.operator.sign_change(via, removed=[staying])
         roster, request = via.ledger.build_roster(signed), PrepareChange(signed, Step.DRAIN)
-        simulation.call_peer(via, lambda peer: peer.parts.archive.start_hand_over().advance(roster))
+        simulation.call_peer(via, lambda peer: peer.components.archive.start_drain().advance(roster))
         simulation.call_peer(
-            via, lambda peer: peer.parts.context.messenger.call(staying.id, request, PreparationState)
+            via, lambda peer: peer.components.context.messenger.call(staying.id, request, PreparationState)
         )
         run_rounds(simulation, 1)
         start_time = simulation.now
@@ -521,8 +525,8 @@ def partition_and_heal_within_round(simulation):
     simulation.run_for(40.0)
     simulation.heal_partition(cut_id)
     simulation.run_for(30.0)
-    ballot = coordinator.peer.parts.follower.pulse.ballot
-    assert all(host.peer.parts.state.acceptor.promised > ballot for host in minority)
+    ballot = coordinator.peer.components.follower.heartbeat.ballot
+    assert all(host.peer.components.state.acceptor.promised > ballot for host in minority)
     return coordinator, minority
 
 
@@ -552,17 +556,19 @@ def test_peer_that_outbids_every_ballot_costs_a_change_only_one_ballot(monkeypat
     """Rule S5: otherwise a flapping peer could restart the round for as long as the change is offered."""
     with run_fleet(*[1] * 5, spares=(0,) * 4, settings=Settings()) as simulation:
         coordinator, (outbidder, via) = partition_and_heal_within_round(simulation)
-        ballot_number = coordinator.peer.parts.follower.pulse.ballot[0]
-        parts, ballots = outbidder.peer.parts, set()
+        ballot_number = coordinator.peer.components.follower.heartbeat.ballot[0]
+        components, ballots = outbidder.peer.components, set()
 
-        def outbid_pulse(pulse):
-            if pulse.ballot[0] > ballot_number and pulse.ballot not in ballots:
-                ballots.add(pulse.ballot)
-                parts.state.acceptor = parts.state.acceptor.promise((pulse.ballot[0] + 1, 0, outbidder.id, 0))
+        def outbid_heartbeat(heartbeat):
+            if heartbeat.ballot[0] > ballot_number and heartbeat.ballot not in ballots:
+                ballots.add(heartbeat.ballot)
+                components.state.acceptor = components.state.acceptor.promise(
+                    (heartbeat.ballot[0] + 1, 0, outbidder.id, 0)
+                )
             return False
 
         with monkeypatch.context() as patch:
-            patch.setattr(parts.voter, "_may_accept", outbid_pulse)
+            patch.setattr(components.voter, "_may_accept", outbid_heartbeat)
             request = submit_change(simulation, via, added_count=4)
             simulation.run_until(lambda: request.error, 20, "the refusal")
         assert "4 of its 9 members can vote" in str(request.error)

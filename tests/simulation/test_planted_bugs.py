@@ -6,7 +6,7 @@ import pytest
 
 from hubfleet.consensus.state import DurableState
 from hubfleet.consensus.voter import Voter
-from hubfleet.distribution import spread
+from hubfleet.distribution import dissemination
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster, Settings
 from hubfleet.ledger.settled import SettledKeys
@@ -22,7 +22,7 @@ SETTINGS = Settings(round_period=0.0, collect_timeout=15.0, hub_count=5)
 
 
 def plant_vote_before_model_is_stored(monkeypatch):
-    monkeypatch.setattr(Voter, "_may_vote", lambda self, pulse, proposal: self._may_accept(pulse))
+    monkeypatch.setattr(Voter, "_may_vote", lambda self, heartbeat, proposal: self._may_accept(heartbeat))
 
 
 def plant_missing_fsync(monkeypatch, method_name, path_prefix):
@@ -68,7 +68,7 @@ def plant_pruning_before_confirmation(monkeypatch):
 
 
 def plant_delta_applied_twice(monkeypatch):
-    for module in (combination, spread):
+    for module in (combination, dissemination):
         monkeypatch.setattr(module, "find_model_error", lambda *args: None)
     apply_delta = Layout.apply_delta
     monkeypatch.setattr(

@@ -5,13 +5,13 @@ import re
 
 import pytest
 
-from hubfleet.consensus.recovery import Recovery
-from hubfleet.distribution import latest_model, spread
+from hubfleet.consensus.catch_up import StartupCatchUp
+from hubfleet.distribution import dissemination, latest_model
 from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.integrity.checksum import Projector
 from hubfleet.integrity.faults import FaultTable
 from hubfleet.peer import combination
-from hubfleet.peer.hand_over import HandOver
+from hubfleet.peer.member_drain import MemberDrain
 from hubfleet.peer.peer import Peer
 from hubfleet.storage import durable
 from simulator.disk import VirtualDisk
@@ -27,7 +27,7 @@ def plant_enomem_taken_for_damage(monkeypatch):
 
 def plant_unchecked_sums(monkeypatch):
     monkeypatch.setattr(Projector, "matches", lambda *args: True)
-    for module in (combination, spread):
+    for module in (combination, dissemination):
         monkeypatch.setattr(module, "find_model_error", lambda *args: None)
 
 
@@ -57,11 +57,11 @@ def plant_unseen_hard_links(monkeypatch):
 
 
 def plant_trust_in_unused_bundles(monkeypatch):
-    monkeypatch.setattr(Recovery, "_check_store", lambda recovery: None)
+    monkeypatch.setattr(StartupCatchUp, "_check_store", lambda catch_up: None)
 
 
 def plant_publication_before_catch_up(monkeypatch):
-    monkeypatch.setattr(Peer, "_get_published", lambda peer: peer.parts.spread.held)
+    monkeypatch.setattr(Peer, "_get_published", lambda peer: peer.components.disseminator.held)
 
 
 def plant_stable_path_linked_to_the_store(monkeypatch):
@@ -86,8 +86,8 @@ def plant_deletion_to_free_space(monkeypatch):
     monkeypatch.setattr(ArchiveSpace, "measure_space", delete_when_full)
 
 
-def plant_removal_without_hand_over(monkeypatch):
-    monkeypatch.setattr(HandOver, "is_needed", lambda hand_over: False)
+def plant_removal_without_drain(monkeypatch):
+    monkeypatch.setattr(MemberDrain, "is_needed", lambda drain: False)
 
 
 @pytest.mark.parametrize(
@@ -103,7 +103,7 @@ def plant_removal_without_hand_over(monkeypatch):
         (plant_publication_before_catch_up, "reimage_hosts", "publication .* after round"),
         (plant_stable_path_linked_to_the_store, "overwrite_stable_path", "P2|fencing"),
         (plant_deletion_to_free_space, "shrink_disks", "P2 .* removes archive/"),
-        (plant_removal_without_hand_over, "remove_holders", "removal"),
+        (plant_removal_without_drain, "remove_holders", "removal"),
     ],
 )
 def test_random_fault_exposes_the_planted_bug(monkeypatch, plant_bug, fault_name, message_pattern):

@@ -13,7 +13,7 @@ import msgspec
 import pytest
 
 from hubfleet.errors import ConflictError
-from hubfleet.peer.survey import install_recovery, survey_fleet
+from hubfleet.peer.recovery_status import collect_recovery_status, install_recovery
 from hubfleet.provisioning.recovery import RecoveryDraft
 from simulator import Host, Simulation, store
 from simulator.keyring import sign_as_admin
@@ -31,27 +31,27 @@ def open_simulation(*site_sizes, seed=0):
         yield simulation
 
 
-def run_survey(simulation, via, order=None):
-    async def request_survey(peer):
+def collect_status(simulation, via, order=None):
+    async def request_status(peer):
         await peer.wait_for_start()
-        return await survey_fleet(peer.parts, peer.genesis, order)
+        return await collect_recovery_status(peer.components, peer.genesis, order)
 
-    return simulation.call_peer(via, request_survey)
+    return simulation.call_peer(via, request_status)
 
 
 def freeze_survivors(simulation, via):
-    preview = RecoveryDraft(run_survey(simulation, via), [])
+    preview = RecoveryDraft(collect_status(simulation, via), [])
     order = preview.create_freeze_order(sign_as_admin)
-    return RecoveryDraft(run_survey(simulation, via, order), [], preview.survey), order
+    return RecoveryDraft(collect_status(simulation, via, order), [], preview.recovery_status), order
 
 
 def install_draft(simulation, via, draft, order):
     installation = draft.create_installation(order, sign_as_admin, {})
-    hosts = tuple(simulation.all_hosts[peer_id] for peer_id in draft.survey.plan.survivors)
+    hosts = tuple(simulation.all_hosts[peer_id] for peer_id in draft.recovery_status.plan.survivors)
     simulation.membership.pending[installation.request.change.data] = RosterVersion(
         hosts, simulation.settings
     )
-    return simulation.call_peer(via, lambda peer: install_recovery(peer.parts, installation))
+    return simulation.call_peer(via, lambda peer: install_recovery(peer.components, installation))
 
 
 def recover_fleet(simulation, via):
@@ -61,7 +61,7 @@ def recover_fleet(simulation, via):
 
 
 def get_vote(host):
-    return host.peer.parts.state.acceptor.vote
+    return host.peer.components.state.acceptor.vote
 
 
 def wait_for_rounds(simulation, hosts, round_number):
@@ -77,7 +77,7 @@ def verify_history(simulation, survivors, draft):
     last_round = draft.parent.round + 5
     wait_for_rounds(simulation, survivors, last_round)
     views = {}
-    for number in set(range(last_round + 1)).difference(draft.survey.plan.missing_rounds):
+    for number in set(range(last_round + 1)).difference(draft.recovery_status.plan.missing_rounds):
         for host in survivors:
             view = simulation.call_peer(host, lambda peer, number=number: peer.get_round(number))
             assert views.setdefault(number, view).record_hash == view.record_hash
@@ -94,7 +94,7 @@ def lose_majority_after_votes(simulation):
     survivors, lost = simulation.hosts[:3], simulation.hosts[3:]
     round_number = simulation.history.latest_round + 1
     for host in survivors:
-        context = host.peer.parts.context
+        context = host.peer.components.context
         context.may_adopt = lambda ledger: ledger.round < round_number
     simulation.wait_for_round(round_number, lost)
     simulation.run_until(lambda: any(map(get_vote, survivors)), 5, "a survivor's vote")
@@ -142,7 +142,7 @@ def test_training_continues_from_an_older_model_if_the_latest_is_damaged_everywh
 
         draft = recover_fleet(simulation, survivors[0])
 
-        plan = draft.survey.plan
+        plan = draft.recovery_status.plan
         assert (plan.model_round, plan.missing_rounds, plan.intact) == (round_number - 1, [round_number], [])
         views = verify_history(simulation, survivors, draft)
         assert views[round_number + 1].model_hash == views[round_number - 1].model_hash
@@ -155,7 +155,7 @@ def test_frozen_survivor_ignores_a_returning_majority_across_a_restart():
             host.kill()
         simulation.run_for(20.0)
         draft, order = freeze_survivors(simulation, survivors[0])
-        straggler = next(host for host in survivors[1:] if host.id != draft.survey.plan.source)
+        straggler = next(host for host in survivors[1:] if host.id != draft.recovery_status.plan.source)
         others = [host for host in survivors if host is not straggler]
         straggler.lose_power()
         simulation.partition(others, [straggler, *lost])
@@ -182,14 +182,14 @@ def test_freeze_order_is_refused_unsigned_and_ignored_when_replayed():
         for host in simulation.hosts[3:]:
             host.kill()
         simulation.run_for(20.0)
-        order = RecoveryDraft(run_survey(simulation, survivors[0]), []).create_freeze_order(sign_as_admin)
+        order = RecoveryDraft(collect_status(simulation, survivors[0]), []).create_freeze_order(sign_as_admin)
         with pytest.raises(ConflictError):
-            run_survey(simulation, survivors[0], msgspec.structs.replace(order, last_round=2**40))
+            collect_status(simulation, survivors[0], msgspec.structs.replace(order, last_round=2**40))
         assert not any(host.get_status().fence_reason for host in survivors)
         draft = recover_fleet(simulation, survivors[0])
         verify_history(simulation, survivors, draft)
 
-        assert len(run_survey(simulation, survivors[1], order).plan.unfrozen) == 3
+        assert len(collect_status(simulation, survivors[1], order).plan.unfrozen) == 3
 
         assert not any(host.get_status().fence_reason for host in survivors)
 
@@ -278,10 +278,12 @@ def test_survivor_that_misses_one_request_timeout_is_not_listed_as_lost():
         survivors = lose_majority_of_nine(simulation)
         survivors[-1].pause()
 
-        async def start_survey(peer):
-            return peer.parts.context.tasks.spawn(survey_fleet(peer.parts, peer.genesis, None))
+        async def start_status_request(peer):
+            return peer.components.context.tasks.spawn(
+                collect_recovery_status(peer.components, peer.genesis, None)
+            )
 
-        task = simulation.call_peer(survivors[0], start_survey)
+        task = simulation.call_peer(survivors[0], start_status_request)
         simulation.run_for(1.5 * simulation.settings.request_timeout)
         survivors[-1].resume()
         simulation.run_until(task.done, 60, "the survey")
@@ -291,11 +293,11 @@ def test_survivor_that_misses_one_request_timeout_is_not_listed_as_lost():
 def test_survivor_that_misses_the_freeze_is_not_removed():
     with open_simulation(*[1] * 9) as simulation:
         survivors = lose_majority_of_nine(simulation)
-        preview = RecoveryDraft(run_survey(simulation, survivors[0]), [])
+        preview = RecoveryDraft(collect_status(simulation, survivors[0]), [])
         survivors[-1].pause()
-        survey = run_survey(simulation, survivors[0], preview.create_freeze_order(sign_as_admin))
+        recovery_status = collect_status(simulation, survivors[0], preview.create_freeze_order(sign_as_admin))
         with pytest.raises(ConflictError, match=f"peer {survivors[-1].name} answered the survey"):
-            RecoveryDraft(survey, [], preview.survey)
+            RecoveryDraft(recovery_status, [], preview.recovery_status)
 
         survivors[-1].resume()
         draft = recover_fleet(simulation, survivors[0])

@@ -26,7 +26,7 @@ SEEDS = range(2)
 
 
 def get_voted_record(host):
-    data = host.peer.parts.state.acceptor.voted_record
+    data = host.peer.components.state.acceptor.voted_record
     return data and EncodedRecord.decode(data)
 
 
@@ -189,7 +189,7 @@ def test_fenced_peer_whose_highest_round_is_the_open_round_reports_within_60_sec
         for host in others:
             host.start()
         simulation.run_for(20.0)
-        # Phase 1 is over, so only the poll sees the vote. Without one of the others, it must count voter.
+        # Phase 1 is over, so only the quorum read sees the vote. Without one of the others, it must count voter.
         voter.start()
         simulation.run_for(10.0)
         next(host for host in others if "hub" not in host.get_status().roles).kill()
@@ -201,12 +201,12 @@ def test_fenced_peer_whose_highest_round_is_the_open_round_reports_within_60_sec
         simulation.run_until(
             lambda: wiped.get_status().round is not None, CATCH_UP_TIMEOUT_SECONDS, f"a round on {wiped}"
         )
-        assert wiped.peer.parts.state.fence.highest_round == wiped.get_status().round == 1
+        assert wiped.peer.components.state.fence.highest_round == wiped.get_status().round == 1
         simulation.finish()
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_relay_detours_although_its_route_to_a_hub_ends_in_a_cut_link(seed):
+def test_relay_forwards_although_its_route_to_a_hub_ends_in_a_cut_link(seed):
     with Simulation(create_config(create_sites(7, 2, 2)), seed) as simulation:
         run_to_round(simulation, 1)
         frames = record_frames(simulation)
@@ -221,7 +221,7 @@ def test_relay_detours_although_its_route_to_a_hub_ends_in_a_cut_link(seed):
                 simulation.call_peer(
                     root,
                     lambda peer, hub=hub: peer._context.messenger.call(
-                        hub.id, IsContributing(1), bool, may_detour=True
+                        hub.id, IsContributing(1), bool, may_forward=True
                     ),
                 )
         assert_round_includes_every_peer(simulation, 2)

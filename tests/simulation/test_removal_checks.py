@@ -46,14 +46,14 @@ def test_stopped_substitute_with_the_last_intact_copy_is_not_removed():
 
 
 @pytest.mark.parametrize("fault", ["EIO", "ENOMEM", "flipped bits", "no source"])
-def test_hand_over_replaces_a_holder_that_cannot_make_an_intact_copy(fault):
+def test_drain_replaces_a_holder_that_cannot_make_an_intact_copy(fault):
     with run_fleet(*[1] * 9) as simulation:
         leaving, *staying = simulation.list_round_holders(1)
         via = simulation.list_other_hosts([leaving, *staying])[0]
         for host in staying[:2]:
             if fault == "no source":
                 corrupt_model(simulation, host, 1)
-                host.peer.parts.history.fetch_model = raise_unavailable
+                host.peer.components.history.fetch_model = raise_unavailable
             else:
                 host.corrupt_reads(getattr(errno, fault, None), ("archive/",))
 
@@ -68,7 +68,7 @@ async def raise_unavailable(*arguments, **options):
 
 
 @pytest.mark.parametrize("is_prompt", [True, False])
-def test_interrupted_hand_over_is_resumed_only_while_its_verifications_are_recent(is_prompt):
+def test_interrupted_drain_is_resumed_only_while_its_verifications_are_recent(is_prompt):
     with run_fleet(*[1] * 5, round_count=30) as simulation:
         via, *_, leaving = simulation.hosts
         roster = via.ledger.build_roster(simulation.operator.sign_change(via, removed=[leaving]))
@@ -77,10 +77,10 @@ def test_interrupted_hand_over_is_resumed_only_while_its_verifications_are_recen
 
         async def advance_to_count(peer, pending_count):
             """Return the pending_count of the first report."""
-            hand_over = peer.parts.archive.start_hand_over()
-            first = report = await hand_over.advance(roster)
+            drain = peer.components.archive.start_drain()
+            first = report = await drain.advance(roster)
             while report.pending_count > pending_count:
-                report = await hand_over.advance(roster)
+                report = await drain.advance(roster)
             return first.pending_count
 
         simulation.call_peer(via, lambda peer: advance_to_count(peer, 10))
@@ -112,7 +112,7 @@ def run_idle_fleet(*site_sizes):
         yield simulation
 
 
-def test_pair_that_the_roll_call_still_lists_is_not_removed_by_separate_commands():
+def test_pair_that_the_liveness_check_still_lists_is_not_removed_by_separate_commands():
     with run_idle_fleet(2, 3, 3) as simulation:
         (coordinator,) = simulation.find_hosts_with_role("coordinator")
         owner, holder = next(

@@ -14,8 +14,8 @@ def test_signatures_travel_again_only_to_a_holder_that_lost_them():
         simulation.wait_for_round(1, simulation.hosts)
         simulation.run_for(20)
         owner, frames = simulation.hosts[0], record_frames(simulation)
-        ((entry, holder_id),) = owner.peer.parts.courier.replicas.items()
-        inbox = simulation.hosts[holder_id].peer.parts.inbox
+        ((entry, holder_id),) = owner.peer.components.replicator.replicas.items()
+        inbox = simulation.hosts[holder_id].peer.components.inbox
 
         def count_signatures():
             offers = [

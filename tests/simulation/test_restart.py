@@ -52,14 +52,14 @@ def test_damage_to_the_latest_round_in_the_archive_fences_a_peer_that_has_just_c
         host, *others = simulation.hosts
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
-        spread = host.peer.parts.spread
-        with mock.patch.object(spread, "_request_chunks"):
+        disseminator = host.peer.components.disseminator
+        with mock.patch.object(disseminator, "_request_chunks"):
             simulation.wait_for_round(2, others)
             simulation.run_for(10)
-        simulation.run_until(lambda: 2 in host.peer.parts.store.archived_rounds, 30, "the archive copy")
+        simulation.run_until(lambda: 2 in host.peer.components.store.archived_rounds, 30, "the archive copy")
         simulation.run_for(5)
         host.kill()
-        sha256 = spread.held.record.body.model.sha256.hex()
+        sha256 = disseminator.held.record.body.model.sha256.hex()
         damage_file = host.disk.files.remove if is_deleted else host.flip_bit
         host._mark_damaged()
         damage_file(f"archive/{2:010}-{sha256}.safetensors")
@@ -76,7 +76,7 @@ def test_deleted_model_of_a_vote_fences_no_peer_that_holds_a_later_round():
     with Simulation(create_config(3, 3, 3)) as simulation:
         start_fleet(simulation, 1)
         host, voted_rounds = simulation.hosts[0], []
-        state, store = host.peer.parts.state, host.peer.parts.store
+        state, store = host.peer.components.state, host.peer.components.store
         write_state = state._write
 
         async def write_only_records_after_a_vote():

@@ -12,7 +12,7 @@ from tests.simulation.test_scenarios import create_config, start_fleet
 
 
 def get_record(host):
-    return host.peer.parts.context.ledger.record.body
+    return host.peer.components.context.ledger.record.body
 
 
 def count_copies(simulation, rounds, hosts):
@@ -29,12 +29,12 @@ def test_unreachable_round_does_not_stop_deletion_and_is_archived_when_a_copy_re
     with Simulation(create_config(*[1] * 9)) as simulation:
         start_fleet(simulation, 3)
         for host in simulation.hosts:  # The archive cannot confirm round 4 before its copies are damaged.
-            host.peer.parts.archive._is_first_holder = lambda number: number < 4
+            host.peer.components.archive._is_first_holder = lambda number: number < 4
         simulation.wait_for_round(7, simulation.hosts)
         absent, *others = simulation.hosts
         absent.kill()
         for host in others:
-            del host.peer.parts.archive._is_first_holder
+            del host.peer.components.archive._is_first_holder
             for path in store.get_model_paths(4, simulation.history.reports[4].model_hash):
                 if inode := host.disk.files.find_inode(path):
                     host.corrupt_file(path, corrupt_data(inode.data))
@@ -69,7 +69,7 @@ def test_low_disks_give_their_copies_to_others_and_five_remain(low_count):
             lambda: count_copies(simulation, rounds, low_hosts) == expected_count, 600, "the copies to move"
         )
 
-        assert all(host.peer.parts.archive.space.state.is_low for host in low_hosts)
+        assert all(host.peer.components.archive.space.state.is_low for host in low_hosts)
         for host in low_hosts:
             host.disk.free_bytes = 2 * MIN_RESERVE_BYTES
         simulation.run_until(
@@ -84,8 +84,8 @@ def test_copy_that_was_confirmed_during_its_release_is_not_deleted(is_confirmed_
     with Simulation(create_config(*[1] * 9)) as simulation:
         start_fleet(simulation, 6)
         host, other = simulation.list_round_holders(1)[:2]
-        copies = host.peer.parts.archive._copies
-        request = KeepRounds((1,), host.peer.parts.history.get_branch(1), max_age=0.0)
+        copies = host.peer.components.archive._copies
+        request = KeepRounds((1,), host.peer.components.history.get_branch(1), max_age=0.0)
 
         async def collect_confirmations():
             if is_confirmed_meanwhile:
@@ -94,7 +94,7 @@ def test_copy_that_was_confirmed_during_its_release_is_not_deleted(is_confirmed_
 
         async def release_round(peer):
             await copies.release_rounds([1], collect_confirmations)
-            return peer.parts.store.is_archived(1)
+            return peer.components.store.is_archived(1)
 
         assert simulation.call_peer(host, release_round) == is_confirmed_meanwhile
 
@@ -131,8 +131,8 @@ def test_repair_continues_soon_after_a_long_pause_of_its_process():
         start_fleet(simulation, 8)
         simulation.run_for(30.0)
         host, *_ = simulation.list_other_hosts(simulation.list_round_holders(1))
-        commit = simulation.call_peer(host, lambda peer: peer.parts.history.fetch_commit(1))
-        repair = host.loop.create_task(host.peer.parts.history.fetch_model(commit, is_repair=True))
+        commit = simulation.call_peer(host, lambda peer: peer.components.history.fetch_commit(1))
+        repair = host.loop.create_task(host.peer.components.history.fetch_model(commit, is_repair=True))
         simulation.run_for(2.0)
         assert not repair.done()
 

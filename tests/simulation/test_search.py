@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from hubfleet.overlay import sweep
+from hubfleet.overlay import reachability
 from hubfleet.overlay.links import REDRAW_HEARTBEATS
 from hubfleet.overlay.search import NEWEST_COUNT
 from simulator import FleetConfig, Simulation, create_sites
@@ -76,8 +76,10 @@ def test_peers_of_a_large_fleet_find_a_single_member_and_keep_the_link(cut_off_c
             assert absent[0].get_status().state == "active"
 
 
-def test_large_minority_probes_each_member_once_per_site_and_sweep(monkeypatch):
-    monkeypatch.setattr(sweep, "SITE_PROBES_PER_SECOND", 36 / 16)  # As for 4,000 peers: one roster per sweep.
+def test_large_minority_probes_each_member_once_per_site_and_scan(monkeypatch):
+    monkeypatch.setattr(
+        reachability, "SITE_PROBES_PER_SECOND", 36 / 16
+    )  # As for 4,000 peers: one roster per scan.
     probes, probe = [], NetworkInterface.probe_port
 
     async def record_probe(interface, peer_id, address):
@@ -88,8 +90,8 @@ def test_large_minority_probes_each_member_once_per_site_and_sweep(monkeypatch):
     with run_regular_fleet(*[4] * 9) as simulation:
         assert not probes
         cut_id = simulation.partition(simulation.hosts[:16], simulation.hosts[16:])
-        component = simulation.hosts[0].peer.parts.links._component
-        simulation.run_until(lambda: component.generation == 1, 60, "the second sweep")
+        partition = simulation.hosts[0].peer.components.links._partition
+        simulation.run_until(lambda: partition.generation == 1, 60, "the second scan")
         simulation.run_for(1.0)
         pairs = []
         for _ in range(4):
@@ -107,7 +109,7 @@ def test_large_minority_probes_each_member_once_per_site_and_sweep(monkeypatch):
         assert not probes
 
 
-def test_added_member_looks_for_absent_peers_before_a_roll_call_has_listed_it():
+def test_added_member_looks_for_absent_peers_before_a_liveness_check_has_listed_it():
     with run_fleet(6, spares=(0,), settings=Settings(), is_audited=False) as simulation:
         absent, *others = simulation.hosts
         simulation.partition([absent], others)
@@ -116,7 +118,7 @@ def test_added_member_looks_for_absent_peers_before_a_roll_call_has_listed_it():
         commit_change(simulation, others[0], added_count=1)
         simulation.run_for(20)
         # Its random dials must not find the absent peer instead.
-        simulation.hosts[-1].peer.parts.links._start_dial = lambda is_in_site: False
+        simulation.hosts[-1].peer.components.links._start_dial = lambda is_in_site: False
         simulation.run_for(10)
         simulation.heal_partition(cut_id)
 

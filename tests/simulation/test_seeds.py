@@ -62,7 +62,7 @@ def test_run_command_refuses_a_malformed_range():
 @pytest.mark.parametrize(
     ("seed", "change_probability"),
     [
-        pytest.param(800170, 1.0, id="hand-over to peers outside the last roll call"),
+        pytest.param(800170, 1.0, id="hand-over to peers outside the last liveness check"),
         pytest.param(911630, 0.5, id="relay cycle after a change of site"),
     ],
 )

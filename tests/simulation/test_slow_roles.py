@@ -26,11 +26,11 @@ def test_coordinator_and_carrier_is_bypassed_within_a_minute(seed):
         simulation.wait_for_round(3, simulation.hosts)
         simulation.run_for(2.5)
         (coordinator,) = simulation.find_hosts_with_role("coordinator")
-        couriers = [host.peer.parts.courier for host in simulation.list_other_hosts([coordinator])]
+        replicators = [host.peer.components.replicator for host in simulation.list_other_hosts([coordinator])]
         carried = [
-            (courier, entry)
-            for courier in couriers
-            for entry, holder in courier.replicas.items()
+            (replicator, entry)
+            for replicator in replicators
+            for entry, holder in replicator.replicas.items()
             if holder == coordinator.id
         ]
         assert carried
@@ -38,7 +38,7 @@ def test_coordinator_and_carrier_is_bypassed_within_a_minute(seed):
         simulation.network.site_ports[coordinator.id].uplink.set_rate(0.1)
 
         simulation.run_until(
-            lambda: all(entry not in courier.replicas for courier, entry in carried),
+            lambda: all(entry not in replicator.replicas for replicator, entry in carried),
             60,
             "the carried updates",
         )
@@ -50,7 +50,7 @@ def test_coordinator_that_has_abandoned_its_model_leaves_the_next_elections():
         simulation.wait_for_round(3, simulation.hosts)
         simulation.run_for(2.5)
         (coordinator,) = simulation.find_hosts_with_role("coordinator")
-        coordinator.peer.parts.elevator._has_slow_uploads = lambda: False
+        coordinator.peer.components.elevator._has_slow_uploads = lambda: False
         uplink = simulation.network.site_ports[coordinator.id].uplink
         uplink.set_rate(0.1)
         simulation.wait_for_round(4)
@@ -70,7 +70,9 @@ def test_failover_does_not_renew_the_wait_for_an_unacknowledged_update():
         simulation.run_until(lambda: len(simulation.find_hosts_with_role("hub")) == 2, 1, "the hubs")
         hubs = simulation.find_hosts_with_role("hub")
         slow = next(
-            host for host in simulation.list_other_hosts(hubs) if not host.peer.parts.courier.list_own()
+            host
+            for host in simulation.list_other_hosts(hubs)
+            if not host.peer.components.replicator.list_own()
         )
         simulation.network.site_ports[slow.id].uplink.set_rate(0.1)
         simulation.run_for(32)
@@ -88,7 +90,7 @@ def test_acknowledged_updates_leave_a_relay_whose_own_port_is_congested():
         hubs = simulation.find_hosts_with_role("hub")
         trees = (list_site_tree(simulation, site, base_round=3) for site in simulation.roster.by_site)
         relay, *senders = next(tree for tree in trees if tree[0] not in hubs)
-        service = relay.peer.parts.context.messenger._services["Offer"]
+        service = relay.peer.components.context.messenger._services["Offer"]
         serve_offer = service.handler
 
         async def serve_after_queue(*arguments):
@@ -96,7 +98,7 @@ def test_acknowledged_updates_leave_a_relay_whose_own_port_is_congested():
             return await serve_offer(*arguments)
 
         service.handler = serve_after_queue
-        relay.peer.parts.relay._uploader.send_to_hubs = lambda *arguments: asyncio.sleep(120)
+        relay.peer.components.relay._uploader.send_to_hubs = lambda *arguments: asyncio.sleep(120)
 
         simulation.run_until(
             lambda: not any(host.ledger.settled.is_open((host.id, 3)) for host in senders), 40, "the updates"
@@ -117,7 +119,7 @@ def test_failover_renews_the_wait_for_acknowledged_updates_of_a_silent_site():
         uplink = simulation.network.site_ports[config.site_indexes[owners[0].id]].uplink
         uplink.set_rate(0.15)
         simulation.run_for(30)
-        assert all(host.peer.parts.courier.replicas for host in owners)
+        assert all(host.peer.components.replicator.replicas for host in owners)
         simulation.find_hosts_with_role("coordinator")[0].kill()
         simulation.run_for(6)
         assert simulation.history.latest_round == 3

@@ -18,7 +18,7 @@ def test_site_abandons_a_partial_model_that_no_neighbour_can_complete():
         site, others = simulation.hosts[:3], simulation.hosts[3:]
 
         def has_partial_commit(host):
-            download = host.peer.parts.spread._download
+            download = host.peer.components.disseminator._download
             return download and download.buffer.chunks and download.record.round == host.ledger.round
 
         simulation.run_until(lambda: all(map(has_partial_commit, site)), 60, "partial downloads")

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from hubfleet.consensus.poll import Poll
+from hubfleet.consensus.quorum_read import QuorumReadRequest
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.transport.channel import Envelope
 from simulator import Simulation
@@ -45,7 +45,7 @@ def test_isolated_peer_does_not_deny_the_update_of_a_member_that_it_may_have_mis
         simulation.finish()
 
 
-def test_delayed_pulse_does_not_justify_denying_the_update_of_a_new_member():
+def test_delayed_heartbeat_does_not_justify_denying_the_update_of_a_new_member():
     with run_fleet(3, 3, 1, spares=(0,), settings=PERIODIC) as simulation:
         simulation.run_for(5)
         host, network, get_latency = simulation.hosts[6], simulation.network, simulation.network.get_latency
@@ -84,8 +84,8 @@ def test_base_round_whose_commit_only_a_cut_off_peer_knows_is_not_called_future(
         others = simulation.list_other_hosts([coordinator])
         with pytest.MonkeyPatch.context() as patch:
             for host in others:
-                patch.setattr(host.peer.parts.records, "commit", lambda record_hash, voters: None)
-                patch.setattr(host.peer.parts.records, "_list_later_sources", list)
+                patch.setattr(host.peer.components.records, "commit", lambda record_hash, voters: None)
+                patch.setattr(host.peer.components.records, "_list_later_sources", list)
             simulation.wait_for_round(3, [coordinator])
             simulation.partition([coordinator], others)
 
@@ -93,20 +93,20 @@ def test_base_round_whose_commit_only_a_cut_off_peer_knows_is_not_called_future(
                 simulation.call_peer(others[0], lambda peer: submit_zeros(peer, 3))
 
 
-def test_concurrent_requests_for_future_rounds_share_their_polls():
+def test_concurrent_requests_for_future_rounds_share_their_quorum_reads():
     async def send_requests(peer):
         requests = (submit_zeros(peer, number) for number in range(3, 103))
         return await asyncio.gather(*requests, return_exceptions=True)
 
-    def record_poll(source_id, destination_id, header, payload):
+    def record_request(source_id, destination_id, header, payload):
         envelope = msgspec.msgpack.decode(header, type=Envelope)
-        if envelope.type_name == "Poll":
-            poll_ids.add(msgspec.msgpack.decode(envelope.body, type=Poll).id)
+        if envelope.type_name == "QuorumReadRequest":
+            read_ids.add(msgspec.msgpack.decode(envelope.body, type=QuorumReadRequest).id)
 
     with run_fleet(3, 3, 1, settings=PERIODIC) as simulation:
-        poll_ids = set()
-        simulation.network.taps.append(record_poll)
+        read_ids = set()
+        simulation.network.taps.append(record_request)
         errors = simulation.call_peer(simulation.hosts[0], send_requests)
 
         assert {type(error) for error in errors} == {InvalidUpdateError}
-        assert 1 <= len(poll_ids) <= 3
+        assert 1 <= len(read_ids) <= 3

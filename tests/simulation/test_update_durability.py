@@ -76,11 +76,11 @@ def test_drain_survives_a_restart_and_ends_with_the_next_round():
         leaving.lose_power()
         leaving.start()
         simulation.run_for(60.0)
-        assert leaving.peer.parts.drain.is_active
+        assert leaving.peer.components.drain.is_active
 
         simulation.wait_for_round(2, [leaving])
         simulation.run_for(1.0)
-        assert not leaving.peer.parts.drain.is_active
+        assert not leaving.peer.components.drain.is_active
         assert leaving.get_status().roster_version == 0
 
 

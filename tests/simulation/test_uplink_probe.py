@@ -21,9 +21,9 @@ def run_fleet():
 
 def wait_for_second_copy(simulation, sender, timeout):
     """Return the ids of the peers that received pieces of it."""
-    courier, frames = sender.peer.parts.courier, record_frames(simulation)
-    simulation.run_until(courier.list_own, 120, "the update")
-    simulation.run_until(lambda: courier.replicas, timeout, "the second copy")
+    replicator, frames = sender.peer.components.replicator, record_frames(simulation)
+    simulation.run_until(replicator.list_own, 120, "the update")
+    simulation.run_until(lambda: replicator.replicas, timeout, "the second copy")
     return {
         frame.destination.id
         for frame in list_pieces(frames)
@@ -40,8 +40,8 @@ def test_sender_keeps_its_holder_if_its_own_uplink_has_become_slow():
 
 def test_sender_leaves_a_slow_holder_despite_an_outdated_low_estimate_of_its_uplink():
     with run_fleet() as (simulation, sender):
-        sender.peer.parts.courier._transfers._wan_pacer.saturated_bytes_per_second = 50_000.0
-        holder = sender.peer.parts.courier._routes.list_carriers(1, sender.id)[0]
+        sender.peer.components.replicator._transfers._wan_pacer.saturated_bytes_per_second = 50_000.0
+        holder = sender.peer.components.replicator._routes.list_carriers(1, sender.id)[0]
         simulation.network.site_ports[holder].downlink.set_rate(0.7)
 
         assert len(wait_for_second_copy(simulation, sender, timeout=14)) == 2
@@ -50,11 +50,11 @@ def test_sender_leaves_a_slow_holder_despite_an_outdated_low_estimate_of_its_upl
 def test_long_push_resumes_on_its_holder_after_a_timeout():
     with run_fleet() as (simulation, sender):
         simulation.network.site_ports[sender.id].uplink.set_rate(1.0)
-        courier, frames = sender.peer.parts.courier, record_frames(simulation)
-        simulation.run_until(courier.list_own, 120, "the update")
+        replicator, frames = sender.peer.components.replicator, record_frames(simulation)
+        simulation.run_until(replicator.list_own, 120, "the update")
         simulation.run_for(18)
         holder = next(frame.destination for frame in list_pieces(frames) if frame.source is sender)
-        messenger = sender.peer.parts.context.messenger
+        messenger = sender.peer.components.context.messenger
         call, errors = messenger.call, [TimeoutError("the piece timed out")]
 
         async def fail_one_piece(peer_id, request, *arguments, **options):
@@ -64,7 +64,7 @@ def test_long_push_resumes_on_its_holder_after_a_timeout():
 
         messenger.call = fail_one_piece
 
-        simulation.run_until(lambda: courier.replicas, 15, "the second copy")
+        simulation.run_until(lambda: replicator.replicas, 15, "the second copy")
 
         assert not errors
-        assert list(courier.replicas.values()) == [holder.id]
+        assert list(replicator.replicas.values()) == [holder.id]

@@ -45,7 +45,7 @@ CONFIGURATIONS: dict[str, Defines] = {
     "contended_change": {**ROSTER_CHANGE, "CONTENDED_ROUND": 1, "MAX_REBOOTS": 0},
     "first_round_after_change": {**ROSTER_CHANGE, "CONTENDED_ROUND": 2},
     "second_round_after_change": {**ROSTER_CHANGE, "ROUND_COUNT": 3, "CONTENDED_ROUND": 3, "MAX_REBOOTS": 0},
-    "reboot_between_polls": {
+    "reboot_between_quorum_reads": {
         **ROSTER_CHANGE,
         "ROUND_COUNT": 3,
         "CONTENDED_ROUND": 3,
@@ -118,15 +118,15 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
         ("FENCED_PEER_ANSWERS", "two_wipes", "AGREEMENT"),
         ("OWN_ANSWER_COUNTS", "one_wipe", "AGREEMENT"),
         ("UNDETECTED_WIPE", "three_ballots", "AGREEMENT"),
-        ("NO_SECOND_POLL", "reboot_between_polls", "AGREEMENT"),
-        ("NO_SECOND_POLL", "reboot_between_polls", "MONOTONIC_REPORTS"),
+        ("NO_SECOND_QUORUM_READ", "reboot_between_quorum_reads", "AGREEMENT"),
+        ("NO_SECOND_QUORUM_READ", "reboot_between_quorum_reads", "MONOTONIC_REPORTS"),
         ("FENCE_IGNORES_LEDGER", "first_round_after_change", "AGREEMENT"),
         ("VOTE_BEFORE_FSYNC", "three_ballots", "AGREEMENT"),
         ("PROMISE_BEFORE_FSYNC", "three_ballots", "AGREEMENT"),
         ("NO_BALLOT_NONCE", "three_ballots", "AGREEMENT"),
         ("VOTE_BEFORE_MODEL", "three_ballots", "HOLDER_IN_EVERY_QUORUM"),
         ("UNFENCE_WITHOUT_MODEL", "three_ballots", "HOLDER_IN_EVERY_QUORUM"),
-        ("REBOOT_DROPS_STAGED_MODEL", "reboot_between_polls", "HOLDER_IN_EVERY_QUORUM"),
+        ("REBOOT_DROPS_STAGED_MODEL", "reboot_between_quorum_reads", "HOLDER_IN_EVERY_QUORUM"),
     ],
 )
 def test_mutation_yields_counterexample(
@@ -144,8 +144,8 @@ def test_mutation_yields_counterexample(
     [
         ("NO_COMMIT_BY_NEW_ROSTER", "contended_change"),
         ("NO_VOTE_AFTER_FENCE", "two_wipes"),
-        ("NO_VOTE_AFTER_FENCE", "reboot_between_polls"),
-        ("NO_UNFENCE_AFTER_SECOND_POLL", "reboot_between_polls"),
+        ("NO_VOTE_AFTER_FENCE", "reboot_between_quorum_reads"),
+        ("NO_UNFENCE_AFTER_SECOND_QUORUM_READ", "reboot_between_quorum_reads"),
         ("NO_COMMIT_OF_REPORTED_VALUE", "three_ballots"),
     ],
 )

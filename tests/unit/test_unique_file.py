@@ -7,7 +7,7 @@ from contextlib import closing, suppress
 
 import pytest
 
-from hubfleet.storage.durable import seal_value, unseal_value
+from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum
 from hubfleet.storage.local_disk import LocalDisk
 from hubfleet.storage.unique_file import is_same_identity, read_unique_file, replace_unique_file
 from simulator.backup import Backup
@@ -17,13 +17,13 @@ PATH = "state"
 
 
 def write_version(disk, version):
-    replace_unique_file(disk, PATH, lambda identity: seal_value((version, identity)))
+    replace_unique_file(disk, PATH, lambda identity: encode_with_checksum((version, identity)))
 
 
 def read_version(disk):
     """Return the version, and whether the file passes as the original."""
     data, is_replaced = read_unique_file(disk, PATH)
-    version, identity = unseal_value(data, tuple[int, str])
+    version, identity = decode_with_checksum(data, tuple[int, str])
     return version, not is_replaced and is_same_identity(identity, disk.get_identity(PATH))
 
 

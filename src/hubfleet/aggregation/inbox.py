@@ -25,16 +25,16 @@ from hubfleet.errors import InvalidUpdateError
 from hubfleet.integrity.checksum import Projector
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.model.layout import Coefficient, Layout
-from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, PlanBoard
+from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.durable import (
     STORE_VERSION,
     TEMPORARY_SUFFIX,
     CorruptionError,
+    decode_with_checksum,
+    encode_with_checksum,
     is_damage,
-    seal_value,
-    unseal_value,
 )
 from hubfleet.storage.spare_files import SpareFiles
 from hubfleet.transport.pacer import MAX_PIECE_BYTES
@@ -44,7 +44,7 @@ logger = logging.getLogger(__name__)
 ORIGINAL_DIRECTORY = "updates"
 SCRATCH_DIRECTORY = "scratch"
 SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
-SWEEP_HEARTBEATS = 10
+GARBAGE_COLLECTION_HEARTBEATS = 10
 CHECKSUM_ERROR_REASON = "the vector does not match its checksum"
 
 
@@ -94,7 +94,7 @@ class Inbox:
         self,
         context: PeerContext,
         layout: Layout,
-        board: PlanBoard,
+        current_plan: CurrentPlan,
         report_error: Callable[[OSError], None],
         probe_disk: Callable[[], object],
     ) -> None:
@@ -113,7 +113,7 @@ class Inbox:
         self.layout = layout
         self._report_error = report_error
         self._probe_disk = probe_disk
-        self._board = board
+        self._current_plan = current_plan
         self._commit_time = -math.inf
         self._file_count = 0
         self._spare_files = SpareFiles(
@@ -184,7 +184,9 @@ class Inbox:
         def read_original() -> tuple[Manifest, list[bytes]] | None:
             try:
                 trailer = disk.read(path, geometry.vector_size)
-                manifest = unseal_value(trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest)
+                manifest = decode_with_checksum(
+                    trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest
+                )
                 vector = disk.read(path, 0, geometry.vector_size)
                 digests = compute_block_digests(vector, geometry.block_size)
                 _check_original(manifest, digests)
@@ -269,7 +271,7 @@ class Inbox:
             self._verify_checksum(entry)
             if is_original:
                 _check_original(entry.manifest, [entry.digests[index] for index in entry.blocks])
-                trailer = seal_value(entry.manifest)
+                trailer = encode_with_checksum(entry.manifest)
                 disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
                 if entry.manifest.updates[0].peer == self._context.peer_id:
                     sync_original()
@@ -322,7 +324,7 @@ class Inbox:
     async def _wait_for_phase_one(self) -> None:
         """Leave the disk to the small syncs that follow a commit, which large ones delay (journal/round-speed.md)."""
         deadline = self._commit_time + PHASE_ONE_HEARTBEATS * self._context.heartbeat_interval
-        await self._board.changed.wait_until(lambda: self._board.plan, deadline - get_time())
+        await self._current_plan.changed.wait_until(lambda: self._current_plan.plan, deadline - get_time())
 
     async def is_stored(self, entry: Entry) -> bool:
         """Return whether entry is complete and, for an original, durable. Waits for a sync in progress."""
@@ -414,7 +416,7 @@ class Inbox:
         context.ledger_changed.subscribe(self._on_ledger_changed)
         self._on_ledger_changed()
         while True:
-            await asyncio.sleep(SWEEP_HEARTBEATS * context.heartbeat_interval)
+            await asyncio.sleep(GARBAGE_COLLECTION_HEARTBEATS * context.heartbeat_interval)
             settings = context.settings
             oldest_time = (
                 get_time() - settings.round_period - settings.collect_timeout - 10 * settings.failure_timeout
@@ -434,7 +436,7 @@ class Inbox:
         for entry in self.list_complete(Purpose.ORIGINAL):
             key = entry.manifest.updates[0].key
             if entry.is_durable and key[1] < ledger.settled.oldest_base_round:
-                was_open = previous.lineage_id == ledger.lineage_id and previous.settled.is_open(key)
+                was_open = previous.timeline_id == ledger.timeline_id and previous.settled.is_open(key)
                 self.closed_entries[entry] = previous.round if was_open else 0
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
 

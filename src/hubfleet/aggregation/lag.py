@@ -1,6 +1,6 @@
 """When a transfer that the whole round waits for is too slow to continue.
 
-A site that falls back to a slow backup link still answers the roll call. See journal/slow-links.md.
+A site that falls back to a slow backup link still answers the liveness check. See journal/slow-links.md.
 """
 
 from collections.abc import Sequence
@@ -21,7 +21,7 @@ DEGRADED_BYTES_PER_SECOND = 1.25e6
 
 
 def get_measurement_seconds(settings: Settings) -> float:
-    """Return how long a transfer runs before it is judged. By then, a dead peer has left the roll call."""
+    """Return how long a transfer runs before it is judged. By then, a dead peer has left the liveness check."""
     return max(MIN_MEASUREMENT_SECONDS, 2 * settings.failure_timeout)
 
 

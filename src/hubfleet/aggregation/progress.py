@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from hubfleet.context import PeerContext
-from hubfleet.overlay.plan import PlanBoard
+from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time
 
 STALL_TIMEOUT_FACTOR = 2  # In failure timeouts. By then, the holder has left its own failed hub or relay.
@@ -50,9 +50,9 @@ class RelayProgress:
 class StallMonitor:
     """Follows the RelayProgress count of one holder of one vector."""
 
-    def __init__(self, context: PeerContext, board: PlanBoard, base_round: int) -> None:
+    def __init__(self, context: PeerContext, current_plan: CurrentPlan, base_round: int) -> None:
         self._context = context
-        self._board = board
+        self._current_plan = current_plan
         self._base_round = base_round
         self._count = 0
         self._progress_round = context.ledger.round
@@ -64,13 +64,13 @@ class StallMonitor:
         The timeout runs while a plan collects updates, once the vector has missed a commit. In the vector's last
         round it runs from the collect deadline, since the round stays open for it (promise P3).
         """
-        context, board, ledger = self._context, self._board, self._context.ledger
+        context, current_plan, ledger = self._context, self._current_plan, self._context.ledger
         if count != self._count:
             self._count, self._progress_round, self._stalled_seconds = count, ledger.round, 0.0
             return True
         is_last_round = ledger.roster.get_last_round(self._base_round) == ledger.round + 1
-        if board.plan and (
-            ledger.round > self._progress_round or (is_last_round and board.deadline < get_time())
+        if current_plan.plan and (
+            ledger.round > self._progress_round or (is_last_round and current_plan.deadline < get_time())
         ):
             self._stalled_seconds += context.heartbeat_interval
         if self._stalled_seconds > STALL_TIMEOUT_FACTOR * context.settings.failure_timeout:

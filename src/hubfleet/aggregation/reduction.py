@@ -78,7 +78,7 @@ class Reduction:
                             hub,
                             request,
                             bool,
-                            may_detour=True,
+                            may_forward=True,
                             extra_timeout=lag_timeout + pacer.get_extra_timeout(),
                         )
                     if len(data) != size:

@@ -24,7 +24,7 @@ from hubfleet.aggregation.upload import Uploader
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.overlay.plan import PlanBoard
+from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal
 from hubfleet.transport.pacer import MAX_PIECE_BYTES
 
@@ -48,7 +48,7 @@ class Relay:
     def __init__(
         self,
         context: PeerContext,
-        board: PlanBoard,
+        current_plan: CurrentPlan,
         routes: Routes,
         inbox: Inbox,
         transfers: Transfers,
@@ -56,7 +56,7 @@ class Relay:
         site_wait: SiteWait,
     ) -> None:
         self._context = context
-        self._board = board
+        self._current_plan = current_plan
         self._routes = routes
         self._inbox = inbox
         self._uploader = uploader
@@ -72,10 +72,10 @@ class Relay:
         self._unsummable: set[Entry] = set()
         """Inputs whose sum came out wrong here, and which are sent on one by one."""
         self._batching: dict[Group, asyncio.Task[None]] = {}
-        self._changed = Signal(inbox.changed, board.changed)
+        self._changed = Signal(inbox.changed, current_plan.changed)
         self._admitted_changed = Signal()
         self._roster = context.roster
-        board.changed.subscribe(self._forget_taken)
+        current_plan.changed.subscribe(self._forget_taken)
         context.roster_changed.subscribe(self._reroute_after_move)
         transfers.find_conflicts = self._find_conflicts
 
@@ -113,7 +113,7 @@ class Relay:
 
     def _update_separated(self) -> None:
         self._separated = set(filter(self._context.ledger.settled.is_open, self._separated))
-        if (plan := self._board.plan) and plan.separated_peers:
+        if (plan := self._current_plan.plan) and plan.separated_peers:
             self._separated.update(key for key in self._admitted if has_bit(plan.separated_peers, key[0]))
 
     async def run(self) -> None:
@@ -148,7 +148,7 @@ class Relay:
 
     def _admit_inputs(self) -> None:
         """An own update is relayed by its second holder, unless this peer is the last of several hubs."""
-        context, plan = self._context, self._board.plan
+        context, plan = self._context, self._current_plan.plan
         is_only_hub = plan is not None and plan.hubs == (context.peer_id,) and context.roster.hub_count > 1
         for entry in self._inbox.list_complete(Purpose.ORIGINAL, Purpose.BATCH):
             manifest = entry.manifest

@@ -8,7 +8,7 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ranking import mix_seed, shuffle_peers
 from hubfleet.overlay.links import Links
-from hubfleet.overlay.plan import PlanBoard
+from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time
 
 SUSPICION_TIMEOUT_FACTOR = 10  # In failure timeouts, for a peer whose failure took a timeout to notice.
@@ -18,10 +18,10 @@ STANDBY_COUNT = 8
 
 
 class Routes:
-    def __init__(self, context: PeerContext, links: Links, board: PlanBoard) -> None:
+    def __init__(self, context: PeerContext, links: Links, current_plan: CurrentPlan) -> None:
         self._context = context
         self._links = links
-        self._board = board
+        self._current_plan = current_plan
         self._suspects: dict[int, float] = {}
         self._trees: dict[tuple[int, int], SiteTree] = {}  # By roster version and base round.
 
@@ -44,12 +44,12 @@ class Routes:
         self._suspects[peer_id] = now + (timeout if is_slow else context.heartbeat_interval)
 
     def get_skipped(self) -> set[int]:
-        """Return the suspects, and the peers of this site that missed a roll call which this peer answered."""
+        """Return the suspects, and the peers of this site that missed a liveness check which this peer answered."""
         context, now = self._context, get_time()
         self._suspects = {peer_id: time for peer_id, time in self._suspects.items() if time > now}
-        skipped, present = set(self._suspects), context.ledger.record.present
-        if has_bit(present, context.peer_id):
-            skipped.update(peer_id for peer_id in context.site_peer_ids if not has_bit(present, peer_id))
+        skipped, live_peers = set(self._suspects), context.ledger.record.live_peers
+        if has_bit(live_peers, context.peer_id):
+            skipped.update(peer_id for peer_id in context.site_peer_ids if not has_bit(live_peers, peer_id))
         return skipped
 
     def _get_site(self, peer_id: int) -> str:
@@ -58,7 +58,7 @@ class Routes:
 
     def list_carriers(self, base_round: int, peer_id: int) -> list[int]:
         """Return well-connected peers of other sites that can take a whole vector of peer_id, best first."""
-        context, plan = self._context, self._board.plan
+        context, plan = self._context, self._current_plan.plan
         by_id, site = context.roster.by_id, self._get_site(peer_id)
         hubs = plan.hubs if plan else context.ledger.record.body.hubs
         hubs = tuple(hub for hub in hubs if hub in by_id and by_id[hub].site != site)
@@ -101,18 +101,18 @@ class Routes:
         The groups are the owner's relays, the rest of its site, fast peers of other sites, and this peer's
         neighbours. All but the last are the same on every peer, so that a search finds the copy.
         """
-        roster, present = self._context.roster, self._context.ledger.record.present
+        roster, live_peers = self._context.roster, self._context.ledger.record.live_peers
         tree, site = self._build_owner_tree(peer_id, base_round), self._get_site(peer_id)
         relays = tree.list_holders(set())
         local = [
             item for item in tree.order if item != peer_id and item not in relays and item not in excluded
         ]
-        local.sort(key=lambda item: not has_bit(present, item))
+        local.sort(key=lambda item: not has_bit(live_peers, item))
         remote = shuffle_peers(
             (member.id for member in roster.members if member.site != site and member.id not in excluded),
             mix_seed(base_round, peer_id),
         )
-        remote.sort(key=lambda item: (not has_bit(present, item), item not in roster.well_connected))
+        remote.sort(key=lambda item: (not has_bit(live_peers, item), item not in roster.well_connected))
         return [relays, local[:STANDBY_COUNT], remote[:STANDBY_COUNT], self._links.get_peer_ids()]
 
     def _build_owner_tree(self, peer_id: int, base_round: int) -> SiteTree:

@@ -8,7 +8,7 @@ from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.upload import Uploader
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import RoundNumber, UpdateKey
-from hubfleet.overlay.plan import PlanBoard
+from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message
@@ -27,10 +27,12 @@ class IsContributing(Message, frozen=True):
 
 
 class SiteWait:
-    def __init__(self, context: PeerContext, board: PlanBoard, routes: Routes, uploader: Uploader) -> None:
+    def __init__(
+        self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, uploader: Uploader
+    ) -> None:
         self.is_contributing: Callable[[int], bool] = lambda base_round: False
         self._context = context
-        self._board = board
+        self._current_plan = current_plan
         self._routes = routes
         self._uploader = uploader
         context.messenger.serve(IsContributing, self._serve_probe)
@@ -63,21 +65,24 @@ class SiteWait:
             )
 
     async def _wait_for_deadline(self, level: int) -> None:
-        board, collect_timeout = self._board, self._context.settings.collect_timeout
-        seal_time = math.inf
-        while (now := get_time()) < seal_time:
-            if board.plan:
+        current_plan, collect_timeout = self._current_plan, self._context.settings.collect_timeout
+        close_time = math.inf
+        while (now := get_time()) < close_time:
+            if current_plan.plan:
                 upload_seconds = self._uploader.estimate_upload_seconds()
                 spare_seconds = (
-                    board.deadline - now - UPLOAD_MARGIN * upload_seconds - min(collect_timeout / 10, 10.0)
+                    current_plan.deadline
+                    - now
+                    - UPLOAD_MARGIN * upload_seconds
+                    - min(collect_timeout / 10, 10.0)
                 )
                 if spare_seconds <= 0:
                     # This round is out of reach, so fill the batch a little.
                     spare_seconds = upload_seconds / 4
                 elif upload_seconds < collect_timeout / 10:
                     spare_seconds /= 2  # A further batch is cheap on this link.
-                seal_time = min(seal_time, now + spare_seconds * LEVEL_SHARE**level)
-            await board.changed.wait(seal_time - now)
+                close_time = min(close_time, now + spare_seconds * LEVEL_SHARE**level)
+            await current_plan.changed.wait(close_time - now)
 
     async def _probe(self, base_round: int, expected: list[int]) -> None:
         """Remove from expected the peers that will not contribute. One that will is reason enough to wait."""

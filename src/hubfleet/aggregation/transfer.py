@@ -179,7 +179,7 @@ class Transfers:
         context, geometry = self._context, self._inbox.geometry
         messenger, is_in_site = context.messenger, context.is_in_site(target)
         pacer = self._lan_pacer if is_in_site else self._wan_pacer
-        may_detour = purpose == Purpose.SLICE  # Any other vector can go to another peer instead.
+        may_forward = purpose == Purpose.SLICE  # Any other vector can go to another peer instead.
         # Tied tensors would differ unless all slices of a batch are rounded, also those that stay in the site.
         may_quantize = purpose == Purpose.SLICE or (purpose == Purpose.BATCH and not is_in_site)
         is_quantized = may_quantize and self._encoder.is_eight_bit_batch(entry.manifest)
@@ -215,7 +215,7 @@ class Transfers:
                         piece,
                         bool,
                         data,
-                        may_detour=may_detour,
+                        may_forward=may_forward,
                         extra_timeout=pacer.get_extra_timeout(),
                     )
                 if not is_in_site:
@@ -247,8 +247,8 @@ class Transfers:
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
             offer = Offer(manifest, purpose, blocks.start, blocks.stop, self._is_fenced())
-            may_detour = purpose == Purpose.SLICE
-            return (await self._context.messenger.call(target, offer, OfferReply, may_detour=may_detour))[0]
+            may_forward = purpose == Purpose.SLICE
+            return (await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward))[0]
 
         unsigned = msgspec.structs.replace(manifest, signatures=())
         if purpose == Purpose.SLICE:  # The coordinator verifies the signatures.

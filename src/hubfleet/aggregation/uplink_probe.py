@@ -66,7 +66,7 @@ class UplinkProbe:
             peer_id
             for peer_id in sorted(roster.well_connected)
             if roster.by_id[peer_id].site not in excluded_sites
-            and has_bit(context.ledger.record.present, peer_id)
+            and has_bit(context.ledger.record.live_peers, peer_id)
         ]
         return context.rng.choice(peer_ids) if peer_ids else None
 

@@ -12,7 +12,7 @@ from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.overlay.plan import Plan, PlanBoard
+from hubfleet.overlay.plan import CurrentPlan, Plan
 from hubfleet.runtime.tasks import get_time, run_concurrently, run_until_first
 
 logger = logging.getLogger(__name__)
@@ -24,10 +24,15 @@ class Uploader:
     """Each send method repeats itself until it is cancelled, or returns the keys that another batch has taken."""
 
     def __init__(
-        self, context: PeerContext, board: PlanBoard, routes: Routes, inbox: Inbox, transfers: Transfers
+        self,
+        context: PeerContext,
+        current_plan: CurrentPlan,
+        routes: Routes,
+        inbox: Inbox,
+        transfers: Transfers,
     ) -> None:
         self._context = context
-        self._board = board
+        self._current_plan = current_plan
         self._routes = routes
         self._inbox = inbox
         self._transfers = transfers
@@ -54,8 +59,10 @@ class Uploader:
 
     async def connect_to_hubs(self) -> None:
         """Dial the hubs while the site's updates are still arriving."""
-        await self._board.changed.wait_until(lambda: self._board.plan, self._context.heartbeat_interval)
-        if plan := self._board.plan:
+        await self._current_plan.changed.wait_until(
+            lambda: self._current_plan.plan, self._context.heartbeat_interval
+        )
+        if plan := self._current_plan.plan:
             self._context.messenger.prepare_calls(plan.hubs)
 
     async def send_to_peer(
@@ -69,7 +76,7 @@ class Uploader:
             try:
                 if conflicts := await self._transfers.push_vector(entry, target, purpose):
                     return conflicts
-                monitor = monitor or StallMonitor(self._context, self._board, base_round)
+                monitor = monitor or StallMonitor(self._context, self._current_plan, base_round)
                 has_progress = monitor.check_progress(progress.holder_counts[base_round][target])
                 if has_progress and purpose == Purpose.BATCH:
                     progress.note_progress(base_round)
@@ -81,7 +88,7 @@ class Uploader:
                 )
                 self._routes.suspect(target, error, start_time)
                 return []
-            watch = watch or CarrierWatch(self._context, target, self._board.plan)
+            watch = watch or CarrierWatch(self._context, target, self._current_plan.plan)
             on_delivered()
             await asyncio.sleep(self._context.heartbeat_interval)
 
@@ -91,11 +98,11 @@ class Uploader:
         """Slices are lost when the hubs rotate. So a batch that needs longer than a round goes whole to a
         carrier: a hub that keeps receiving it after its round, and then sends the slices on a fast link.
         """
-        context, board = self._context, self._board
+        context, current_plan = self._context, self._current_plan
         first_round = None
         while True:
-            await board.changed.wait_until(lambda: board.plan)
-            plan = board.plan
+            await current_plan.changed.wait_until(lambda: current_plan.plan)
+            plan = current_plan.plan
             assert plan is not None
             first_round = first_round or plan.round
             is_slow = (
@@ -113,7 +120,7 @@ class Uploader:
                 return conflicts
 
     async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:
-        await self._board.changed.wait_until(lambda: self._board.plan != plan)
+        await self._current_plan.changed.wait_until(lambda: self._current_plan.plan != plan)
         return []
 
     async def _send_slices(
@@ -139,7 +146,7 @@ class Uploader:
         while True:
             try:
                 conflicts, _ = await self._context.messenger.call(
-                    plan.coordinator, request, list[UpdateKey], may_detour=True
+                    plan.coordinator, request, list[UpdateKey], may_forward=True
                 )
                 return conflicts
             except OSError as error:

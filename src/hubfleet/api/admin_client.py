@@ -28,13 +28,13 @@ class AdminClient(ProbingClient):
         return Ledger.from_genesis(self.get_genesis())
 
     def submit_change(
-        self, change: SignedChange, wait_seconds: float = 30.0, skips_hand_over: bool = False
+        self, change: SignedChange, wait_seconds: float = 30.0, skips_drain: bool = False
     ) -> ChangeView:
         """Offer change for up to wait_seconds. Repeat the call while the result is pending.
 
         Raises InvalidSignatureError or ChangeRefusedError if the change will not be committed.
         """
-        target = f"/v1/changes?wait={wait_seconds:.3f}&skip_hand_over={skips_hand_over:d}"
+        target = f"/v1/changes?wait={wait_seconds:.3f}&skip_hand_over={skips_drain:d}"
         return self._decode_response(
             self._send_request("POST", target, msgspec.msgpack.encode(change)), ChangeView
         )

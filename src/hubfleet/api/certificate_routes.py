@@ -38,14 +38,14 @@ class CertificateRoutes:
         return create_json_response(outcomes)
 
     async def _call_member(self, request: RenewCertificate) -> Outcome:
-        """A member of the latest roll call gets a detour and retries: a renewal itself closes connections."""
+        """A member of the latest liveness check gets a detour and retries: a renewal itself closes connections."""
         context = self._context
-        is_present = has_bit(context.ledger.record.present, request.peer_id)
+        is_present = has_bit(context.ledger.record.live_peers, request.peer_id)
         async with self._call_slots:
             for retries_left in range(2 if is_present else 1, -1, -1):
                 try:
                     reply, _ = await context.messenger.call(
-                        request.peer_id, request, RenewalReply, may_detour=is_present
+                        request.peer_id, request, RenewalReply, may_forward=is_present
                     )
                     return reply
                 except OSError as error:

@@ -13,13 +13,13 @@ class FoundingRoutes:
 
     def list_definitions(self) -> list[web.RouteDef]:
         return [
-            web.get("/v1/start", self.get_survey, allow_head=False),
+            web.get("/v1/start", self.get_start_status, allow_head=False),
             web.post("/v1/start", self.found_fleet),
         ]
 
-    async def get_survey(self, request: web.Request) -> web.Response:
+    async def get_start_status(self, request: web.Request) -> web.Response:
         await self._peer.wait_for_start()
-        return create_msgpack_response(await self._peer.founding.survey_fleet())
+        return create_msgpack_response(await self._peer.founding.collect_start_status())
 
     async def found_fleet(self, request: web.Request) -> web.Response:
         order = await read_msgpack_body(request, StartOrder)

@@ -24,7 +24,7 @@ class MemberRoutes:
 
     async def get_members(self, request: web.Request) -> web.Response:
         ledger = await self._peer.get_ledger()
-        roster, present = ledger.roster, ledger.record.present
+        roster, live_peers = ledger.roster, ledger.record.live_peers
         members = [
             MemberView(
                 member.name,
@@ -34,7 +34,7 @@ class MemberRoutes:
                 member.uplink_mbit,
                 member.downlink_mbit,
                 member.batch_bits,
-                has_bit(present, member.id) if ledger.round else None,
+                has_bit(live_peers, member.id) if ledger.round else None,
             )
             for member in roster.members
         ]
@@ -48,10 +48,8 @@ class MemberRoutes:
     async def submit_change(self, request: web.Request) -> web.Response:
         query = read_query(request, ("wait", "skip_hand_over"))
         timeout = parse_wait_seconds(query.get("wait", "30"))
-        skips_hand_over = parse_integer(
-            "skip_hand_over", query.get("skip_hand_over", "0"), 0, 1, BadRequestError
-        )
+        skips_drain = parse_integer("skip_hand_over", query.get("skip_hand_over", "0"), 0, 1, BadRequestError)
         view = await self._peer.changes.submit(
-            await read_msgpack_body(request, SignedChange), timeout, bool(skips_hand_over)
+            await read_msgpack_body(request, SignedChange), timeout, bool(skips_drain)
         )
         return create_json_response(view, 200 if view.state == "committed" else 202)

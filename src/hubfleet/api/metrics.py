@@ -89,16 +89,18 @@ class PeerMetrics(Collector):
             yield CounterMetricFamily(f"hubfleet_{name}", description, count)
 
     def _list_ledger_gauges(self) -> list[tuple[str, str, float | None]]:
-        parts = self._peer.parts
-        ledger, space = parts.context.ledger, parts.archive.space
+        components = self._peer.components
+        ledger, space = components.context.ledger, components.archive.space
         body, roster = ledger.record.body, ledger.roster
-        base_rounds = (entry.manifest.base_round for entry in parts.inbox.list_complete(Purpose.ORIGINAL))
+        base_rounds = (
+            entry.manifest.base_round for entry in components.inbox.list_complete(Purpose.ORIGINAL)
+        )
         staleness = max(0, ledger.round - min(base_rounds, default=ledger.round))
         return [
             ("round_updates", "Updates in the latest record.", len(ledger.record.updates)),
             (
                 "absent_sites",
-                "Sites that missed the latest record's roll call.",
+                "Sites that missed the latest record's liveness check.",
                 len(list_absent_sites(ledger)),
             ),
             (

@@ -6,7 +6,7 @@ from hubfleet.api.bodies import create_msgpack_response, read_msgpack_body
 from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.recovery_plan import FreezeOrder
-from hubfleet.peer.survey import Installation, install_recovery, survey_fleet
+from hubfleet.peer.recovery_status import Installation, collect_recovery_status, install_recovery
 
 
 class RecoveryRoutes:
@@ -15,23 +15,27 @@ class RecoveryRoutes:
 
     def list_definitions(self) -> list[web.RouteDef]:
         return [
-            web.get("/v1/recovery/survey", self.get_survey, allow_head=False),
+            web.get("/v1/recovery/survey", self.get_recovery_status, allow_head=False),
             web.post("/v1/recovery/freeze", self.freeze_survivors),
             web.post("/v1/recovery/install", self.install_recovery),
         ]
 
-    async def get_survey(self, request: web.Request) -> web.Response:
+    async def get_recovery_status(self, request: web.Request) -> web.Response:
         await self._peer.wait_for_start()
-        return create_msgpack_response(await survey_fleet(self._peer.parts, self._peer.genesis, None))
+        return create_msgpack_response(
+            await collect_recovery_status(self._peer.components, self._peer.genesis, None)
+        )
 
     async def freeze_survivors(self, request: web.Request) -> web.Response:
         order = await read_msgpack_body(request, FreezeOrder)
-        if not order.is_signed(self._peer.parts.context.keyring):
+        if not order.is_signed(self._peer.components.context.keyring):
             raise InvalidSignatureError("the freeze order is not signed with this fleet's admin key")
         await self._peer.wait_for_start()
-        return create_msgpack_response(await survey_fleet(self._peer.parts, self._peer.genesis, order))
+        return create_msgpack_response(
+            await collect_recovery_status(self._peer.components, self._peer.genesis, order)
+        )
 
     async def install_recovery(self, request: web.Request) -> web.Response:
         installation = await read_msgpack_body(request, Installation)
         await self._peer.wait_for_start()
-        return create_msgpack_response(await install_recovery(self._peer.parts, installation))
+        return create_msgpack_response(await install_recovery(self._peer.components, installation))

@@ -14,7 +14,7 @@ from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.peer.hand_over import HAND_OVER_STEP
+from hubfleet.peer.member_drain import DRAIN_STEP
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.peer_directory import PeerDirectory
 
@@ -61,7 +61,7 @@ def commit_change(
     ledger: Ledger,
     *,
     timeout: float = DEFAULT_TIMEOUT_SECONDS,
-    skips_hand_over: bool = False,
+    skips_drain: bool = False,
     **fields: Any,
 ) -> int:
     """Commit a Change of ledger.roster with fields, and return its round. What it waits for goes to stderr.
@@ -76,19 +76,19 @@ def commit_change(
     except ValueError as error:
         raise ChangeRefusedError(str(error)) from None
     deadline, shown = time.monotonic() + timeout, None
-    hand_over_states: set[str] = set()
+    drain_states: set[str] = set()
     while (remaining_seconds := deadline - time.monotonic()) > 0:
         try:
-            view = client.submit_change(signed, min(POLL_SECONDS, remaining_seconds), skips_hand_over)
+            view = client.submit_change(signed, min(POLL_SECONDS, remaining_seconds), skips_drain)
             if view.round is not None:
                 return view.round
             waiting_for = str(view.waiting_for)
         except UnavailableError as error:
             waiting_for = f"the peer: {error}"
             time.sleep(min(POLL_SECONDS, remaining_seconds))
-        if waiting_for.startswith(HAND_OVER_STEP) and waiting_for not in hand_over_states:
+        if waiting_for.startswith(DRAIN_STEP) and waiting_for not in drain_states:
             # A large archive needs longer than any fixed timeout, and a new command would verify it again.
-            hand_over_states.add(waiting_for)
+            drain_states.add(waiting_for)
             deadline = time.monotonic() + timeout
         if waiting_for != shown:
             print(f"Waiting for {escape_text(waiting_for)}", file=sys.stderr, flush=True)

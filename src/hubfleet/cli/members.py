@@ -80,7 +80,7 @@ def _is_given(context: typer.Context, parameter_name: str) -> bool:
 def list_members(
     peer_directory: PeerDirectoryOption, site: SiteOption = None, as_json: JsonOption = False
 ) -> None:
-    """List the members, and whether each answered the latest round's roll call."""
+    """List the members, and whether each answered the latest round's liveness check."""
     view = AdminClient.from_peer_directory(peer_directory).get_members()
     members = [member for member in view.members if site in (None, member.site)]
     if not members:
@@ -154,7 +154,7 @@ def remove_members(
     names: Annotated[list[str] | None, typer.Argument(metavar="[NAME]...", show_default=False)] = None,
     site: Annotated[list[str] | None, typer.Option(metavar="NAME", help="Every peer of this site.")] = None,
     inventory: InventoryOption = None,
-    skips_hand_over: SkipOption = False,
+    skips_drain: SkipOption = False,
     accept_round_loss: RoundLossOption = None,
     accept_update_loss: UpdateLossOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -169,7 +169,7 @@ def remove_members(
     for name in (*(names or ()), *listed):
         operation.edit.remove_member(name)
     operation.accept_loss(accept_round_loss, accept_update_loss)
-    operation.commit(skips_hand_over=skips_hand_over)
+    operation.commit(skips_drain=skips_drain)
 
 
 @group.command("update", short_help="Change a site, an address, a link or the round settings.")
@@ -240,7 +240,7 @@ def replace_member(
     api_address: AddressOption = None,
     listen_address: AddressOption = None,
     output_directory: OutputOption = None,
-    skips_hand_over: SkipOption = False,
+    skips_drain: SkipOption = False,
     accept_round_loss: RoundLossOption = None,
     accept_update_loss: UpdateLossOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -254,4 +254,4 @@ def replace_member(
         InventoryRow(name, member.site, address or member.address, api_address, listen_address=listen_address)
     )
     operation.accept_loss(accept_round_loss, accept_update_loss)
-    operation.commit(output_directory, skips_hand_over)
+    operation.commit(output_directory, skips_drain)

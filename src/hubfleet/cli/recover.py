@@ -41,7 +41,7 @@ def recover_fleet(
     rows = read_inventory(inventory, is_partial=True) if inventory else []
     client = RecoveryClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
     admin = open_admin_directory(admin_directory, peer_directory)
-    draft = RecoveryDraft(client.get_survey(), rows)
+    draft = RecoveryDraft(client.get_recovery_status(), rows)
     directories: list[Path] = []
     if is_confirmed:
         output_directory = output_directory or admin.path.resolve().parent / "peers"
@@ -62,7 +62,7 @@ def _run_recovery(
     Enrolment(admin, preview.parent, preview.edit.added, output_directory)  # Fails before anything is frozen.
     order, enrolment = preview.create_freeze_order(admin.sign), None
     try:
-        draft = RecoveryDraft(client.freeze_survivors(order), rows, preview.survey)
+        draft = RecoveryDraft(client.freeze_survivors(order), rows, preview.recovery_status)
         key_generations = {}
         if added := draft.edit.added:
             enrolment = Enrolment(admin, draft.parent, added, output_directory)
@@ -83,7 +83,7 @@ def _run_recovery(
 
 
 def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequence[Path]) -> dict[str, object]:
-    plan, roster = draft.survey.plan, draft.parent.roster
+    plan, roster = draft.recovery_status.plan, draft.parent.roster
     return {
         "is_recovered": is_recovered,
         "round": draft.parent.round + 1,
@@ -108,7 +108,7 @@ def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequenc
 def _describe_recovery(
     draft: RecoveryDraft, is_recovered: bool, directories: Sequence[Path]
 ) -> Iterator[str]:
-    plan, parent, edit = draft.survey.plan, draft.parent, draft.edit
+    plan, parent, edit = draft.recovery_status.plan, draft.parent, draft.edit
     yield (
         f"Survivors: {draft.survivor_count} of {len(parent.roster.members)} members. "
         f"The latest round that they know to be committed is {plan.committed_round}."

@@ -54,7 +54,7 @@ class RosterOperation:
             owners = tuple(member.id for member in members if member.name in names)
             self.accepted_loss["abandoned_update_owners"] = owners
 
-    def commit(self, output_directory: Path | None = None, skips_hand_over: bool = False) -> None:
+    def commit(self, output_directory: Path | None = None, skips_drain: bool = False) -> None:
         edit = self.edit
         members, settings = edit.build_members(), edit.get_changed_settings()
         if not (members or settings or edit.removed):
@@ -74,7 +74,7 @@ class RosterOperation:
                 self.admin,
                 self.ledger,
                 timeout=self.timeout,
-                skips_hand_over=skips_hand_over,
+                skips_drain=skips_drain,
                 **fields,
             )
         except BaseException as error:

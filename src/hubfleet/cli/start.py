@@ -16,10 +16,10 @@ def start_fleet(
     """Found a new fleet with the peers that run now. Use it only if no absent peer has ever joined this fleet."""
     client = FoundingClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
     admin = open_admin_directory(admin_directory, peer_directory)
-    survey = client.get_survey()
+    start_status = client.get_start_status()
     result = StartResult([], [])
-    if survey.process_ids:
-        result = client.found_fleet(sign_start_order(survey, admin.sign))
+    if start_status.process_ids:
+        result = client.found_fleet(sign_start_order(start_status, admin.sign))
     if as_json:
         print_json(
             {"is_changed": bool(result.founders), "founders": result.founders, "absent": result.absent}

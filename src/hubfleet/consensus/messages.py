@@ -1,4 +1,4 @@
-"""The messages of a ballot: a pulse floods out from the coordinator, and reports merge on the way back."""
+"""The messages of a ballot: a heartbeat floods out from the coordinator, and reports merge on the way back."""
 
 import enum
 from typing import Annotated, TypeAlias
@@ -17,11 +17,11 @@ FLAG_BIT_COUNT = 6
 class Flag(enum.IntEnum):
     """What a peer says of itself in a report."""
 
-    HEALTHY = 1  # It has finished its poll and can write to its disk.
+    HEALTHY = 1  # It has finished its quorum read and can write to its disk.
     CONTRIBUTING = 2  # The round should wait for its update.
     PROMISED = 4
     VOTED = 8
-    STAGED = 16  # It has promised, and has the model of the pulse's staged record on its disk.
+    STAGED = 16  # It has promised, and has the model of the heartbeat's staged record on its disk.
     FULL = 32  # Its disk has space for a vote, but for no further archive copy (rule S9).
 
 
@@ -35,15 +35,15 @@ class Condition(enum.IntEnum):
     LOW_DISK = 4
     EXPIRED_UPDATE = 10
     FULL_DISK = 11
-    WRONG_RESULT = 16  # From Report.faulty_peers.
+    WRONG_RESULT = 16  # From HeartbeatResponse.faulty_peers.
 
 
 Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]
 """A peer, its condition, and the base round of a deferred update or else 0."""
 
 
-class Pulse(Message, frozen=True):
-    """Phase 1 request, roll call, lease renewal and plan; with proposal, also the phase 2 request."""
+class Heartbeat(Message, frozen=True):
+    """Phase 1 request, liveness check, lease renewal and plan; with proposal, also the phase 2 request."""
 
     is_coalescible = True
 
@@ -60,11 +60,11 @@ class Pulse(Message, frozen=True):
     """Time since the round first opened, negative before it opens."""
     left_milliseconds: int
     proposal: Digest | None = None
-    is_resigning: bool = False
+    is_stepping_down: bool = False
     staged: Digest | None = None
     """A record that changes the membership. Peers store its model, but do not vote yet (rule S1)."""
     is_suspected: bool = False
-    """Set by a peer whose connections the coordinator refuses. Release 0.2.0 sees a repeated pulse."""
+    """Set by a peer whose connections the coordinator refuses. Release 0.2.0 sees a repeated heartbeat."""
     quorum_age_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
     """With has_quorum, the age of the oldest promise that the quorum needs. Releases up to 0.2.1 omit it."""
     separated_peers: bytes = b""
@@ -72,7 +72,7 @@ class Pulse(Message, frozen=True):
 
     def __post_init__(self) -> None:
         if not self.hubs or len(self.hubs) != len(self.shares):
-            raise ValueError("a pulse needs at least one hub, and one share per hub")
+            raise ValueError("a heartbeat needs at least one hub, and one share per hub")
 
     @property
     def candidate(self) -> bytes | None:
@@ -81,15 +81,15 @@ class Pulse(Message, frozen=True):
 
     @property
     def is_abandoning_plan(self) -> bool:
-        """The coordinator resigns without a model that its successor should propose again."""
-        return self.is_resigning and bool(self.plan_id) and not self.candidate
+        """The coordinator steps down without a model that its successor should propose again."""
+        return self.is_stepping_down and bool(self.plan_id) and not self.candidate
 
     @property
     def coordinator(self) -> int:
         return self.ballot[2]
 
 
-class Report(Message, frozen=True):
+class HeartbeatResponse(Message, frozen=True):
     round: RoundNumber
     ballot: Ballot
     entries: tuple[Annotated[int, msgspec.Meta(ge=0, lt=MAX_PEER_ID + 1 << FLAG_BIT_COUNT)], ...]
@@ -113,14 +113,14 @@ class Report(Message, frozen=True):
     faulty_peers: tuple[PeerId, ...] = ()
     """Peers that any of these peers has recently found to compute or read wrongly."""
     objecting_peers: tuple[PeerId, ...] = ()
-    """Peers at which the model of the pulse's candidate has failed a check."""
+    """Peers at which the model of the heartbeat's candidate has failed a check."""
 
 
-def merge_reports(first: Report, second: Report) -> Report:
+def merge_heartbeat_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> HeartbeatResponse:
     if (first.round, first.ballot) != (second.round, second.ballot):
         return second
     open_times = [time for time in (first.open_milliseconds, second.open_milliseconds) if time is not None]
-    return Report(
+    return HeartbeatResponse(
         first.round,
         first.ballot,
         first.entries + second.entries,

@@ -78,7 +78,7 @@ def get_sponsors(ledger: Ledger, highest_round: int) -> int:
     that has started.
     """
     roster = ledger.roster
-    if roster.lineage is None or max(ledger.round, highest_round) != roster.lineage.first_round:
+    if roster.timeline is None or max(ledger.round, highest_round) != roster.timeline.first_round:
         return 0
     survivors = roster.bitmap & (1 << roster.epochs[-2].id_count) - 1
     return 0 if roster.is_quorum(survivors) else survivors

@@ -22,7 +22,13 @@ from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import DIGEST_SIZE
 from hubfleet.runtime.tasks import Signal
 from hubfleet.storage.disk import Disk
-from hubfleet.storage.durable import CorruptionError, is_damage, replace_file, seal_value, unseal_value
+from hubfleet.storage.durable import (
+    CorruptionError,
+    decode_with_checksum,
+    encode_with_checksum,
+    is_damage,
+    replace_file,
+)
 from hubfleet.storage.unique_file import (
     find_identity,
     is_same_identity,
@@ -47,9 +53,9 @@ class Fence(msgspec.Struct, frozen=True):
 
     reason: str
     highest_round: int | None = None
-    """H, once a poll has shown it. The fence ends when the peer holds round H + 1."""
+    """H, once a quorum read has shown it. The fence ends when the peer holds round H + 1."""
     roster_version: int = 0
-    """The roster that the poll was counted against. H does not outlive it."""
+    """The roster that the quorum read was counted against. H does not outlive it."""
 
 
 class State(msgspec.Struct, frozen=True):
@@ -63,22 +69,22 @@ class State(msgspec.Struct, frozen=True):
     snapshot: Snapshot
     acceptor: Acceptor
     held_round: int
-    awaited_lineage_id: bytes | None = None
-    """Set while the peer is frozen for a recovery: it adopts only a ledger of this lineage."""
+    awaited_timeline_id: bytes | None = msgspec.field(default=None, name="awaited_lineage_id")
+    """Set while the peer is frozen for a recovery: it adopts only a ledger of this timeline."""
     branches: Branches = ()
     first_abandoned_round: int | None = None
     """Set from learning that a recovery abandoned snapshot, until the files of those rounds are moved aside."""
     is_moved: bool = False
     """Written by mark_portable. Like an unused directory, this one may be a copy that has run before."""
     incarnation: int | None = 0
-    """None until a poll has shown which incarnation this store must exceed."""
+    """None until a quorum read has shown which incarnation this store must exceed."""
     registry: Registry = Registry()
 
 
 def _read_state(disk: Disk) -> tuple[State, str, bool]:
     """Return the state, the identity of its file, and whether that is the latest file that the peer wrote."""
     (data, is_replaced), identity = read_unique_file(disk, STATE_PATH), disk.get_identity(STATE_PATH)
-    state = unseal_value(data, State)
+    state = decode_with_checksum(data, State)
     if data[DIGEST_SIZE] < FIRST_MARKING_STORE_VERSION and state.identity is not None:
         is_replaced = is_replaced or disk.is_relinked(STATE_PATH)
     return state, identity, not is_replaced and is_same_identity(state.identity or identity, identity)
@@ -94,7 +100,7 @@ def mark_portable(disk: Disk) -> None:
         has_started = state.registry.started or state.acceptor.promised or state.acceptor.round > 1
         is_unused = state.is_unused or not (has_started or state.fence)
         portable = msgspec.structs.replace(state, identity=None, is_unused=is_unused, is_moved=not is_unused)
-        replace_unique_file(disk, STATE_PATH, lambda identity: seal_value(portable))
+        replace_unique_file(disk, STATE_PATH, lambda identity: encode_with_checksum(portable))
     except OSError as error:
         raise ConfigurationError(f"cannot prepare the store for a move: {error}") from error
 
@@ -112,7 +118,7 @@ class DurableState:
         self.saved: State | None = None
         """The latest value that is known to be durable."""
         self.held_round = -1
-        self.awaited_lineage_id: bytes | None = None
+        self.awaited_timeline_id: bytes | None = None
         self.first_abandoned_round: int | None = None
         self.storage_error: str | None = None
         self.changed = Signal()
@@ -169,7 +175,7 @@ class DurableState:
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
-        self.held_round, self.awaited_lineage_id = state.held_round, state.awaited_lineage_id
+        self.held_round, self.awaited_timeline_id = state.held_round, state.awaited_timeline_id
         context.branches, self.first_abandoned_round = state.branches, state.first_abandoned_round
         if not is_original:
             self._fence_lost_store("the store is a restored copy")
@@ -199,11 +205,11 @@ class DurableState:
             return provisioned
         changes: tuple[CommittedChange, ...] = ()
         if body.roster_digest != provisioned.roster.digest:
-            changes = unseal_value(await self._read_log(CHANGES_PATH), tuple[CommittedChange, ...])
+            changes = decode_with_checksum(await self._read_log(CHANGES_PATH), tuple[CommittedChange, ...])
         hashes = b""
         size = (body.round - snapshot.ancestry_first_round) * DIGEST_SIZE - len(snapshot.ancestor_hashes)
         if body.ancestry_digest and size:
-            hashes = unseal_value(await self._read_log(ANCESTRY_PATH), bytes)[:size]
+            hashes = decode_with_checksum(await self._read_log(ANCESTRY_PATH), bytes)[:size]
         return provisioned.skip_to(snapshot, changes[provisioned.roster.version :], hashes)
 
     async def _read_log(self, path: str) -> bytes:
@@ -293,7 +299,7 @@ class DurableState:
             ledger.to_snapshot(ledger.ancestry.tail_round),
             self.acceptor,
             self.held_round,
-            self.awaited_lineage_id,
+            self.awaited_timeline_id,
             context.branches,
             self.first_abandoned_round,
             is_moved=self.is_moved,
@@ -310,15 +316,15 @@ class DurableState:
             return value, replace_unique_file(
                 disk,
                 STATE_PATH,
-                lambda identity: seal_value(msgspec.structs.replace(value, identity=identity)),
+                lambda identity: encode_with_checksum(msgspec.structs.replace(value, identity=identity)),
             )
 
         if ledger.roster.version > self._saved_roster_version:
             # The log comes first. A state that is older than the log ignores the newer entries.
-            await disk.run(lambda: replace_file(disk, CHANGES_PATH, seal_value(ledger.changes)))
+            await disk.run(lambda: replace_file(disk, CHANGES_PATH, encode_with_checksum(ledger.changes)))
             self._saved_roster_version = ledger.roster.version
         if len(blocks := ledger.ancestry.blocks) > self._saved_block_count:
-            await disk.run(lambda: replace_file(disk, ANCESTRY_PATH, seal_value(b"".join(blocks))))
+            await disk.run(lambda: replace_file(disk, ANCESTRY_PATH, encode_with_checksum(b"".join(blocks))))
             self._saved_block_count = len(blocks)
         self._identity = None  # A write that fails may have replaced the file.
         state, self._identity = await disk.run(write_state)

@@ -78,8 +78,8 @@ class AdvertExchange:
             return bool(rounds)
         if all(held_round <= max(rounds) - LAGGING_ROUND_COUNT for held_round, _ in held):
             return True
-        site, present = context.roster.by_site[member.site], context.ledger.record.present
-        return any(find_importer(site, round_number, present) == member.id for round_number in rounds)
+        site, live_peers = context.roster.by_site[member.site], context.ledger.record.live_peers
+        return any(find_importer(site, round_number, live_peers) == member.id for round_number in rounds)
 
     def _on_advert(self, channel: Channel, advert: Advert) -> None:
         if channel in self._neighbours:

@@ -13,7 +13,7 @@ from collections.abc import Callable
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.archive_copies import MAX_RETRY_HEARTBEATS, ArchiveCopies
-from hubfleet.distribution.archive_hand_over import PAGE_ROUND_COUNT, ListRounds, RoundHandOver
+from hubfleet.distribution.archive_drain import PAGE_ROUND_COUNT, ArchiveDrain, ListRounds
 from hubfleet.distribution.archive_holders import (
     MAX_ROUNDS_PER_REQUEST,
     ArchiveHolders,
@@ -24,10 +24,10 @@ from hubfleet.distribution.archive_holders import (
 from hubfleet.distribution.archive_progress import is_archived
 from hubfleet.distribution.archive_pruning import Pruner
 from hubfleet.distribution.archive_space import ArchiveSpace, get_min_holder_count
+from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import History
 from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
 from hubfleet.distribution.round_store import RoundStore
-from hubfleet.distribution.spread import ModelSpread
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.buffers import Buffer
@@ -48,7 +48,7 @@ class Archive:
         context: PeerContext,
         links: Links,
         store: RoundStore,
-        spread: ModelSpread,
+        disseminator: ModelDisseminator,
         history: History,
         placement: Placement,
         get_quorum_time: Callable[[], float],
@@ -57,17 +57,17 @@ class Archive:
         """Rounds that all holders have confirmed to this peer, and that no record counts as archived yet."""
         self.confirmed_changed = Signal()
         self.space = ArchiveSpace(context, store, placement)
-        self.pruner = Pruner(context, links, store, spread, self.space)
+        self.pruner = Pruner(context, links, store, disseminator, self.space)
         self._context = context
         self._store = store
-        self._spread = spread
+        self._disseminator = disseminator
         self._history = history
         self._placement = placement
         self._holders = holders = ArchiveHolders(context, history, get_quorum_time)
         self._copies = ArchiveCopies(
-            context, store, spread, history, self.space, self.pruner, holders.hears_quorum
+            context, store, disseminator, history, self.space, self.pruner, holders.has_quorum_contact
         )
-        self._hand_over: RoundHandOver | None = None
+        self._drain: ArchiveDrain | None = None
         self._surplus_rounds: list[int] = []
         self._surplus_changed = Signal()
         context.messenger.serve(ListRounds, self._serve_round_list)
@@ -76,7 +76,7 @@ class Archive:
     async def run(self) -> None:
         await run_concurrently(
             [
-                self.space.run(self._spread.held_changed),
+                self.space.run(self._disseminator.held_changed),
                 self.pruner.run(),
                 self._holders.run(),
                 self._copies.run(),
@@ -87,19 +87,19 @@ class Archive:
             ]
         )
 
-    def start_hand_over(self, skipped: frozenset[int] = frozenset()) -> RoundHandOver:
+    def start_drain(self, skipped: frozenset[int] = frozenset()) -> ArchiveDrain:
         """Begin to secure the rounds of peers that a change removes. The peers in skipped count as unreachable."""
-        self._hand_over = RoundHandOver(
+        self._drain = ArchiveDrain(
             self._context,
             self._history,
             self._holders,
             self._placement,
-            self._spread,
+            self._disseminator,
             self._is_left_to_holders,
             skipped,
-            self._hand_over,
+            self._drain,
         )
-        return self._hand_over
+        return self._drain
 
     async def _serve_round_list(self, sender: int, request: ListRounds, payload: Buffer) -> Reply:
         self._history.check_branch(request.branch)
@@ -119,9 +119,9 @@ class Archive:
 
     def _select_present_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
         """Every present peer has a new round, so a substitute for an absent holder costs no transfer."""
-        present, is_down = self._context.ledger.record.present, self._holders.is_down
+        live_peers, is_down = self._context.ledger.record.live_peers, self._holders.is_down
         return self._placement.select_holders(
-            round_number, lambda item: has_bit(present, item) and not is_down(item) and is_able(item)
+            round_number, lambda item: has_bit(live_peers, item) and not is_down(item) and is_able(item)
         )
 
     def _select_lasting_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
@@ -143,17 +143,19 @@ class Archive:
     def _list_unconfirmed_rounds(self) -> list[int]:
         record = self._context.ledger.record
         first_round = record.body.archived_round_count
-        stop_round = min(self._spread.held_round + 1, first_round + NEW_ROUND_WINDOW)
+        stop_round = min(self._disseminator.held_round + 1, first_round + NEW_ROUND_WINDOW)
         return [
             number
             for number in (*range(first_round, stop_round), *record.body.unarchived_rounds)
-            if record.present and number not in self.confirmed_rounds and not self.pruner.is_released(number)
+            if record.live_peers
+            and number not in self.confirmed_rounds
+            and not self.pruner.is_released(number)
         ]
 
     async def _archive_new_rounds(self) -> None:
-        context, spread = self._context, self._spread
+        context, disseminator = self._context, self._disseminator
         while True:
-            held_round, body = spread.held_round, context.ledger.record.body
+            held_round, body = disseminator.held_round, context.ledger.record.body
             self.confirmed_rounds = {
                 number: None for number in self.confirmed_rounds if not is_archived(body, number)
             }
@@ -171,13 +173,13 @@ class Archive:
                 self.confirmed_changed.notify()
             for round_number in list(filter(self._is_obsolete, self._store.recent_rounds)):
                 await self.pruner.remove_round(round_number, self._is_obsolete)
-            if spread.held_round == held_round:
-                await spread.held_changed.wait(
+            if disseminator.held_round == held_round:
+                await disseminator.held_changed.wait(
                     context.heartbeat_interval * (1 if rounds else REPAIR_HEARTBEATS)
                 )
 
     def _is_left_to_holders(self, round_number: int) -> bool:
-        is_recent = round_number > self._spread.held_round - RECENT_ROUND_COUNT
+        is_recent = round_number > self._disseminator.held_round - RECENT_ROUND_COUNT
         return not is_recent and is_archived(self._context.ledger.record.body, round_number)
 
     def _is_obsolete(self, round_number: int) -> bool:
@@ -185,7 +187,7 @@ class Archive:
         return (
             self._is_left_to_holders(round_number)
             and round_number not in self._store.archived_rounds
-            and not self._spread.is_being_served(round_number)
+            and not self._disseminator.is_being_served(round_number)
         )
 
     def _get_repair_interval(self) -> float:
@@ -209,7 +211,7 @@ class Archive:
         while True:
             # Once a roster has removed a holder, its rounds have fewer copies until they are repaired.
             await context.roster_changed.wait(self._get_repair_interval() * context.rng.uniform(0.5, 1))
-            if self._holders.hears_quorum():
+            if self._holders.has_quorum_contact():
                 await self._holders.probe_failing_peers()
                 if underreplicated_rounds := await self._check_holders():
                     await self._repair_underreplicated_rounds(underreplicated_rounds)
@@ -239,7 +241,7 @@ class Archive:
             await asyncio.sleep(self._context.heartbeat_interval)
         await holders.probe_failing_peers()
         for group in split_rounds(rounds):
-            if holders.hears_quorum():
+            if holders.has_quorum_contact():
                 await holders.request_copies(
                     group, self._select_reachable_holders, is_urgent=True, skips_failing=True
                 )

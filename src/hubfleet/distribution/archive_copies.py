@@ -9,9 +9,9 @@ from hubfleet.distribution.archive_holders import CopyState, KeepRounds
 from hubfleet.distribution.archive_pruning import Pruner
 from hubfleet.distribution.archive_queue import Job, PacedQueue
 from hubfleet.distribution.archive_space import ArchiveSpace
+from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import History
 from hubfleet.distribution.round_store import RoundStore
-from hubfleet.distribution.spread import ModelSpread
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import count_valid_rounds
 from hubfleet.runtime.buffers import Buffer
@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 MAX_RETRY_HEARTBEATS = 150
 WRITE_RETRY_TIMEOUT_FACTOR = 4  # In failure timeouts.
-HAND_OVER_ROUND_COUNT = 4
+DRAIN_ROUND_COUNT = 4
 """A hand-over that is not repeated counts as abandoned after the time of this many rounds."""
 
 
@@ -32,28 +32,28 @@ class ArchiveCopies:
         self,
         context: PeerContext,
         store: RoundStore,
-        spread: ModelSpread,
+        disseminator: ModelDisseminator,
         history: History,
         space: ArchiveSpace,
         pruner: Pruner,
-        hears_quorum: Callable[[], bool],
+        has_quorum_contact: Callable[[], bool],
     ) -> None:
         self._context = context
         self._store = store
-        self._spread = spread
+        self._disseminator = disseminator
         self._history = history
         self._space = space
         self._pruner = pruner
-        self._hears_quorum = hears_quorum
+        self._has_quorum_contact = has_quorum_contact
         self._checks = PacedQueue(context, self._check_round)
         self._fetches = PacedQueue(context, self._fetch_round, self._compute_link_seconds)
-        self._changed = Signal(spread.held_changed)
+        self._changed = Signal(disseminator.held_changed)
         self._failed_fetches: dict[int, dict[int, tuple[float, float]]] = {}
         """For each round and source that did not deliver it, the time of the failure and the delay of a retry."""
         self._released: set[int] = set()
         self._pinned: dict[int, int] = {}
         """For each copy that a hand-over relies on, the last round in which its change can commit."""
-        self._hand_over_end_time = -math.inf
+        self._drain_end_time = -math.inf
         self._write_failure_time = -math.inf
         context.messenger.serve(KeepRounds, self._serve_keep_rounds)
         context.roster_changed.subscribe(self._on_roster_changed)
@@ -62,7 +62,7 @@ class ArchiveCopies:
         await run_concurrently([self._checks.run(self._changed), self._fetches.run(self._changed)])
 
     def _on_roster_changed(self) -> None:
-        self._hand_over_end_time = -math.inf
+        self._drain_end_time = -math.inf
         self._pinned.clear()
         self._released.clear()  # The confirmations may come from holders that are removed now.
 
@@ -70,7 +70,7 @@ class ArchiveCopies:
         """Take no further copy and confirm no verification, since this peer is about to leave the roster."""
         settings = self._context.settings
         round_seconds = settings.round_period + settings.collect_timeout + settings.failure_timeout
-        self._hand_over_end_time = get_time() + HAND_OVER_ROUND_COUNT * round_seconds
+        self._drain_end_time = get_time() + DRAIN_ROUND_COUNT * round_seconds
 
     def has_files(self, round_number: int) -> bool:
         """Return whether the record is here, in rounds/ or archive/, and a model unless it is pruned."""
@@ -123,7 +123,7 @@ class ArchiveCopies:
                     self._find_objection(number, request) or self._get_state(number, request, jobs[number])
                 )
                 # A round above the held one is about to arrive through the spread.
-                is_due = number <= self._spread.held_round and number not in queued_rounds
+                is_due = number <= self._disseminator.held_round and number not in queued_rounds
                 if is_due and states[-1] in (CopyState.PENDING, CopyState.NO_SOURCE):
                     queued_rounds.add(number)
                     self._add_job(number, jobs[number])
@@ -135,7 +135,7 @@ class ArchiveCopies:
         now, limit = get_time(), self._space.state.round_limit
         is_new = round_number not in self._store.archived_rounds
         # A pinned request is for a change that keeps this peer. If that commits, this peer's removal does not.
-        is_leaving = now <= self._hand_over_end_time and not request.is_pinned
+        is_leaving = now <= self._drain_end_time and not request.is_pinned
         # Such a round only moves from rounds/ to archive/, so a full disk does not prevent a removal.
         is_stored_for_change = request.is_pinned and self.has_files(round_number)
         retry_seconds = WRITE_RETRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
@@ -147,7 +147,9 @@ class ArchiveCopies:
         ):
             return CopyState.REFUSED
         # A lagging peer skips rounds and has no bandwidth to fetch them, so they would stay unconfirmed.
-        is_declined = (is_new and self._spread.is_lagging) or (limit is not None and round_number >= limit)
+        is_declined = (is_new and self._disseminator.is_lagging) or (
+            limit is not None and round_number >= limit
+        )
         return CopyState.DECLINED if is_declined and not (request.is_required or request.is_pinned) else None
 
     def _get_state(self, round_number: int, request: KeepRounds, job: Job) -> CopyState:
@@ -189,7 +191,7 @@ class ArchiveCopies:
     async def _fetch_round(self, round_number: int, job: Job) -> None:
         history, store, space = self._history, self._store, self._space
         await space.measure_space()
-        if not self._hears_quorum() or (space.is_full and round_number not in store.archived_rounds):
+        if not self._has_quorum_contact() or (space.is_full and round_number not in store.archived_rounds):
             return
         try:
             commit, model = await history.fetch_record(round_number, [job.source]), None

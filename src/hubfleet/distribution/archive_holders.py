@@ -78,7 +78,7 @@ class ArchiveHolders:
         self._history = history
         self._get_quorum_time = get_quorum_time
 
-    def hears_quorum(self) -> bool:
+    def has_quorum_contact(self) -> bool:
         return get_time() - self._get_quorum_time() < 2 * self._context.settings.failure_timeout
 
     def is_down(self, peer_id: int) -> bool:
@@ -99,7 +99,7 @@ class ArchiveHolders:
         """Discard the failures while no quorum is heard, since they may be those of this peer's own link."""
         while True:
             await asyncio.sleep(self._context.settings.failure_timeout)
-            enrolled = self._context.roster.by_id if self.hears_quorum() else {}
+            enrolled = self._context.roster.by_id if self.has_quorum_contact() else {}
             self.failing_since = {item: time for item, time in self.failing_since.items() if item in enrolled}
 
     async def probe_failing_peers(self) -> None:

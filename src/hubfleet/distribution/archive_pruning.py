@@ -13,8 +13,8 @@ from contextlib import suppress
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.archive_space import ArchiveSpace
+from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.round_store import RoundStore
-from hubfleet.distribution.spread import ModelSpread
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
@@ -35,14 +35,19 @@ class PruneOrder(Message, frozen=True):
 
 class Pruner:
     def __init__(
-        self, context: PeerContext, links: Links, store: RoundStore, spread: ModelSpread, space: ArchiveSpace
+        self,
+        context: PeerContext,
+        links: Links,
+        store: RoundStore,
+        disseminator: ModelDisseminator,
+        space: ArchiveSpace,
     ) -> None:
         self.lock = asyncio.Lock()
         """Orders the deletions and the writes of the archive."""
         self._context = context
         self._links = links
         self._store = store
-        self._spread = spread
+        self._disseminator = disseminator
         self._space = space
         self._order: Change | None = None
         self._order_time = -math.inf
@@ -118,11 +123,11 @@ class Pruner:
 
         A peer that is behind keeps the round that it holds, since a start without it would fence it.
         """
-        roster, held_round = self._context.roster, self._spread.held_round
+        roster, held_round = self._context.roster, self._disseminator.held_round
         return min(roster.pruned_round_count, held_round), min(roster.oldest_record_round, held_round)
 
     async def _remove_pruned_rounds(self) -> None:
-        changed, limits = Signal(self._context.roster_changed, self._spread.held_changed), (0, 0)
+        changed, limits = Signal(self._context.roster_changed, self._disseminator.held_changed), (0, 0)
         while True:
             await changed.wait_until(lambda: self._get_pruned_limits() > limits)  # noqa: B023
             model_limit, record_limit = limits = self._get_pruned_limits()
@@ -139,7 +144,7 @@ class Pruner:
         while True:
             await self._order_changed.wait_until(self._get_ordered_round_count)
             await space.measure_space()
-            round_count = min(self._get_ordered_round_count(), self._spread.held_round)
+            round_count = min(self._get_ordered_round_count(), self._disseminator.held_round)
             for number in await self._list_rounds_below(round_count) if space.lacks_working_space else ():
                 if space.lacks_working_space and self._store.list_models(number):
                     logger.warning("deleting the model of round %d to commit the pending prune", number)

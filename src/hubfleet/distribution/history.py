@@ -11,11 +11,11 @@ from typing import TypeVar
 import msgspec
 
 from hubfleet.context import PeerContext
+from hubfleet.distribution.dissemination import UPLOAD_SLOT_COUNT, ModelDisseminator
 from hubfleet.distribution.download import BUSY_RETRY_DELAY, MAX_CHUNK_SECONDS, VerifyRound
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.placement import Placement
 from hubfleet.distribution.round_store import RoundStore
-from hubfleet.distribution.spread import UPLOAD_SLOT_COUNT, ModelSpread
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ledger import StoredCommit
@@ -46,7 +46,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True):
     round: RoundNumber
     id: bytes | None
     """None if the requester's ledger has not reached round."""
-    lineage_id: bytes
+    timeline_id: bytes
 
 
 class GetCommit(Message, frozen=True):
@@ -61,12 +61,17 @@ class ConfirmRound(Message, frozen=True):
 
 class History:
     def __init__(
-        self, context: PeerContext, links: Links, store: RoundStore, spread: ModelSpread, placement: Placement
+        self,
+        context: PeerContext,
+        links: Links,
+        store: RoundStore,
+        disseminator: ModelDisseminator,
+        placement: Placement,
     ) -> None:
         self._context = context
         self._links = links
         self._store = store
-        self._spread = spread
+        self._disseminator = disseminator
         self._placement = placement
         self._cache: dict[int, Commit] = {}  # The least recently used comes first.
         self._cached_bytes = 0
@@ -77,20 +82,20 @@ class History:
         context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
 
     @property
-    def lineage_id(self) -> bytes:
-        return self._context.ledger.lineage_id
+    def timeline_id(self) -> bytes:
+        return self._context.ledger.timeline_id
 
-    def check_lineage(self, lineage_id: bytes) -> None:
-        """After a recovery, a peer of another lineage may have other records under the same round numbers."""
-        if lineage_id != self.lineage_id:
+    def check_timeline(self, timeline_id: bytes) -> None:
+        """After a recovery, a peer of another timeline may have other records under the same round numbers."""
+        if timeline_id != self.timeline_id:
             raise RefusedError("the two peers are not on the same side of a recovery")
 
     def get_branch(self, round_number: int) -> Branch:
-        return Branch(round_number, self._context.ledger.find_branch_id(round_number), self.lineage_id)
+        return Branch(round_number, self._context.ledger.find_branch_id(round_number), self.timeline_id)
 
     def check_branch(self, branch: Branch) -> None:
         """Raise RefusedError if both ledgers have reached branch.round, and differ (rule S11)."""
-        self.check_lineage(branch.lineage_id)
+        self.check_timeline(branch.timeline_id)
         own_id = self._context.ledger.find_branch_id(branch.round)
         if own_id and branch.id and own_id != branch.id:
             raise RefusedError(f"the two peers have different histories up to round {branch.round}")
@@ -112,14 +117,14 @@ class History:
     async def call(
         self, peer_id: int, request: Message, response_type: type[ResponseT], extra_timeout: float = 0.0
     ) -> tuple[ResponseT, Buffer]:
-        """Call a holder, waiting while it is busy. Only a peer in the latest roll call is worth a detour."""
+        """Call a holder, waiting while it is busy. Only a peer in the latest liveness check is worth a detour."""
         context = self._context
         deadline = get_time() + context.settings.request_timeout
         while True:
             try:
-                may_detour = has_bit(context.ledger.record.present, peer_id)
+                may_forward = has_bit(context.ledger.record.live_peers, peer_id)
                 return await context.messenger.call(
-                    peer_id, request, response_type, may_detour=may_detour, extra_timeout=extra_timeout
+                    peer_id, request, response_type, may_forward=may_forward, extra_timeout=extra_timeout
                 )
             except BusyError:
                 if get_time() > deadline:
@@ -182,7 +187,7 @@ class History:
         """
         self.check_retained(commit.round)
         manifest = commit.record.body.model
-        if (model := await self._spread.read_model(commit.round, manifest)) is not None:
+        if (model := await self._disseminator.read_model(commit.round, manifest)) is not None:
             return model
         buffer = ModelBuffer(manifest)
         failed_holders: set[int] = set()  # Since the latest chunk arrived.
@@ -237,7 +242,7 @@ class History:
             extra_timeout = max(extra_timeout, MAX_CHUNK_SECONDS)
         while not buffer.is_complete:
             if is_repair:
-                await self._spread.wait_for_download()
+                await self._disseminator.wait_for_download()
             request = buffer.build_request(round_number, buffer.chunks.bit_length(), 1)
             start_time = get_time()
             _, data = await self.call(holder, request, bool, extra_timeout)
@@ -294,20 +299,20 @@ class History:
             return commit if not needs_model or store.has_model(round_number, sha256) else None
 
     def _select_present_holders(self, round_number: int) -> list[int]:
-        present = self._context.ledger.record.present
-        return self._placement.select_holders(round_number, lambda peer_id: has_bit(present, peer_id))
+        live_peers = self._context.ledger.record.live_peers
+        return self._placement.select_holders(round_number, lambda peer_id: has_bit(live_peers, peer_id))
 
     def _iterate_peers(self, round_number: int, hints: Sequence[int]) -> Iterator[int]:
         """Yield each peer once, the likely holders first."""
-        present = self._context.ledger.record.present
+        live_peers = self._context.ledger.record.live_peers
         placement = copy.copy(self._placement)  # The roster may change during the search.
         seen: set[int] = set()
         for peer_id in chain(
             hints,
             self._select_present_holders(round_number),
-            (item for item in placement.iterate_former_holders(round_number) if has_bit(present, item)),
+            (item for item in placement.iterate_former_holders(round_number) if has_bit(live_peers, item)),
             [self._context.peer_id, *self._links.get_peer_ids()],
-            (peer_id for peer_id in placement.iterate_peers(round_number) if has_bit(present, peer_id)),
+            (peer_id for peer_id in placement.iterate_peers(round_number) if has_bit(live_peers, peer_id)),
             placement.iterate_peers(round_number),
         ):
             if peer_id not in seen:

@@ -27,22 +27,22 @@ FAST_SOURCE_SECONDS = 15.0
 SOURCE_DRAW_COUNT = 32
 
 
-def _rank_site(peer_ids: Sequence[int], round_number: int, present: int) -> list[int]:
-    """Return the importer of round_number first. Peers that missed the roll call rank last."""
-    gateways = select_gateways(peer_ids, present)
+def _rank_site(peer_ids: Sequence[int], round_number: int, live_peers: int) -> list[int]:
+    """Return the importer of round_number first. Peers that missed the liveness check rank last."""
+    gateways = select_gateways(peer_ids, live_peers)
     return sorted(
         shuffle_peers(peer_ids, round_number),
-        key=lambda peer_id: (not has_bit(present, peer_id), peer_id not in gateways),
+        key=lambda peer_id: (not has_bit(live_peers, peer_id), peer_id not in gateways),
     )
 
 
-def find_importer(site_peer_ids: Sequence[int], round_number: int, present: int) -> int:
-    return _rank_site(select_gateways(site_peer_ids, present), round_number, present)[0]
+def find_importer(site_peer_ids: Sequence[int], round_number: int, live_peers: int) -> int:
+    return _rank_site(select_gateways(site_peer_ids, live_peers), round_number, live_peers)[0]
 
 
-def get_site_rank(roster: Roster, member: Member, round_number: int, present: int) -> int:
+def get_site_rank(roster: Roster, member: Member, round_number: int, live_peers: int) -> int:
     peer_ids = list(dict.fromkeys((*roster.by_site.get(member.site, ()), member.id)))
-    return _rank_site(peer_ids, round_number, present).index(member.id)
+    return _rank_site(peer_ids, round_number, live_peers).index(member.id)
 
 
 def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int | None:
@@ -57,7 +57,7 @@ def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int 
     sites = {
         peer_ids[0]: peer_ids
         for site, peer_ids in roster.by_site.items()
-        if site != origin.site and any(has_bit(record.present, peer_id) for peer_id in peer_ids)
+        if site != origin.site and any(has_bit(record.live_peers, peer_id) for peer_id in peer_ids)
     }
     order = sorted(
         (roster.by_id[peer_id] for peer_id in shuffle_peers(sites, record.round)),
@@ -65,7 +65,7 @@ def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int 
     )
     for child, parent in zip(order, _iterate_parents(roster, order), strict=True):
         if member.id in sites[child.id]:
-            return find_importer(sites[parent.id], record.round, record.present) if parent else origin.id
+            return find_importer(sites[parent.id], record.round, record.live_peers) if parent else origin.id
     return None
 
 
@@ -96,7 +96,7 @@ class ImportPolicy:
     def __init__(self, roster: Roster, member: Member, record: EncodedRecord, is_catch_up: bool) -> None:
         self._roster = roster
         self._site_peers = frozenset(roster.by_site.get(member.site, ()))
-        rank = get_site_rank(roster, member, record.round, record.present)
+        rank = get_site_rank(roster, member, record.round, record.live_peers)
         self.is_importer = rank == 0
         self.has_only_path = False
         """Whether the peers ranked before this one may be unable to import for it."""
@@ -112,7 +112,7 @@ class ImportPolicy:
         self._downlink_rate = member.downlink_bytes_per_second
         self._fast_rate = min(self._downlink_rate, record.body.model.size / FAST_SOURCE_SECONDS)
         self._chunk_count = len(record.body.model.chunk_digests)
-        self._present = record.present
+        self._live_peers = record.live_peers
         self._dial_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval
         self._supplied_time = math.inf
         self._offer_time = math.inf
@@ -170,7 +170,7 @@ class ImportPolicy:
         self._supplied_time = now
         for member in rng.choices(self._roster.members, k=SOURCE_DRAW_COUNT):
             is_new = member.id not in self._site_peers and member.id not in sources
-            if is_new and has_bit(self._present, member.id) and is_fast(member.id):
+            if is_new and has_bit(self._live_peers, member.id) and is_fast(member.id):
                 return member.id
         self.lacks_fast_source = True
         return None

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from functools import partial
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.spread import ModelSpread
+from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.ledger.record import Commit, ModelManifest
 from hubfleet.runtime.buffers import Buffer, compute_digest
 from hubfleet.runtime.tasks import Signal
@@ -23,7 +23,10 @@ LATEST_MODEL_PATH = "model.safetensors"
 
 
 async def publish_latest_model(
-    context: PeerContext, spread: ModelSpread, get_commit: Callable[[], Commit | None], changed: Signal
+    context: PeerContext,
+    disseminator: ModelDisseminator,
+    get_commit: Callable[[], Commit | None],
+    changed: Signal,
 ) -> None:
     """Run until cancelled. get_commit returns the round to publish, and changed fires when that may differ."""
     published: Commit | None = None
@@ -36,7 +39,7 @@ async def publish_latest_model(
             manifest = commit.record.body.model
             is_unchanged = published is not None and published.record.body.model == manifest
             if not (is_unchanged and await context.disk.run(partial(_is_published, context.disk, manifest))):
-                await _publish_commit(context.disk, spread, commit)
+                await _publish_commit(context.disk, disseminator, commit)
             published, has_failed = commit, False
         except OSError as error:
             if not has_failed:
@@ -45,8 +48,8 @@ async def publish_latest_model(
             await asyncio.sleep(context.heartbeat_interval)
 
 
-async def _publish_commit(disk: Disk, spread: ModelSpread, commit: Commit) -> None:
-    model = await spread.read_model(commit.round, commit.record.body.model)
+async def _publish_commit(disk: Disk, disseminator: ModelDisseminator, commit: Commit) -> None:
+    model = await disseminator.read_model(commit.round, commit.record.body.model)
     if model is None:
         raise FileNotFoundError(f"the model of round {commit.round} is missing or damaged")
     await disk.run(partial(_write_model, disk, model))

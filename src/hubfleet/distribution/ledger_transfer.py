@@ -134,8 +134,8 @@ class LedgerTransfer:
         if any(request.known_round < branch.first_round for branch in outvoting):
             raise RefusedError("another branch of the history has a quorum")
         is_near = ledger.round - request.known_round <= MAX_STEPPED_ROUND_COUNT and not request.must_skip
-        if (lineage := ledger.roster.lineage) and lineage.first_round > request.known_round + 1:
-            is_near = False  # A peer that is frozen for a recovery adopts no commit of the old lineage.
+        if (timeline := ledger.roster.timeline) and timeline.first_round > request.known_round + 1:
+            is_near = False  # A peer that is frozen for a recovery adopts no commit of the old timeline.
         if is_near and (commit := self._store.find_cached_commit(request.known_round + 1)):
             return LedgerUpdate(commit=StoredCommit.from_commit(commit), commit_hash=commit.record.hash), b""
         changes, size = ledger.changes[request.known_version :], 0

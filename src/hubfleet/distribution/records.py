@@ -85,7 +85,7 @@ class RecordExchange:
         context = self._context
         context.verify_change(record.body.change)
         ledger = context.ledger.advance(Commit(record, 0))
-        if ledger.roster.lineage != context.roster.lineage:
+        if ledger.roster.timeline != context.roster.timeline:
             raise ValueError(f"the record of round {record.round} is that of a recovery, and takes no votes")
         self._candidates.pop(record.hash, None)
         self._candidates[record.hash] = ledger
@@ -154,7 +154,7 @@ class RecordExchange:
         if self._awaited_hash == record_hash or is_done():
             return False
         self._awaited_hash = record_hash
-        rank = get_site_rank(context.roster, context.member, ledger.round + 1, ledger.record.present)
+        rank = get_site_rank(context.roster, context.member, ledger.round + 1, ledger.record.live_peers)
         delay = heartbeat_count * context.heartbeat_interval * math.log2(1 + rank)
         await self.changed.wait_until(is_done, delay)
         return True

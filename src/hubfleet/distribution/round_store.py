@@ -20,11 +20,11 @@ from hubfleet.storage.disk import Disk, ResultT
 from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
+    decode_with_checksum,
+    encode_with_checksum,
     is_damage,
     replace_file,
-    seal_value,
     stage_replacement,
-    unseal_value,
 )
 from hubfleet.storage.spare_files import SpareFiles
 
@@ -156,7 +156,7 @@ class RoundStore:
             return None
         try:
             data = await self._retry_read(lambda: self._read(_name_record(round_number)))
-            commit = unseal_value(data, StoredCommit).to_commit()
+            commit = decode_with_checksum(data, StoredCommit).to_commit()
             if commit.round != round_number:
                 raise CorruptionError(f"the file holds round {commit.round}")
             if self.is_conflicting(commit):
@@ -229,7 +229,7 @@ class RoundStore:
         if commit.round in self._records:
             return
         path = f"{RECENT_DIRECTORY}/{_name_record(commit.round)}"
-        content = seal_value(StoredCommit.from_commit(commit))
+        content = encode_with_checksum(StoredCommit.from_commit(commit))
 
         def add_to_index() -> None:
             self._records.add(commit.round)

@@ -10,11 +10,11 @@ from hubfleet.ledger.roster import (
     MIN_QUORUM_SIZE,
     Epoch,
     FormerMember,
-    Lineage,
     Member,
     PeerId,
     Roster,
     Settings,
+    Timeline,
 )
 
 SIGNATURE_PURPOSE = "roster-change"
@@ -40,7 +40,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     settings: Settings | None = None
     key_generations: dict[PeerId, _Count] = {}
     pruned_round_count: _Count | None = None
-    lineage: Lineage | None = None
+    timeline: Timeline | None = msgspec.field(default=None, name="lineage")
     """Set only by a recovery, which is adopted without votes. No coordinator proposes it."""
     abandoned_rounds: tuple[RoundRange, ...] = ()
     """The saved rounds that the operator accepts to lose through this change."""
@@ -119,7 +119,7 @@ class _Draft:
         self._key_generations = dict(roster.key_generations)
         self._pruned_round_count = roster.pruned_round_count
         self._kept_record_count = roster.kept_record_count
-        self._lineage = roster.lineage
+        self._timeline = roster.timeline
 
     def apply(self, change: Change, round_number: int) -> None:
         id_count = self._epochs[-1].id_count
@@ -152,7 +152,7 @@ class _Draft:
                 )
             self._pruned_round_count = count
             self._kept_record_count = max(0, count - self._get_oldest_base_round(round_number))
-        self._lineage = change.lineage or self._lineage
+        self._timeline = change.timeline or self._timeline
         self._settings = change.settings or self._settings
         self._epochs.append(Epoch(round_number + 1, id_count, self._settings.max_staleness))
 
@@ -175,6 +175,6 @@ class _Draft:
             epochs=tuple(self._epochs),
             key_generations=dict(sorted(self._key_generations.items())),
             pruned_round_count=self._pruned_round_count,
-            lineage=self._lineage,
+            timeline=self._timeline,
             kept_record_count=self._kept_record_count,
         )

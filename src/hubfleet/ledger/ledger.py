@@ -97,15 +97,15 @@ class Ledger:
         return decode_bitmap(self.record.body.started) | self.commit.voters
 
     @property
-    def lineage_id(self) -> bytes:
+    def timeline_id(self) -> bytes:
         """That of the latest recovery, or empty if there was none."""
-        return self.roster.lineage.id if self.roster.lineage else b""
+        return self.roster.timeline.id if self.roster.timeline else b""
 
     @cached_property
     def recoveries(self) -> dict[bytes, CommittedChange]:
-        """The changes that `hubfleet recover` signed, by lineage id, the oldest first."""
-        entries = self.changes if self.roster.lineage else ()
-        return {lineage.id: entry for entry in entries if (lineage := entry.signed.decode().lineage)}
+        """The changes that `hubfleet recover` signed, by timeline id, the oldest first."""
+        entries = self.changes if self.roster.timeline else ()
+        return {timeline.id: entry for entry in entries if (timeline := entry.signed.decode().timeline)}
 
     def find_record_hash(self, round_number: int) -> bytes | None:
         """Return the hash of round_number on this branch, or None if it is later or precedes the ancestry."""
@@ -153,7 +153,7 @@ class Ledger:
         adjustments: Sequence[Adjustment] = (),
         size_history: SizeHistory | None = None,
         has_same_statistics: bool = False,
-        present: int = 0,
+        live_peers: int = 0,
         promised: int = 0,
         archived_round_count: int = 0,
         unarchived_rounds: Sequence[int] | None = None,
@@ -176,7 +176,7 @@ class Ledger:
             rejections=tuple(rejections),
             metrics=metrics or {},
             model_checksum=model_checksum,
-            present=encode_bitmap(present & roster.bitmap),
+            live_peers=encode_bitmap(live_peers & roster.bitmap),
             adjustments=tuple(adjustments),
             size_history=size_history or self.record.body.size_history,
             started=encode_bitmap(self.started | promised),

@@ -128,8 +128,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     batches: tuple[Batch, ...] = ()
     rejections: tuple[Rejection, ...] = ()
     metrics: dict[str, float] = {}
-    present: bytes = b""
-    """Bitmap of the peers that answered the roll call. A hint for choosing peers, never a quorum."""
+    live_peers: bytes = msgspec.field(default=b"", name="present")
+    """Bitmap of the peers that answered the liveness check. A hint for choosing peers, never a quorum."""
     started: bytes = b""
     """Bitmap of the peers known to have promised or voted in any round so far (rule S7)."""
     archived_round_count: int = 0
@@ -198,8 +198,8 @@ class EncodedRecord:
         return self.body.size_history or convert_legacy_scales(self.body.scales)
 
     @cached_property
-    def present(self) -> int:
-        return decode_bitmap(self.body.present)
+    def live_peers(self) -> int:
+        return decode_bitmap(self.body.live_peers)
 
 
 @dataclass(frozen=True)

@@ -92,7 +92,7 @@ class Epoch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     max_staleness: int
 
 
-class Lineage(msgspec.Struct, frozen=True, array_like=True):
+class Timeline(msgspec.Struct, frozen=True, array_like=True):
     """Identifies the history that a recovery from a lost majority began."""
 
     id: bytes
@@ -116,7 +116,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """The lowest accepted key generation of each member for which it is not 0."""
     pruned_round_count: int = 0
     """The operator has released every round below this number for deletion."""
-    lineage: Lineage | None = None
+    timeline: Timeline | None = msgspec.field(default=None, name="lineage")
     kept_record_count: int = 0
     """The newest pruned rounds, which were inside the staleness window, lose only their models (promise P3)."""
 

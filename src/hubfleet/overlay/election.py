@@ -27,12 +27,12 @@ class Cache(Message, frozen=True):
     round: RoundNumber
     attempt: RoundNumber
     hubs: tuple[PeerId, ...]
-    hub_beats: tuple[int, ...]
-    """The latest beat heard of each hub. Only the hub itself increases it, which proves that it is alive."""
+    hub_counters: tuple[int, ...]
+    """The latest known heartbeat_counter of each hub. Only the hub increases it, which proves that it is alive."""
     links: tuple[PeerId, ...]
     """The sender's neighbours that have not withdrawn."""
-    beat: int
-    is_withdrawn: bool = False
+    heartbeat_counter: int
+    is_ineligible: bool = False
     """The sender cannot lead, or its site's link is too slow for a hub."""
     has_slow_link: bool = False
     """The sender itself has measured that, which tells its neighbours in the site."""
@@ -71,13 +71,13 @@ class Election:
         self.previous_hubs: Collection[int] = ()
         self.hubs: dict[int, int] = {}
         """The frequency of each hub, in rank order."""
-        self.is_withdrawn = self.has_slow_link = False
+        self.is_ineligible = self.has_slow_link = False
         self.cycle_count = 0
-        self.beat = 0
+        self.heartbeat_counter = 0
         self._peer_id = peer_id
         self._seed = mix_seed(int.from_bytes(seed[:8], "little"), attempt)
         self._evidence_timeout = evidence_timeout
-        self._beats: dict[int, int] = {}
+        self._heartbeat_counters: dict[int, int] = {}
         self._evidence_times: dict[int, float] = {}
         self._tie_breaks: dict[int, int] = {}
 
@@ -86,22 +86,25 @@ class Election:
         return self.attempt < FILTERED_ATTEMPT_COUNT
 
     @property
-    def avoids_withdrawn(self) -> bool:
+    def avoids_ineligible(self) -> bool:
         """Most later attempts do too, since a fenced peer wastes the attempt that elects it."""
         return self.attempt % (FILTERED_ATTEMPT_COUNT + 1) != FILTERED_ATTEMPT_COUNT
 
     def note_evidence(self, sender: int, cache: Cache, now: float) -> None:
         """Record which peers cache shows to be alive."""
-        for peer_id, beat in (*zip(cache.hubs, cache.hub_beats, strict=False), (sender, cache.beat)):
-            if beat > self._beats.get(peer_id, -1):
-                self._beats[peer_id] = beat
+        for peer_id, heartbeat_counter in (
+            *zip(cache.hubs, cache.hub_counters, strict=False),
+            (sender, cache.heartbeat_counter),
+        ):
+            if heartbeat_counter > self._heartbeat_counters.get(peer_id, -1):
+                self._heartbeat_counters[peer_id] = heartbeat_counter
                 self._evidence_times[peer_id] = now
         self._evidence_times.update(dict.fromkeys(cache.links, now))
 
     def run_cycle(self, caches: Iterable[tuple[int, Cache]], now: float) -> bool:
         """Choose hubs from the neighbours' caches. Return whether the set of hubs changed."""
         frequencies = Counter({self._peer_id: 0})
-        withdrawn = {self._peer_id} if self.is_withdrawn else set()
+        ineligible_peers = {self._peer_id} if self.is_ineligible else set()
         for sender, cache in caches:
             is_current = (cache.round, cache.attempt) == (self.round, self.attempt)
             # The links of an earlier attempt include the hubs that have just failed.
@@ -109,8 +112,8 @@ class Election:
             frequencies.update({sender, *links, *(cache.hubs if is_current else ())})
             if is_current and self._is_in_large_site(sender):
                 frequencies.update(cache.hubs)
-            if cache.is_withdrawn:
-                withdrawn.add(sender)
+            if cache.is_ineligible:
+                ineligible_peers.add(sender)
         self._evidence_times[self._peer_id] = now
         oldest_time = now - self._evidence_timeout
         candidates = [
@@ -118,8 +121,8 @@ class Election:
             for peer_id in frequencies
             if peer_id in self.roster.by_id and self._evidence_times.get(peer_id, now) >= oldest_time
         ]
-        if self.avoids_withdrawn:
-            candidates = [peer_id for peer_id in candidates if peer_id not in withdrawn] or candidates
+        if self.avoids_ineligible:
+            candidates = [peer_id for peer_id in candidates if peer_id not in ineligible_peers] or candidates
         hubs = self.extend_hubs([], candidates, frequencies, self.is_filtered)
         has_changed = self.hubs.keys() != set(hubs)
         # Frequencies differ with a peer's neighbourhood, so only the seed can give all peers the same order.
@@ -165,14 +168,14 @@ class Election:
         return sorted(peer_ids, key=get_rank)
 
     def build_cache(self, links: Iterable[int]) -> Cache:
-        hub_beats = tuple(self._beats.get(peer_id, 0) for peer_id in self.hubs)
+        hub_counters = tuple(self._heartbeat_counters.get(peer_id, 0) for peer_id in self.hubs)
         return Cache(
             self.round,
             self.attempt,
             tuple(self.hubs),
-            hub_beats,
+            hub_counters,
             tuple(links),
-            self.beat,
-            self.is_withdrawn,
+            self.heartbeat_counter,
+            self.is_ineligible,
             self.has_slow_link,
         )

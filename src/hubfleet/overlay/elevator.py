@@ -14,7 +14,7 @@ FIRST_CYCLE_DELAY = 0.004
 CYCLE_DELAY_GROWTH = 1.5  # Bounds the messages of an election that does not converge.
 REFRESH_HEARTBEATS = 10
 SLOW_ROUND_COUNT = 10
-EVIDENCE_REFRESH_COUNT = 6  # A beat travels one hop per refresh.
+EVIDENCE_REFRESH_COUNT = 6  # A heartbeat counter travels one hop per refresh.
 
 
 class Elevator:
@@ -63,12 +63,12 @@ class Elevator:
             for channel, caches in self._caches.items()
         )
 
-    def _update_withdrawal(self, election: Election) -> bool:
+    def _update_eligibility(self, election: Election) -> bool:
         """Return whether anything changed."""
-        known = election.has_slow_link, election.is_withdrawn
+        known = election.has_slow_link, election.is_ineligible
         election.has_slow_link = self._has_slow_link()
-        election.is_withdrawn = self.is_site_slow() or not self._can_lead()
-        return known != (election.has_slow_link, election.is_withdrawn)
+        election.is_ineligible = self.is_site_slow() or not self._can_lead()
+        return known != (election.has_slow_link, election.is_ineligible)
 
     def elect_next(self, current_hubs: Collection[int]) -> None:
         """Elect the hubs of the next round while current_hubs work, so that rotation adds no latency."""
@@ -86,9 +86,9 @@ class Elevator:
         for heartbeat_count in itertools.count(1):
             await asyncio.sleep(self._context.heartbeat_interval)
             election = self._elections.get(self.current.round + 1, self.current)
-            if not self._update_withdrawal(election) and heartbeat_count % REFRESH_HEARTBEATS:
+            if not self._update_eligibility(election) and heartbeat_count % REFRESH_HEARTBEATS:
                 continue
-            election.beat += 1
+            election.heartbeat_counter += 1
             self._run_cycle(election)
             self._links.broadcast(self._build_cache(election))
 
@@ -98,7 +98,7 @@ class Elevator:
         evidence_timeout = EVIDENCE_REFRESH_COUNT * REFRESH_HEARTBEATS * context.heartbeat_interval
         election = Election(context.peer_id, context.roster, round_number, attempt, seed, evidence_timeout)
         election.previous_hubs = frozenset(previous_hubs)
-        self._update_withdrawal(election)
+        self._update_eligibility(election)
         self._elections[round_number] = election
         for channel, caches in self._caches.items():
             if (cache := caches.get(round_number)) and cache.attempt == attempt:
@@ -107,17 +107,17 @@ class Elevator:
         self._links.broadcast(self._build_cache(election))
         return election
 
-    def get_withdrawn_neighbours(self) -> set[int]:
+    def get_ineligible_neighbours(self) -> set[int]:
         return {
             channel.peer_id
             for channel, caches in self._caches.items()
-            if caches and caches[max(caches)].is_withdrawn
+            if caches and caches[max(caches)].is_ineligible
         }
 
     def _build_cache(self, election: Election) -> Cache:
-        withdrawn = self.get_withdrawn_neighbours() if election.avoids_withdrawn else ()
+        ineligible_peers = self.get_ineligible_neighbours() if election.avoids_ineligible else ()
         return election.build_cache(
-            peer_id for peer_id in self._links.get_peer_ids() if peer_id not in withdrawn
+            peer_id for peer_id in self._links.get_peer_ids() if peer_id not in ineligible_peers
         )
 
     def _set_previous_hubs(self, election: Election, hubs: Collection[int]) -> None:

@@ -11,6 +11,6 @@ from hubfleet.ledger.bitmap import has_bit
 GATEWAY_COUNT = 6
 
 
-def select_gateways(site_peer_ids: Iterable[int], present: int) -> list[int]:
-    """Return the first GATEWAY_COUNT peers of a site. Peers that missed the roll call present come last."""
-    return sorted(site_peer_ids, key=lambda peer_id: not has_bit(present, peer_id))[:GATEWAY_COUNT]
+def select_gateways(site_peer_ids: Iterable[int], live_peers: int) -> list[int]:
+    """Return the first GATEWAY_COUNT peers of a site. Peers that missed the liveness check present come last."""
+    return sorted(site_peer_ids, key=lambda peer_id: not has_bit(live_peers, peer_id))[:GATEWAY_COUNT]

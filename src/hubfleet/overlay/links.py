@@ -9,10 +9,10 @@ from collections.abc import Callable, Iterable
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.overlay.component import Component, ComponentGossip
 from hubfleet.overlay.gateways import GATEWAY_COUNT, select_gateways
+from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
+from hubfleet.overlay.reachability import ReachabilityScan
 from hubfleet.overlay.search import PeerSearch
-from hubfleet.overlay.sweep import RosterSweep
 from hubfleet.overlay.throttle import LinkThrottle
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel, Kind, Message, encode_header
@@ -21,7 +21,7 @@ DIALLED_LINK_COUNT = 5  # With as many inbound links, the mean degree is 10.
 DIALLED_SITE_LINK_COUNT = 2
 INTERIOR_LINK_COUNT = 3  # What a peer that is no gateway dials, all in its site.
 REMOTE_DEGREE = 6  # A gateway with many inbound links dials fewer, which bounds its idle traffic.
-ISOLATED_ROUND_COUNT = 2  # The roll call of the first round after an isolation may precede it.
+ISOLATED_ROUND_COUNT = 2  # The liveness check of the first round after an isolation may precede it.
 MAX_LINK_COUNT = 64
 REDRAW_HEARTBEATS = 60
 RANDOM_DRAW_ATTEMPTS = 16
@@ -32,7 +32,7 @@ SEARCH_WIDTH = 3
 class Link(Message, frozen=True):
     """The sender dialled this connection as an overlay link."""
 
-    gossip: ComponentGossip | None = None
+    gossip: PartitionGossip | None = None
     """Either end repeats the message to carry this, since release 0.2.1 closes a link at an unknown type."""
     is_throttled: bool | None = None
     """The new value of Channel.is_throttled at the receiver. Releases up to 0.2.2 ignore it."""
@@ -48,7 +48,7 @@ class Links:
         """The links, oldest first, and whether this peer dialled each."""
         self.up_callbacks: list[Callable[[Channel], None]] = []
         self.down_callbacks: list[Callable[[Channel], None]] = []
-        self.hears_quorum: Callable[[], bool] = lambda: True
+        self.has_quorum_contact: Callable[[], bool] = lambda: True
         self.throttle = LinkThrottle(
             context, self.channels, lambda channel, is_throttled: channel.send(Link(None, is_throttled))
         )
@@ -56,8 +56,10 @@ class Links:
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self._search = PeerSearch(context)
-        self._component = Component(context, lambda gossip: self.broadcast(Link(gossip)))
-        self._sweep = RosterSweep(context, self._component, lambda peer_id: self._dial_in_turn([peer_id], 1))
+        self._partition = PartitionMembership(context, lambda gossip: self.broadcast(Link(gossip)))
+        self._scan = ReachabilityScan(
+            context, self._partition, lambda peer_id: self._dial_in_turn([peer_id], 1)
+        )
         self._has_remote_dial_failed = False
         """The outcome of the latest dial to another site that counted towards the number of links."""
         self._changed = Signal()
@@ -124,7 +126,7 @@ class Links:
                 await asyncio.sleep(context.heartbeat_interval / 2)
             else:
                 await self._changed.wait(context.heartbeat_interval / 2)
-        self._sweep.set_running(False)
+        self._scan.set_running(False)
 
     def _dial_in_turn(self, peer_ids: Iterable[int], count: int) -> None:
         """Dial the count of peer_ids that were dialled longest ago."""
@@ -137,21 +139,21 @@ class Links:
 
     def _is_isolated(self) -> bool:
         is_starting = get_time() - self._start_time < self._context.settings.failure_timeout
-        return not is_starting and not self.hears_quorum()
+        return not is_starting and not self.has_quorum_contact()
 
     def _check_isolation(self) -> None:
-        """The site's gateways may all be dead. A later roll call that reached this peer replaces them.
+        """The site's gateways may all be dead. A later liveness check that reached this peer replaces them.
 
         A peer whose dials still fail remains a gateway, since it may have the site's only link.
         """
         context = self._context
-        self._sweep.set_running(self._is_isolated())
+        self._scan.set_running(self._is_isolated())
         if self._is_isolated():
             self._isolated_round = context.ledger.round
         elif (
             self._isolated_round is not None
             and context.ledger.round >= self._isolated_round + ISOLATED_ROUND_COUNT
-            and has_bit(context.ledger.record.present, context.peer_id)
+            and has_bit(context.ledger.record.live_peers, context.peer_id)
             and not self._has_remote_dial_failed
         ):
             self._isolated_round = None
@@ -160,7 +162,7 @@ class Links:
         """Return the least and the most links to dial, by whether they are in the site."""
         context, site = self._context, self._context.site_peer_ids
         remote_peer_count = max(0, len(context.roster.members) - len(site))
-        gateways = select_gateways(site, context.ledger.record.present)
+        gateways = select_gateways(site, context.ledger.record.live_peers)
         if remote_peer_count and self._isolated_round is None and context.peer_id not in gateways:
             is_needed = get_time() - self._request_time < REDRAW_HEARTBEATS * context.heartbeat_interval
             return {True: (INTERIOR_LINK_COUNT, INTERIOR_LINK_COUNT), False: (0, int(is_needed))}
@@ -235,7 +237,7 @@ class Links:
         sites = [peer_ids for site, peer_ids in context.roster.by_site.items() if site != context.member.site]
         weights = [min(GATEWAY_COUNT, len(peer_ids)) for peer_ids in sites]
         return [
-            context.rng.choice(select_gateways(peer_ids, context.ledger.record.present))
+            context.rng.choice(select_gateways(peer_ids, context.ledger.record.live_peers))
             for peer_ids in context.rng.choices(sites, weights, k=RANDOM_DRAW_ATTEMPTS)
         ]
 
@@ -247,7 +249,7 @@ class Links:
             await asyncio.sleep(context.heartbeat_interval / 10)  # Bounds the rate of refused dials.
         else:
             if channel.is_open:
-                channel.send(Link(self._component.build_gossip() if self._sweep.is_running else None))
+                channel.send(Link(self._partition.build_gossip() if self._scan.is_running else None))
                 self._add(channel, is_dialled=True)
         self._retry_times[peer_id] = get_time() + context.heartbeat_interval
         if self._dialling.pop(peer_id) and not context.is_in_site(peer_id):
@@ -263,8 +265,8 @@ class Links:
         if message.is_throttled is not None:
             channel.is_throttled = message.is_throttled
             channel.flush_notifications()
-        if message.gossip and self._sweep.is_running:
-            self._component.merge_gossip(message.gossip)
+        if message.gossip and self._scan.is_running:
+            self._partition.merge_gossip(message.gossip)
 
     def _add(self, channel: Channel, is_dialled: bool) -> None:
         channel.is_link = True

@@ -31,7 +31,7 @@ class Plan(msgspec.Struct, frozen=True, array_like=True):
     """Bitmap of the peers whose updates need a coefficient of their own, and must not be summed with others."""
 
 
-class PlanBoard:
+class CurrentPlan:
     """Holds the plan under which updates are being collected now, if any."""
 
     def __init__(self) -> None:

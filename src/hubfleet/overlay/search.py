@@ -17,30 +17,34 @@ class PeerSearch:
         self._entry_round: int | None = None
         """The round that added or last changed this peer's entry, if the entry is among the recent ones."""
         self._informed = 0
-        """Bitmap of the peers that were in a roll call after _entry_round."""
+        """Bitmap of the peers that were in a liveness check after _entry_round."""
 
     def list_absent_peers(self) -> list[int]:
         """Return the peers that this one looks for, since they may know no address that they can reach.
 
-        Each peer of the last roll call looks for the absent peers that follow it in the roster. A peer cannot
+        Each peer of the last liveness check looks for the absent peers that follow it in the roster. A peer cannot
         dial a member that it does not know. So the newest members look for every absent peer, and other
         added or moved ones for those that they have not seen since.
         """
-        context, roster, present = self._context, self._context.roster, self._context.ledger.record.present
+        context, roster, live_peers = (
+            self._context,
+            self._context.roster,
+            self._context.ledger.record.live_peers,
+        )
         is_newest = context.peer_id >= max(roster.id_count - NEWEST_COUNT, roster.epochs[0].id_count)
-        # The roll call of the round that enrols a member cannot list it.
-        if not (is_newest or has_bit(present, context.peer_id)) or not context.is_enrolled:
+        # The liveness check of the round that enrols a member cannot list it.
+        if not (is_newest or has_bit(live_peers, context.peer_id)) or not context.is_enrolled:
             return []
         peer_ids = list(roster.by_id)
         index = peer_ids.index(context.peer_id)
         following = peer_ids[index + 1 :] + peer_ids[:index]
         if is_newest:
-            return [peer_id for peer_id in following if not has_bit(present, peer_id)]
-        absent = list(itertools.takewhile(lambda peer_id: not has_bit(present, peer_id), following))
+            return [peer_id for peer_id in following if not has_bit(live_peers, peer_id)]
+        absent = list(itertools.takewhile(lambda peer_id: not has_bit(live_peers, peer_id), following))
         self._update_entry_round()
         if self._entry_round is not None:
-            self._informed |= present if context.ledger.round > self._entry_round else 0
-            seen = self._informed | present
+            self._informed |= live_peers if context.ledger.round > self._entry_round else 0
+            seen = self._informed | live_peers
             absent += [peer_id for peer_id in following[len(absent) :] if not has_bit(seen, peer_id)]
         return absent
 

@@ -1,6 +1,6 @@
 """Reduces the control traffic to a peer whose downloads take longer than the rounds.
 
-Every link repeats each round's pulses, caches and records. A lagging peer can neither vote nor be elected, and
+Every link repeats each round's heartbeats, caches and records. A lagging peer can neither vote nor be elected, and
 needs that bandwidth for the model (promise P4). See journal/slow-links.md.
 """
 
@@ -39,7 +39,7 @@ class LinkThrottle:
         self._requested = throttled
 
     def flush_if_due(self) -> None:
-        """A throttled link still carries pulses within the failure timeout, since it may be the only working one."""
+        """A throttled link carries heartbeats within the failure timeout, since it may be the only working one."""
         if get_time() - self._flush_time > FLUSH_HEARTBEATS * self._context.heartbeat_interval:
             self._flush_time = get_time()
             for channel in self._channels:

@@ -23,7 +23,7 @@ class AbsentHolders:
     def __init__(self, context: PeerContext, history: History) -> None:
         self._context = context
         self._history = history
-        self._present: dict[int, int] = {}
+        self._live_peers: dict[int, int] = {}
         self._unconfirmed: dict[int, int] = {}
 
     async def find_owners(self, absent_peer_ids: Collection[int], started: int) -> list[int]:
@@ -56,11 +56,11 @@ class AbsentHolders:
         peers &= unconfirmed & self._context.roster.get_electorate(former.last_round)
         if not peers:
             return False
-        later_present = 0
-        async for present in self._iterate_roll_calls(former.last_round + 1):
+        later_live_peers = 0
+        async for live_peers in self._iterate_live_peers(former.last_round + 1):
             # A peer that was connected for a whole round has delivered its updates.
-            peers &= ~((present or 0) & later_present)
-            later_present = present or 0
+            peers &= ~((live_peers or 0) & later_live_peers)
+            later_live_peers = live_peers or 0
             if not peers:
                 return False
         return True
@@ -68,30 +68,30 @@ class AbsentHolders:
     async def _select_recent(self, peers: int) -> int:
         """Return peers without those that are taken to have been off since before any unexpired base round."""
         ledger = self._context.ledger
-        # A peer can learn of a round and miss a few roll calls, so a short staleness window is too little evidence.
+        # A peer can learn of a round and miss a few liveness checks, so a short staleness window proves too little.
         first_round = min(ledger.settled.oldest_base_round, ledger.round - Settings().max_staleness)
         if first_round <= 0 or not peers:
             return peers
         silent = peers
-        async for present in self._iterate_roll_calls(max(first_round, ledger.roster.oldest_record_round)):
-            silent = 0 if present is None else silent & ~present
+        async for live_peers in self._iterate_live_peers(max(first_round, ledger.roster.oldest_record_round)):
+            silent = 0 if live_peers is None else silent & ~live_peers
             if not silent:
                 break
         return peers & ~silent
 
-    async def _iterate_roll_calls(self, first_round: int) -> AsyncIterator[int | None]:
+    async def _iterate_live_peers(self, first_round: int) -> AsyncIterator[int | None]:
         """Yield them from the latest round down to first_round, and None for a record that is not available."""
         for last_round in range(self._context.ledger.round, first_round - 1, -SCAN_WIDTH):
             rounds = range(last_round, max(first_round - 1, last_round - SCAN_WIDTH), -1)
             await run_concurrently(map(self._load_round, rounds))
             for round_number in rounds:
-                yield self._present.get(round_number)
+                yield self._live_peers.get(round_number)
 
     async def _load_round(self, round_number: int) -> None:
-        if round_number not in self._present:
+        if round_number not in self._live_peers:
             with suppress(PrunedError, UnavailableError):
                 record = (await self._history.fetch_record(round_number)).record
-                self._present[round_number] = record.present
+                self._live_peers[round_number] = record.live_peers
                 self._unconfirmed[round_number] = decode_bitmap(record.body.unconfirmed_peers)
-                if not record.body.ancestry_digest:  # Store versions 1 and 2 have only the roll call.
-                    self._unconfirmed[round_number] = ~record.present
+                if not record.body.ancestry_digest:  # Store versions 1 and 2 have only the liveness check.
+                    self._unconfirmed[round_number] = ~record.live_peers

@@ -8,7 +8,7 @@ from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.fork import Branch
 from hubfleet.ledger.record import RoundNumber
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -32,15 +32,15 @@ class BranchReport(Message, frozen=True):
 class Divergence:
     own_branch: Branch
     other_branch: Branch
-    other_lineage_ids: list[bytes]
+    other_timeline_ids: list[bytes]
     """Of the other peer's recoveries, whose signatures are verified, the oldest first."""
     is_other_frozen: bool
 
 
 class BranchComparison:
-    def __init__(self, parts: Parts) -> None:
-        self._parts = parts
-        self._context = context = parts.context
+    def __init__(self, components: PeerComponents) -> None:
+        self._components = components
+        self._context = context = components.context
         context.messenger.serve(GetRecordHash, self._serve_record_hash)
         context.messenger.serve(GetBranch, self._serve_branch)
 
@@ -51,12 +51,12 @@ class BranchComparison:
         """
         ledger = self._context.ledger
         if round_number > ledger.round:
-            commit = await self._parts.store.read_commit(round_number)
+            commit = await self._components.store.read_commit(round_number)
             return commit.record.hash if commit else None
         try:
             return (
                 ledger.find_record_hash(round_number)
-                or (await self._parts.history.fetch_commit(round_number)).record.hash
+                or (await self._components.history.fetch_commit(round_number)).record.hash
             )
         except (PrunedError, UnavailableError):
             return None
@@ -64,7 +64,7 @@ class BranchComparison:
     async def find_divergence(self, channel: Channel) -> Divergence | None:
         """Return None if no round is known to differ. Raises OSError or ValueError."""
         context, timeout = self._context, self._context.settings.request_timeout
-        lineage_id = context.ledger.lineage_id
+        timeline_id = context.ledger.timeline_id
 
         async def is_different(round_number: int) -> bool:
             own_hash = await self.fetch_own_hash(round_number)
@@ -87,17 +87,17 @@ class BranchComparison:
             )
         other, _ = await channel.call(GetBranch(first_round), BranchReport, timeout)
         own = await self._build_report(first_round)
-        if not (own.branch and other.branch) or context.ledger.lineage_id != lineage_id:
+        if not (own.branch and other.branch) or context.ledger.timeline_id != timeline_id:
             return None
         if own.branch.record_hash == other.branch.record_hash:
             return None
         for signed in other.recoveries:
             context.verify_change(signed)
-        lineage_ids = [lineage.id for signed in other.recoveries if (lineage := signed.decode().lineage)]
-        return Divergence(own.branch, other.branch, lineage_ids, other.is_frozen)
+        timeline_ids = [timeline.id for signed in other.recoveries if (timeline := signed.decode().timeline)]
+        return Divergence(own.branch, other.branch, timeline_ids, other.is_frozen)
 
     def _get_latest_round(self) -> int:
-        return max(self._context.ledger.round, self._parts.spread.held_round)
+        return max(self._context.ledger.round, self._components.disseminator.held_round)
 
     async def _build_report(self, first_round: int) -> BranchReport:
         """Raises RefusedError if the ledger is damaged, so that a flipped bit is not taken for a fork."""
@@ -108,7 +108,7 @@ class BranchComparison:
         if branch is None and (record_hash := await self.fetch_own_hash(first_round)):
             branch = Branch(first_round, first_round, record_hash, encode_bitmap(1 << context.peer_id))
         recoveries = tuple(entry.signed for entry in ledger.recoveries.values())
-        is_frozen = self._parts.state.awaited_lineage_id is not None
+        is_frozen = self._components.state.awaited_timeline_id is not None
         return BranchReport(self._get_latest_round(), branch, recoveries, is_frozen)
 
     async def _serve_branch(self, sender: int, request: GetBranch, payload: Buffer) -> Reply:

@@ -7,14 +7,14 @@ the client can ask again, through any peer.
 import math
 from dataclasses import dataclass, field
 
-from hubfleet.consensus.messages import Pulse
+from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
 from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Roster
-from hubfleet.peer.hand_over import HAND_OVER_STEP, HandOver, HandOverService
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
+from hubfleet.peer.member_drain import DRAIN_STEP, DrainService, MemberDrain
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.peer.views import ChangeView
 from hubfleet.runtime.tasks import Signal, get_time
@@ -40,16 +40,16 @@ class _Attempt:
 
 
 class Changes:
-    def __init__(self, parts: Parts) -> None:
-        self._parts = parts
-        self._context = context = parts.context
-        self._hand_over_service = HandOverService(parts)
+    def __init__(self, components: PeerComponents) -> None:
+        self._components = components
+        self._context = context = components.context
+        self._drain_service = DrainService(components)
         self._attempts: dict[SignedChange, _Attempt] = {}
-        self._changed = Signal(context.ledger_changed, parts.follower.pulsed)
+        self._changed = Signal(context.ledger_changed, components.follower.heartbeat_received)
         self._ended = Signal(context.ledger_changed)
         context.roster_changed.subscribe(self._attempts.clear)
 
-    async def submit(self, signed: SignedChange, timeout: float, skips_hand_over: bool = False) -> ChangeView:
+    async def submit(self, signed: SignedChange, timeout: float, skips_drain: bool = False) -> ChangeView:
         """Offer signed for up to timeout seconds. Raises InvalidSignatureError or ChangeRefusedError.
 
         A change that is already committed is reported as such, and has no second effect.
@@ -63,15 +63,15 @@ class Changes:
             change = signed.decode()
         except ValueError as error:
             raise ChangeRefusedError(f"the change is malformed: {error}") from None
-        if change.lineage:
-            raise ChangeRefusedError("only a recovery can set the lineage")
+        if change.timeline:
+            raise ChangeRefusedError("only a recovery can set the timeline")
         if not self._is_decided(change):
-            self._parts.archive.pruner.announce_change(signed)
+            self._components.archive.pruner.announce_change(signed)
             attempt = self._attempts.setdefault(signed, _Attempt(signed))
             attempt.expiry_time = get_time() + timeout + context.settings.request_timeout
             if not attempt.is_running and not attempt.refusal:
                 attempt.is_running = True
-                context.tasks.spawn(self._run_attempt(change, attempt, skips_hand_over))
+                context.tasks.spawn(self._run_attempt(change, attempt, skips_drain))
             await self._ended.wait_until(lambda: self._is_decided(change) or attempt.refusal, timeout)
             if not self._is_decided(change):
                 if refusal := attempt.refusal:
@@ -97,40 +97,44 @@ class Changes:
             )
         return entry.round
 
-    async def _run_attempt(self, change: Change, attempt: _Attempt, skips_hand_over: bool) -> None:
-        hand_over, refusal = HandOver(self._parts, attempt.signed, skips_hand_over), None
+    async def _run_attempt(self, change: Change, attempt: _Attempt, skips_drain: bool) -> None:
+        drain, refusal = MemberDrain(self._components, attempt.signed, skips_drain), None
         try:
-            await self._offer(change, attempt, hand_over)
+            await self._offer(change, attempt, drain)
         except ChangeRefusedError as error:
             refusal = error
         ledger = self._context.ledger
         if attempt.offered_round <= ledger.round and ledger.roster.version == change.base_version:
-            await hand_over.cancel()
+            await drain.cancel()
         attempt.refusal, attempt.is_running = refusal, False
         self._ended.notify()
 
-    async def _offer(self, change: Change, attempt: _Attempt, hand_over: HandOver) -> None:
+    async def _offer(self, change: Change, attempt: _Attempt, drain: MemberDrain) -> None:
         context = self._context
         while not self._is_decided(change) and get_time() < attempt.expiry_time:
-            pulse = self._find_pulse()
-            if context.roster.version < change.base_version or not self._parts.recovery.is_polled:
+            heartbeat = self._find_heartbeat()
+            if context.roster.version < change.base_version or not self._components.catch_up.has_read_quorum:
                 attempt.waiting_for = self._explain_stall("this peer to catch up")
             elif roster := self._build_roster(attempt.signed):
-                if pulse is None:
+                if heartbeat is None:
                     attempt.waiting_for = self._explain_stall(
                         f"a coordinator with a quorum of {context.roster.quorum_size} peers"
                     )
                 else:
-                    await self._offer_once(pulse, roster, attempt, hand_over)
-            ballot = pulse and pulse.ballot
+                    await self._offer_once(heartbeat, roster, attempt, drain)
+            ballot = heartbeat and heartbeat.ballot
             await self._changed.wait_until(
-                lambda: (found := self._find_pulse()) and found.ballot != ballot,  # noqa: B023
+                lambda: (found := self._find_heartbeat()) and found.ballot != ballot,  # noqa: B023
                 RETRY_HEARTBEATS * context.heartbeat_interval,
             )
 
-    def _find_pulse(self) -> Pulse | None:
-        follower = self._parts.follower
-        return follower.pulse if follower.is_live and follower.pulse and follower.pulse.has_quorum else None
+    def _find_heartbeat(self) -> Heartbeat | None:
+        follower = self._components.follower
+        return (
+            follower.heartbeat
+            if follower.is_live and follower.heartbeat and follower.heartbeat.has_quorum
+            else None
+        )
 
     def _explain_stall(self, cause: str) -> str:
         if self._context.is_stopped_by_fork:
@@ -144,66 +148,70 @@ class Changes:
         except ValueError as error:
             raise ChangeRefusedError(str(error)) from None
 
-    async def _offer_once(self, pulse: Pulse, roster: Roster, attempt: _Attempt, hand_over: HandOver) -> None:
-        if len(attempt.staged_rounds) >= MAX_STAGING_COUNT and pulse.round > attempt.offered_round:
+    async def _offer_once(
+        self, heartbeat: Heartbeat, roster: Roster, attempt: _Attempt, drain: MemberDrain
+    ) -> None:
+        if len(attempt.staged_rounds) >= MAX_STAGING_COUNT and heartbeat.round > attempt.offered_round:
             if attempt.offered_round <= self._context.ledger.round:
                 raise ChangeRefusedError(
                     f"no majority of the new roster stored the model of round {max(attempt.staged_rounds)}, "
                     "although one answers; start more members, or repair those that `hubfleet status` names"
                 )
             return
-        if hand_over.is_needed():
-            if not await self._call_coordinator(pulse, roster, attempt, is_probe=True):
+        if drain.is_needed():
+            if not await self._call_coordinator(heartbeat, roster, attempt, is_probe=True):
                 return
-            if not attempt.waiting_for.startswith(HAND_OVER_STEP):
-                attempt.waiting_for = HAND_OVER_STEP
+            if not attempt.waiting_for.startswith(DRAIN_STEP):
+                attempt.waiting_for = DRAIN_STEP
             try:
-                remaining = await hand_over.advance(roster)
+                remaining = await drain.advance(roster)
             except ChangeRefusedError:
-                if attempt.offered_round < pulse.round:
+                if attempt.offered_round < heartbeat.round:
                     raise
-                remaining = f"round {pulse.round}, whose coordinator may already have the change"
+                remaining = f"round {heartbeat.round}, whose coordinator may already have the change"
             if remaining:
                 attempt.waiting_for = remaining
                 return
-        attempt.unconfirmed_peers = hand_over.unconfirmed_peers
-        if await self._call_coordinator(pulse, roster, attempt, is_probe=False):
+        attempt.unconfirmed_peers = drain.unconfirmed_peers
+        if await self._call_coordinator(heartbeat, roster, attempt, is_probe=False):
             step = "close"
-            if (latest := self._find_pulse()) and latest.candidate:
+            if (latest := self._find_heartbeat()) and latest.candidate:
                 step = "get its votes" if latest.proposal else "reach a majority of the new roster"
                 if latest.staged and latest.ballot == attempt.accepted_ballot:
                     attempt.staged_rounds.add(latest.round)
-            attempt.waiting_for = f"round {pulse.round} to {step}"
+            attempt.waiting_for = f"round {heartbeat.round} to {step}"
 
     async def _call_coordinator(
-        self, pulse: Pulse, roster: Roster, attempt: _Attempt, is_probe: bool
+        self, heartbeat: Heartbeat, roster: Roster, attempt: _Attempt, is_probe: bool
     ) -> bool:
         """Return whether the coordinator takes the change. Raises ChangeRefusedError without a live majority."""
         context, earlier_round = self._context, attempt.offered_round
-        if attempt.accepted_ballot == pulse.ballot:
+        if attempt.accepted_ballot == heartbeat.ballot:
             return True
         if not is_probe:
-            attempt.offered_round = pulse.round
+            attempt.offered_round = heartbeat.round
         request = ProposeChange(
-            pulse.round,
+            heartbeat.round,
             attempt.signed,
             is_probe,
-            earlier_round >= pulse.round,
+            earlier_round >= heartbeat.round,
             encode_bitmap(attempt.unconfirmed_peers),
         )
         try:
-            live_count, _ = await context.messenger.call(pulse.coordinator, request, int, may_detour=True)
+            live_count, _ = await context.messenger.call(
+                heartbeat.coordinator, request, int, may_forward=True
+            )
         except OSError as error:
-            attempt.waiting_for = f"coordinator {context.roster.get_name(pulse.coordinator)}: {error}"
+            attempt.waiting_for = f"coordinator {context.roster.get_name(heartbeat.coordinator)}: {error}"
             if isinstance(error, RefusedError):
                 attempt.offered_round = earlier_round
             return False
         if live_count >= roster.quorum_size:
-            attempt.accepted_ballot = attempt.accepted_ballot if is_probe else pulse.ballot
+            attempt.accepted_ballot = attempt.accepted_ballot if is_probe else heartbeat.ballot
             return True
         attempt.offered_round = earlier_round
-        if earlier_round >= pulse.round:
-            attempt.waiting_for = f"round {pulse.round}, whose coordinator may already have the change"
+        if earlier_round >= heartbeat.round:
+            attempt.waiting_for = f"round {heartbeat.round}, whose coordinator may already have the change"
             return False
         has_removals = bool(context.roster.bitmap & ~roster.bitmap)
         message = (
@@ -214,9 +222,9 @@ class Changes:
             message += "; a new member cannot vote before it is enrolled and started"
             if (addable_count := 2 * live_count - 1 - len(context.roster.members)) > 0 and not has_removals:
                 message += f", so add at most {addable_count} at once"
-        if not has_removals and pulse.heard_peer_count > live_count:
+        if not has_removals and heartbeat.heard_peer_count > live_count:
             message += (
-                f"; {pulse.heard_peer_count} members answer, but one that is fenced "
-                f"may be unable to vote until round {pulse.round} commits"
+                f"; {heartbeat.heard_peer_count} members answer, but one that is fenced "
+                f"may be unable to vote until round {heartbeat.round} commits"
             )
         raise ChangeRefusedError(message)

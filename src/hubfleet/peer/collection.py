@@ -8,16 +8,16 @@ from dataclasses import dataclass
 from hubfleet.aggregation.collector import Collector, Submit, compute_weighting
 from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.reduction import HubError
-from hubfleet.consensus.messages import Report
-from hubfleet.consensus.roll_call import RollCall
+from hubfleet.consensus.liveness import LivenessTracker
+from hubfleet.consensus.messages import HeartbeatResponse
 from hubfleet.ledger.bitmap import has_bit, make_bitmap
 from hubfleet.ledger.record import Adjustment, Batch, ModelManifest, Rejection, UpdateKey
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.combination import Combination
+from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.hub_plan import HubPlan
-from hubfleet.peer.parts import Parts
 from hubfleet.peer.round_budget import RoundBudget
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
@@ -44,19 +44,21 @@ class RoundContent:
 
 
 class Collection:
-    def __init__(self, parts: Parts, roll_call: RollCall, hub_plan: HubPlan, changed: Signal) -> None:
+    def __init__(
+        self, components: PeerComponents, liveness: LivenessTracker, hub_plan: HubPlan, changed: Signal
+    ) -> None:
         """changed is notified when advance has something new to act on."""
-        self.open_time = parts.follower.open_time
+        self.open_time = components.follower.open_time
         self.deadline = math.inf
         self.plan_id = 0
         """0 until phase 1 has shown that the ballot may choose its value."""
         self.content: RoundContent | None = None
         """The result, once the round is closed and combined."""
-        self.budget = RoundBudget(parts, hub_plan)
-        self._parts = parts
-        self._context = context = parts.context
+        self.budget = RoundBudget(components, hub_plan)
+        self._components = components
+        self._context = context = components.context
         self._ledger = context.ledger
-        self._roll_call = roll_call
+        self._liveness = liveness
         self._hub_plan = hub_plan
         self._changed = changed
         self._expiring_base_round = self._ledger.round - context.settings.max_staleness
@@ -64,8 +66,8 @@ class Collection:
         """When each owner of an update in its last round was last reported."""
         self._rebatch_limit = self._plan_time = self._deadline_limit = math.inf
         self._resend_deadline = self._resend_limit = self._sum_failure_time = -math.inf
-        self._on_time = self._ledger.record.present or context.roster.bitmap
-        self._collector = Collector(self._ledger, parts.layout)
+        self._on_time = self._ledger.record.live_peers or context.roster.bitmap
+        self._collector = Collector(self._ledger, components.layout)
         self._combining: asyncio.Task[None] | None = None
         self._combination: Combination | None = None
 
@@ -73,15 +75,15 @@ class Collection:
     def separated_peers(self) -> int:
         return self._collector.separated_peers
 
-    def on_report(self, report: Report) -> None:
+    def on_response(self, response: HeartbeatResponse) -> None:
         now = get_time()
-        self._expiring_owners.update(dict.fromkeys(report.expiring_owners, now))
-        for hub in report.lagging_hubs if self._combining is None else ():
+        self._expiring_owners.update(dict.fromkeys(response.expiring_owners, now))
+        for hub in response.lagging_hubs if self._combining is None else ():
             self._hub_plan.exclude_hub(hub, "slices reach it too slowly")
-        if report.is_awaited and self.plan_id:
+        if response.is_awaited and self.plan_id:
             self.limit_deadline(now + self._context.settings.request_timeout)
-        if report.open_milliseconds is not None and not self.plan_id:
-            self.open_time = min(self.open_time or math.inf, now - report.open_milliseconds / 1000)
+        if response.open_milliseconds is not None and not self.plan_id:
+            self.open_time = min(self.open_time or math.inf, now - response.open_milliseconds / 1000)
 
     def on_submit(self, request: Submit) -> list[UpdateKey]:
         """The caller has verified the signatures."""
@@ -135,7 +137,7 @@ class Collection:
     def get_progress(self) -> tuple[int, int, bool]:
         """Return bitmaps of the contributors and of the peers still awaited, and whether the round is closed."""
         contributors = self._collector.contributors
-        awaited = self._roll_call.get_contributing(get_time()) & self._on_time & ~contributors
+        awaited = self._liveness.get_contributing(get_time()) & self._on_time & ~contributors
         return contributors, awaited, self._combining is not None
 
     def get_spare_seconds(self) -> float:
@@ -156,7 +158,7 @@ class Collection:
         self._plan_time = get_time()
         self._resend_limit = self._plan_time + settings.collect_timeout + 2 * settings.failure_timeout
         self.plan_id = 1 + self._context.rng.getrandbits(31)
-        self._collector = Collector(self._ledger, self._parts.layout, self.separated_peers)
+        self._collector = Collector(self._ledger, self._components.layout, self.separated_peers)
         self.cancel()
 
     def _extend_deadline(self, seconds: float, limit: float) -> None:
@@ -180,14 +182,16 @@ class Collection:
         if self._combining or not self.deadline <= now < self._get_close_limit() + settings.request_timeout:
             return False
         count = collector.contributors.bit_count()
-        if not count and not self._roll_call.has_heard(
+        if not count and not self._liveness.have_responded(
             make_bitmap(self._hub_plan.hubs), self._sum_failure_time, now
         ):
             return True
         return (
             now < self._plan_time + settings.collect_timeout
             and 4 * count < 3 * self._list_awaited().bit_count()
-            and not all(map(collector.has_key, self._parts.inbox.list_keys(now - settings.request_timeout)))
+            and not all(
+                map(collector.has_key, self._components.inbox.list_keys(now - settings.request_timeout))
+            )
         )
 
     def _is_out_of_time(self) -> bool:
@@ -211,7 +215,7 @@ class Collection:
         """A peer that returns in mid-round may contribute, but the others do not wait for it."""
         assert self.open_time is not None
         now = get_time()
-        contributing = self._roll_call.get_contributing(now)
+        contributing = self._liveness.get_contributing(now)
         if now < max(self.open_time, self._hub_plan.start_time) + self._context.settings.failure_timeout:
             self._on_time |= contributing
         return contributing & self._on_time
@@ -225,9 +229,9 @@ class Collection:
         now, settings = get_time(), self._context.settings
         start_time = now - EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
         is_first_wait = start_time < min(self.open_time + settings.collect_timeout, self._deadline_limit)
-        heard, oldest_time = self._roll_call.get_heard(now), now - 2 * settings.failure_timeout
+        live_peers, oldest_time = self._liveness.get_live_peers(now), now - 2 * settings.failure_timeout
         return (is_first_wait or start_time < self.deadline) and any(
-            is_first_wait or report_time > oldest_time or not has_bit(heard, owner)
+            is_first_wait or report_time > oldest_time or not has_bit(live_peers, owner)
             for owner, report_time in self._expiring_owners.items()
             if not self._collector.has_key((owner, self._expiring_base_round))
         )
@@ -240,10 +244,10 @@ class Collection:
         is_late = now >= max(self._get_close_limit(), self._plan_time + self._context.heartbeat_interval)
         missing = self._list_awaited() & ~contributors
         if returned := self._collector.returned_peers:
-            missing |= returned & self._roll_call.get_heard(now)
+            missing |= returned & self._liveness.get_live_peers(now)
         is_complete = (not missing or is_late) and contributors
         return now >= self.deadline or bool(
-            now >= self.open_time and is_complete and self._hub_plan.is_roll_call_over()
+            now >= self.open_time and is_complete and self._hub_plan.is_liveness_check_over()
         )
 
     async def _combine(self, limits: Limits) -> None:
@@ -253,7 +257,7 @@ class Collection:
         plan = Plan(
             ledger.round + 1, self._context.peer_id, tuple(hub_plan.hubs), hub_plan.shares, self.plan_id
         )
-        self._combination = combination = Combination(self._parts, plan, ledger.record.body.model)
+        self._combination = combination = Combination(self._components, plan, ledger.record.body.model)
         weighting = compute_weighting(limits, included, ledger)
         try:
             model, manifest, checksum = await combination.compute_model(included, weighting.coefficients)

@@ -9,17 +9,17 @@ from hubfleet.integrity.checksum import Checksum
 from hubfleet.integrity.model_check import compute_model_checksum, find_model_error
 from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
 from hubfleet.overlay.plan import Plan
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time
 from hubfleet.storage.durable import CorruptionError
 
 
 class Combination:
-    def __init__(self, parts: Parts, plan: Plan, parent: ModelManifest) -> None:
+    def __init__(self, components: PeerComponents, plan: Plan, parent: ModelManifest) -> None:
         """parent is the model of the round before plan."""
-        self._parts = parts
-        self._context = parts.context
+        self._components = components
+        self._context = components.context
         self._plan = plan
         self._parent = parent
         self._gather_time = get_time()
@@ -48,12 +48,12 @@ class Combination:
         """Return the model, or None if it is unchanged, with its manifest and checksum. Raises OSError."""
         if not included:
             return None, self._parent, b""
-        # Only a write reveals a hung disk, after which this peer resigns.
+        # Only a write reveals a hung disk, after which this peer steps down.
         disk_probe = asyncio.get_running_loop().call_later(
-            self._context.settings.failure_timeout, self._parts.state.request_save
+            self._context.settings.failure_timeout, self._components.state.request_save
         )
         try:
-            result = await self._parts.reduction.gather_delta(
+            result = await self._components.reduction.gather_delta(
                 self._plan, included, coefficients, self._progress
             )
             return await self._apply_delta(*result)
@@ -62,21 +62,23 @@ class Combination:
 
     async def measure_parent_magnitudes(self) -> tuple[float, ...]:
         model = await self._read_parent()
-        return await self._context.disk.run(lambda: self._parts.layout.measure_magnitudes(model))
+        return await self._context.disk.run(lambda: self._components.layout.measure_magnitudes(model))
 
     async def _read_parent(self) -> Buffer:
-        while (model := await self._parts.spread.read_model(self._plan.round - 1, self._parent)) is None:
-            await self._parts.store.changed.wait(self._context.heartbeat_interval)
+        while (
+            model := await self._components.disseminator.read_model(self._plan.round - 1, self._parent)
+        ) is None:
+            await self._components.store.changed.wait(self._context.heartbeat_interval)
         return model
 
     async def _apply_delta(
         self, delta: Buffer, delta_checksum: Checksum
     ) -> tuple[Buffer, ModelManifest, bytes]:
-        parts, parent, projector = self._parts, self._parent, self._parts.inbox.projector
+        components, parent, projector = self._components, self._parent, self._components.inbox.projector
         previous_model = await self._read_parent()
 
         def build_model() -> tuple[Buffer, ModelManifest, bytes]:
-            model = parts.layout.apply_delta(previous_model, delta, self._plan.round)
+            model = components.layout.apply_delta(previous_model, delta, self._plan.round)
             # Releases up to 0.2.2 gave small models chunks of the usual size too.
             chunk_size = None if parent.chunk_size == USUAL_CHUNK_BYTES else parent.chunk_size
             manifest = ModelManifest.from_model(model, chunk_size)
@@ -86,7 +88,7 @@ class Combination:
                 raise ValueError("the model does not have its chunk digests")
             if error := find_model_error(projector, model, manifest.sha256, checksum):
                 raise ValueError(error)
-            self.has_same_statistics = parts.layout.has_same_statistics(previous_model, model)
+            self.has_same_statistics = components.layout.has_same_statistics(previous_model, model)
             return model, manifest, checksum
 
         try:

@@ -19,7 +19,7 @@ from hubfleet.ledger.record import RoundNumber, Update
 from hubfleet.peer.update_outcomes import UpdateOutcomes
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
-from hubfleet.storage.durable import is_damage, replace_file, seal_value, unseal_value
+from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum, is_damage, replace_file
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
@@ -68,7 +68,7 @@ class ExpiryLog:
         """Call after the ledger is loaded. Raises OSError."""
         disk = self._context.disk
         try:
-            expiries = await disk.run(lambda: unseal_value(disk.read(EXPIRY_LOG_PATH), list[Expiry]))
+            expiries = await disk.run(lambda: decode_with_checksum(disk.read(EXPIRY_LOG_PATH), list[Expiry]))
         except FileNotFoundError:
             return
         except OSError as error:
@@ -129,7 +129,7 @@ class ExpiryLog:
     async def _save(self) -> None:
         if self._is_saved:
             return
-        disk, content = self._context.disk, seal_value(list(self._expiries.values()))
+        disk, content = self._context.disk, encode_with_checksum(list(self._expiries.values()))
         self._is_saved = True
         try:
             await disk.run(lambda: replace_file(disk, EXPIRY_LOG_PATH, content))

@@ -1,6 +1,6 @@
 """Acts on a neighbour whose records differ from this peer's, and tells the fleet of a fork (rule S11).
 
-The link is retired first, so that no poll, pulse or vote crosses it. If a signed recovery explains the
+The link is retired first, so that no quorum read, heartbeat or vote crosses it. If a signed recovery explains the
 difference, the peer on the abandoned branch rejoins. Otherwise both store the fork and gossip it.
 """
 
@@ -13,8 +13,8 @@ import msgspec
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.fork import MAX_BRANCH_COUNT, Branch, Branches, merge_branches
 from hubfleet.peer.branch_comparison import BranchComparison, Divergence
-from hubfleet.peer.freezer import Freezer
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
+from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.views import BranchView, ForkView
 from hubfleet.runtime.tasks import Debouncer
 from hubfleet.transport.channel import Channel, Message
@@ -32,21 +32,26 @@ class CompareBranches(Message, frozen=True):
 class KnownBranches(Message, frozen=True):
     """Without branches, it asks for the receiver's."""
 
-    lineage_id: bytes
+    timeline_id: bytes
     branches: Annotated[Branches, msgspec.Meta(max_length=MAX_BRANCH_COUNT)]
 
 
 class ForkMonitor:
-    def __init__(self, parts: Parts, comparison: BranchComparison, freezer: Freezer) -> None:
-        self._parts = parts
-        self._context = context = parts.context
+    def __init__(
+        self,
+        components: PeerComponents,
+        comparison: BranchComparison,
+        recovery_participant: RecoveryParticipant,
+    ) -> None:
+        self._components = components
+        self._context = context = components.context
         self._comparison = comparison
-        self._freezer = freezer
+        self._recovery_participant = recovery_participant
         self._compared_channels: set[Channel] = set()
-        self._gossip_timer = Debouncer(lambda: parts.links.broadcast(self._build_gossip()))
-        self._lineage_id = context.ledger.lineage_id
-        parts.records.on_conflict = lambda channel: self._start_comparison(channel, is_requested=False)
-        parts.links.up_callbacks.append(self._send_branches)
+        self._gossip_timer = Debouncer(lambda: components.links.broadcast(self._build_gossip()))
+        self._timeline_id = context.ledger.timeline_id
+        components.records.on_conflict = lambda channel: self._start_comparison(channel, is_requested=False)
+        components.links.up_callbacks.append(self._send_branches)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.subscribe(CompareBranches, lambda channel, _: self._start_comparison(channel, True))
         context.messenger.subscribe(KnownBranches, self._on_known_branches)
@@ -74,7 +79,7 @@ class ForkMonitor:
     def _start_comparison(self, channel: Channel, is_requested: bool) -> None:
         if channel not in self._compared_channels:
             self._compared_channels.add(channel)
-            self._parts.links.retire(channel)
+            self._components.links.retire(channel)
             self._context.tasks.spawn(self._compare_branches(channel, is_requested))
 
     async def _compare_branches(self, channel: Channel, is_requested: bool) -> None:
@@ -93,20 +98,20 @@ class ForkMonitor:
             await self._handle_divergence(divergence)
 
     async def _handle_divergence(self, divergence: Divergence) -> None:
-        ledger, awaited_id = self._context.ledger, self._parts.state.awaited_lineage_id
-        own_ids, other_ids = [b"", *ledger.recoveries], [b"", *divergence.other_lineage_ids]
+        ledger, awaited_id = self._context.ledger, self._components.state.awaited_timeline_id
+        own_ids, other_ids = [b"", *ledger.recoveries], [b"", *divergence.other_timeline_ids]
         first_round = divergence.own_branch.first_round
         if awaited_id is not None:
             # A frozen peer's ledger can end in a record that only its recovery adopts, so it shows no fork.
             if awaited_id in other_ids:
-                await self._freezer.abandon_rounds(first_round, awaited_id)
+                await self._recovery_participant.abandon_rounds(first_round, awaited_id)
         elif own_ids[-1] in other_ids[:-1]:
-            await self._freezer.abandon_rounds(first_round, other_ids[-1])
+            await self._recovery_participant.abandon_rounds(first_round, other_ids[-1])
         elif other_ids[-1] not in own_ids[:-1] and not divergence.is_other_frozen:
             self._add_branches((divergence.own_branch, divergence.other_branch))
-            if divergence.other_branch.round > ledger.round and not self._parts.recovery.is_polled:
-                # The other peer's ancestry starts after this round, so it kept the link and may have answered the poll.
-                self._parts.recovery.poller.ask_again()
+            if divergence.other_branch.round > ledger.round and not self._components.catch_up.has_read_quorum:
+                # The other peer's ancestry starts after this round, so it may have answered the quorum read.
+                self._components.catch_up.quorum_read.ask_again()
 
     def _add_branches(self, branches: Iterable[Branch]) -> None:
         context, known = self._context, self._context.branches
@@ -117,28 +122,28 @@ class ForkMonitor:
                 logger.error(
                     "the history has forked in round %d; see `hubfleet status`", merged[0].first_round
                 )
-            self._parts.state.request_save()
-            self._parts.state.changed.notify()
+            self._components.state.request_save()
+            self._components.state.changed.notify()
             self._gossip_timer.schedule(GOSSIP_DELAY_HEARTBEATS * context.heartbeat_interval)
 
     def _build_gossip(self) -> KnownBranches:
-        return KnownBranches(self._context.ledger.lineage_id, self._context.branches)
+        return KnownBranches(self._context.ledger.timeline_id, self._context.branches)
 
     def _send_branches(self, channel: Channel) -> None:
         if self._context.branches:
             channel.send(self._build_gossip())
 
     def _on_known_branches(self, channel: Channel, message: KnownBranches) -> None:
-        """A recovery settles every fork of the lineage before it."""
-        if message.lineage_id == self._context.ledger.lineage_id:
+        """A recovery settles every fork of the timeline before it."""
+        if message.timeline_id == self._context.ledger.timeline_id:
             self._add_branches(message.branches)
             if not message.branches:
                 self._send_branches(channel)
 
     def _on_ledger_changed(self) -> None:
-        if self._lineage_id != self._context.ledger.lineage_id:
-            self._lineage_id = self._context.ledger.lineage_id
-            self._gossip_timer.schedule(0.0)  # Gossip of this lineage was ignored until now.
+        if self._timeline_id != self._context.ledger.timeline_id:
+            self._timeline_id = self._context.ledger.timeline_id
+            self._gossip_timer.schedule(0.0)  # Gossip of this timeline was ignored until now.
         self._add_branches(())
 
     def _encode_removal_branch(self, peer_id: int) -> bytes:
@@ -148,9 +153,9 @@ class ForkMonitor:
             (item.last_round for item in ledger.roster.former_members if item.member.id == peer_id), 0
         )
         branch = Branch.from_ledger(ledger, last_round, context.peer_id) if last_round else None
-        if branch is None or self._parts.state.awaited_lineage_id is not None:
+        if branch is None or self._components.state.awaited_timeline_id is not None:
             return b""
-        return msgspec.msgpack.encode(KnownBranches(ledger.lineage_id, (branch,)))
+        return msgspec.msgpack.encode(KnownBranches(ledger.timeline_id, (branch,)))
 
     def _on_removal_branch(self, data: bytes) -> None:
         """The removal was committed by a quorum of the other branch, so this peer's branch must stop."""
@@ -160,7 +165,10 @@ class ForkMonitor:
         except (ValueError, msgspec.DecodeError) as error:
             logger.debug("ignoring the invalid branch of a removal: %s", error)
             return
-        if message.lineage_id != ledger.lineage_id or self._parts.state.awaited_lineage_id is not None:
+        if (
+            message.timeline_id != ledger.timeline_id
+            or self._components.state.awaited_timeline_id is not None
+        ):
             return
         for other in message.branches:
             own = Branch.from_ledger(ledger, other.first_round, context.peer_id)

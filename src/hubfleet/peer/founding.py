@@ -18,7 +18,7 @@ from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, list_b
 from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
@@ -50,7 +50,7 @@ class StartReport(msgspec.Struct, frozen=True):
     highest_round: RoundNumber
 
 
-class StartSurvey(msgspec.Struct, frozen=True):
+class StartStatus(msgspec.Struct, frozen=True):
     process_ids: dict[PeerId, bytes]
     """The processes that can found the fleet. Empty if it is founded, and has a quorum."""
 
@@ -64,29 +64,29 @@ class StartOrder(msgspec.Struct, frozen=True):
     signatures: dict[PeerId, _Signature]
 
 
-def sign_start_order(survey: StartSurvey, sign: Callable[[str, bytes], bytes]) -> StartOrder:
-    return StartOrder({key: sign(START_PURPOSE, value) for key, value in survey.process_ids.items()})
+def sign_start_order(start_status: StartStatus, sign: Callable[[str, bytes], bytes]) -> StartOrder:
+    return StartOrder({key: sign(START_PURPOSE, value) for key, value in start_status.process_ids.items()})
 
 
 class Founding:
-    def __init__(self, parts: Parts) -> None:
-        self._parts = parts
-        self._context = context = parts.context
+    def __init__(self, components: PeerComponents) -> None:
+        self._components = components
+        self._context = context = components.context
         self._process_id = context.rng.randbytes(PROCESS_ID_BYTES)
         context.messenger.serve(ReportStart, self._serve_report, slot_count=2)
 
-    async def survey_fleet(self) -> StartSurvey:
+    async def collect_start_status(self) -> StartStatus:
         """Ask every member. Changes nothing. Raises ConflictError if the fleet cannot be founded now."""
         reports = await self._collect_reports(dict.fromkeys(self._context.roster.by_id))
         if self._is_running(reports):
-            return StartSurvey({})
+            return StartStatus({})
         founders = {peer_id: report.process_id for peer_id, report in reports.items() if report.can_vote}
         self._check_founders(make_bitmap(founders))
-        return StartSurvey(founders)
+        return StartStatus(founders)
 
     async def found_fleet(self, order: StartOrder) -> StartResult:
         """Raises InvalidSignatureError, ConflictError or UnavailableError."""
-        context, recovery = self._context, self._parts.recovery
+        context, catch_up = self._context, self._components.catch_up
         if not self._is_signed(order.signatures.get(context.peer_id, b"")):
             raise InvalidSignatureError(
                 "the order is not signed with this fleet's admin key for the process that runs now"
@@ -97,9 +97,9 @@ class Founding:
         )
         if not self._is_running(reports):
             self._check_founders(founders)
-            recovery.merge_registry(Registry(encode_bitmap(founders)))
-        if not await recovery.changed.wait_until(
-            lambda: recovery.is_polled, 2 * context.settings.failure_timeout
+            catch_up.merge_registry(Registry(encode_bitmap(founders)))
+        if not await catch_up.changed.wait_until(
+            lambda: catch_up.has_read_quorum, 2 * context.settings.failure_timeout
         ):
             raise UnavailableError("the founders have not formed a quorum yet; see `hubfleet status`")
         return StartResult(self._list_names(founders), self._list_names(context.roster.bitmap & ~founders))
@@ -156,11 +156,11 @@ class Founding:
         return self._context.keyring.verify_admin(START_PURPOSE, self._process_id, signature)
 
     async def _serve_report(self, sender: int, request: ReportStart, payload: Buffer) -> Reply:
-        context, recovery, state = self._context, self._parts.recovery, self._parts.state
+        context, catch_up, state = self._context, self._components.catch_up, self._components.state
         if request.signature is not None:
             if not self._is_signed(request.signature):
                 raise RefusedError("the order is not signed with the admin key for this process")
-            recovery.claim_as_founder()
+            catch_up.claim_as_founder()
             await state.changed.wait_until(
                 lambda: state.is_claim_saved or state.is_unused, context.settings.request_timeout
             )
@@ -168,8 +168,8 @@ class Founding:
             self._process_id,
             can_vote=state.fence is None and state.storage_error is None,
             is_claimed=state.is_claim_saved,
-            started=encode_bitmap(recovery.known_started),
+            started=encode_bitmap(catch_up.known_started),
             # A store whose state file is damaged has no ledger, but may still hold rounds.
-            highest_round=max(recovery.highest_round, self._parts.spread.held_round),
+            highest_round=max(catch_up.highest_round, self._components.disseminator.held_round),
         )
         return report, b""

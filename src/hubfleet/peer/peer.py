@@ -20,10 +20,10 @@ from hubfleet.ledger.record import Commit, compute_weight, get_adjustment, parse
 from hubfleet.model.layout import Layout
 from hubfleet.peer.branch_comparison import BranchComparison
 from hubfleet.peer.changes import Changes
+from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.fork_monitor import ForkMonitor
 from hubfleet.peer.founding import Founding
-from hubfleet.peer.freezer import Freezer
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.recovery_plan import is_recovered
 from hubfleet.peer.round_driver import RoundDriver
 from hubfleet.peer.startup import open_store
@@ -63,21 +63,21 @@ class Peer:
         self._network = network
         self.genesis = genesis
         self._context = context = PeerContext(peer_id, genesis, network, disk, rng, keyring)
-        self.parts = parts = Parts(context, self.layout, genesis.fleet_id)
-        self.driver = RoundDriver(parts)
-        self.changes = Changes(parts)
-        comparison = BranchComparison(parts)
-        self.freezer = Freezer(parts, comparison)
-        self._fork_monitor = ForkMonitor(parts, comparison, self.freezer)
-        self._updates = Updates(parts)
-        self.founding = Founding(parts)
+        self.components = components = PeerComponents(context, self.layout, genesis.fleet_id)
+        self.driver = RoundDriver(components)
+        self.changes = Changes(components)
+        comparison = BranchComparison(components)
+        self.recovery_participant = RecoveryParticipant(components, comparison)
+        self._fork_monitor = ForkMonitor(components, comparison, self.recovery_participant)
+        self._updates = Updates(components)
+        self.founding = Founding(components)
         self.on_acknowledged: Callable[[str, float], None] = lambda update_id, submit_time: None
         self._is_started = False
-        self._has_given_up_polling = False
+        self._has_quorum_read_timed_out = False
         self._skipped_round = -1
-        self._changed = Signal(parts.recovery.changed, parts.inbox.changed, context.ledger_changed)
-        parts.voter.is_contributing = self._is_contributing
-        parts.site_wait.is_contributing = self._is_contributing_to
+        self._changed = Signal(components.catch_up.changed, components.inbox.changed, context.ledger_changed)
+        components.voter.is_contributing = self._is_contributing
+        components.site_wait.is_contributing = self._is_contributing_to
 
     async def run(self) -> None:
         """Run until cancelled, or raise RestartRequiredError. The other methods may be called before this one."""
@@ -88,132 +88,161 @@ class Peer:
             self._network.close()
 
     async def _start(self) -> None:
-        context, parts = self._context, self.parts
-        await open_store(parts, self._read_initial_model)
+        context, components = self._context, self.components
+        await open_store(components, self._read_initial_model)
         await context.messenger.start()
-        for part in (
-            parts.spread, parts.inbox, parts.links, parts.elevator, parts.records, parts.archive,
-            parts.follower, parts.recovery.poller, parts.voter, parts.courier, parts.relay, self.driver,
-            parts.replica_repair, parts.expiry_log,
-        ):  # fmt: skip
-            context.tasks.spawn(part.run())
-        context.tasks.spawn(publish_latest_model(context, parts.spread, self._get_published, self._changed))
+        for component in (
+            components.disseminator,
+            components.inbox,
+            components.links,
+            components.elevator,
+            components.records,
+            components.archive,
+            components.follower,
+            components.catch_up.quorum_read,
+            components.voter,
+            components.replicator,
+            components.relay,
+            self.driver,
+            components.replica_repair,
+            components.expiry_log,
+        ):
+            context.tasks.spawn(component.run())
+        context.tasks.spawn(
+            publish_latest_model(context, components.disseminator, self._get_published, self._changed)
+        )
         self._is_started = True
         self._changed.notify()
-        recovery = parts.recovery
-        await recovery.changed.wait_until(lambda: not parts.state.is_unclaimed)
-        while await recovery.changed.wait_until(
-            lambda: recovery.is_polled, 2 * context.settings.failure_timeout
+        catch_up = components.catch_up
+        await catch_up.changed.wait_until(lambda: not components.state.is_unclaimed)
+        while await catch_up.changed.wait_until(
+            lambda: catch_up.has_read_quorum, 2 * context.settings.failure_timeout
         ):
-            await recovery.changed.wait_until(lambda: not recovery.is_polled)
-        self._has_given_up_polling = True
+            await catch_up.changed.wait_until(lambda: not catch_up.has_read_quorum)
+        self._has_quorum_read_timed_out = True
         self._changed.notify()
 
     def _get_reported(self) -> Commit | None:
         """Return the round that rules S7 and S8 let this peer report."""
-        parts = self.parts
-        if parts.recovery.is_caught_up or (self._has_given_up_polling and parts.state.fence is None):
-            return parts.spread.held
+        components = self.components
+        if components.catch_up.is_caught_up or (
+            self._has_quorum_read_timed_out and components.state.fence is None
+        ):
+            return components.disseminator.held
         return None
 
     def _get_published(self) -> Commit | None:
         """An intact store needs no quorum. Any other may hold less than the box has published before."""
-        state = self.parts.state
-        return self._get_reported() if state.fence or state.is_unclaimed else self.parts.spread.held
+        state = self.components.state
+        return (
+            self._get_reported() if state.fence or state.is_unclaimed else self.components.disseminator.held
+        )
 
-    def _hears_quorum(self) -> bool:
-        recovery = self.parts.recovery
+    def _has_quorum_contact(self) -> bool:
+        catch_up = self.components.catch_up
         return (
             self._context.is_enrolled
             and not self._context.is_stopped_by_fork
-            and recovery.is_polled
-            and (self.parts.follower.hears_quorum() or recovery.is_poll_recent())
+            and catch_up.has_read_quorum
+            and (self.components.follower.has_quorum_contact() or catch_up.is_quorum_read_recent())
         )
 
     def _is_contributing(self) -> bool:
-        parts, open_time = self.parts, self.parts.follower.open_time
+        components, open_time = self.components, self.components.follower.open_time
         # A failover extends a round for resending updates, not for more training.
         is_late = open_time is not None and get_time() > open_time + self._context.settings.collect_timeout
-        is_skipping = is_late or parts.drain.is_active or self._skipped_round >= self._context.ledger.round
-        is_skipping |= not parts.inbox.can_read
-        return parts.recovery.is_caught_up and not (is_skipping and not parts.courier.list_own())
+        is_skipping = (
+            is_late or components.drain.is_active or self._skipped_round >= self._context.ledger.round
+        )
+        is_skipping |= not components.inbox.can_read
+        return components.catch_up.is_caught_up and not (is_skipping and not components.replicator.list_own())
 
     def _is_contributing_to(self, base_round: int) -> bool:
         """Return whether a relay should wait for this peer's update for base_round."""
-        parts = self.parts
-        pending = {entry.manifest.base_round: entry for entry in parts.courier.list_own()}
+        components = self.components
+        pending = {entry.manifest.base_round: entry for entry in components.replicator.list_own()}
         if base_round in pending:
-            return parts.courier.is_in_transit(pending[base_round])
+            return components.replicator.is_in_transit(pending[base_round])
         if base_round > self._context.ledger.round:
             return True
-        is_able = parts.recovery.is_polled and parts.state.storage_error is None and not parts.drain.is_active
-        is_able &= parts.inbox.can_read
-        return is_able and not pending and self._skipped_round < base_round >= parts.spread.held_round
+        is_able = (
+            components.catch_up.has_read_quorum
+            and components.state.storage_error is None
+            and not components.drain.is_active
+        )
+        is_able &= components.inbox.can_read
+        return (
+            is_able and not pending and self._skipped_round < base_round >= components.disseminator.held_round
+        )
 
     def _get_names(self, peer_ids: Iterable[int]) -> list[str]:
         return [self._context.roster.get_name(peer_id) for peer_id in peer_ids]
 
     def get_status(self) -> StatusView:
-        context, parts = self._context, self.parts
+        context, components = self._context, self.components
         reported = self._get_reported()
         state: Literal["recovering", "active", "isolated"] = "recovering"
         if reported:
-            state = "active" if self._hears_quorum() and parts.recovery.is_caught_up else "isolated"
-        pulse = parts.follower.pulse if parts.follower.is_live else None
-        hubs = list(pulse.hubs if pulse else parts.elevator.current.hubs if self._is_started else ())
-        coordinator = pulse.coordinator if pulse else next(iter(hubs), None)
-        heard_counts = [1 + len(parts.links.get_peer_ids())]
-        if get_time() - parts.follower.heard_time < 2 * parts.follower.timeout:
-            heard_counts.append(parts.follower.heard_peer_count)
-        if poll := parts.recovery.poller.get_running_poll():
-            heard_counts.append(poll.heard_peer_count)
+            state = (
+                "active" if self._has_quorum_contact() and components.catch_up.is_caught_up else "isolated"
+            )
+        heartbeat = components.follower.heartbeat if components.follower.is_live else None
+        hubs = list(
+            heartbeat.hubs if heartbeat else components.elevator.current.hubs if self._is_started else ()
+        )
+        coordinator = heartbeat.coordinator if heartbeat else next(iter(hubs), None)
+        live_counts = [1 + len(components.links.get_peer_ids())]
+        if get_time() - components.follower.heartbeat_time < 2 * components.follower.timeout:
+            live_counts.append(components.follower.heard_peer_count)
+        if request := components.catch_up.quorum_read.get_running_request():
+            live_counts.append(request.heard_peer_count)
         roles = {
             "coordinator": coordinator == context.peer_id,
             "hub": context.peer_id in hubs,
-            "relay": parts.relay.is_relaying,
+            "relay": components.relay.is_relaying,
         }
-        forecast = parts.archive.space.get_forecast()
+        forecast = components.archive.space.get_forecast()
         return StatusView(
             peer=context.member.name,
             site=context.member.site,
             state=state,
-            is_voter=parts.recovery.is_voter,
+            is_voter=components.catch_up.is_voter,
             round=reported.round if reported else None,
             model_hash=reported.record.body.model.sha256.hex() if reported else None,
             hubs=self._get_names(hubs),
             coordinator=None if coordinator is None else context.roster.get_name(coordinator),
             roles=[role for role, is_held in roles.items() if is_held],
             held_update_count=len(
-                {key for entry in parts.inbox.list_complete(*Purpose) for key in entry.manifest.keys}
+                {key for entry in components.inbox.list_complete(*Purpose) for key in entry.manifest.keys}
             ),
-            fence_reason=parts.state.fence.reason if parts.state.fence else None,
-            storage_error=parts.state.storage_error,
+            fence_reason=components.state.fence.reason if components.state.fence else None,
+            storage_error=components.state.storage_error,
             peer_count=len(context.roster.members),
             quorum_size=context.roster.quorum_size,
-            heard_peer_count=max(heard_counts),
+            heard_peer_count=max(live_counts),
             roster_version=context.roster.version,
             membership="member" if context.is_enrolled else "removed" if context.is_removed else "joining",
             denial_reason=context.messenger.admission.denial_reason,
             oldest_round=context.roster.pruned_round_count,
-            free_disk_bytes=parts.archive.space.free_bytes,
+            free_disk_bytes=components.archive.space.free_bytes,
             fork=self._fork_monitor.get_view(),
-            expired_update_count=parts.expiry_log.count_recent(),
-            is_disk_low=parts.archive.space.state.is_low,
-            is_disk_full=parts.archive.space.is_full,
+            expired_update_count=components.expiry_log.count_recent(),
+            is_disk_low=components.archive.space.state.is_low,
+            is_disk_full=components.archive.space.is_full,
             rounds_until_disk_full=forecast.round_count,
             seconds_until_disk_full=forecast.seconds,
-            is_store_unclaimed=parts.state.is_unclaimed,
-            is_fleet_unfounded=self._is_started and parts.recovery.is_unfounded,
+            is_store_unclaimed=components.state.is_unclaimed,
+            is_fleet_unfounded=self._is_started and components.catch_up.is_unfounded,
         )
 
     def get_overlay(self) -> OverlayView:
-        hubs = self.parts.elevator.current.hubs if self._is_started else {}
+        hubs = self.components.elevator.current.hubs if self._is_started else {}
         frequencies = [HubFrequency(*item) for item in zip(self._get_names(hubs), hubs.values(), strict=True)]
-        return OverlayView(self._get_names(self.parts.links.get_peer_ids()), frequencies)
+        return OverlayView(self._get_names(self.components.links.get_peer_ids()), frequencies)
 
     def get_traffic(self) -> TrafficView:
         counters = self._context.messenger.counters
-        served_bytes = self.parts.spread.catch_up_served_bytes
+        served_bytes = self.components.disseminator.catch_up_served_bytes
         return TrafficView(
             counters.sent_bytes, counters.received_bytes, counters.sent_message_count, served_bytes
         )
@@ -223,7 +252,7 @@ class Peer:
         if not await self._changed.wait_until(
             lambda: self._is_started, self._context.settings.request_timeout
         ):
-            raise UnavailableError(self.parts.state.storage_error or "the peer is starting")
+            raise UnavailableError(self.components.state.storage_error or "the peer is starting")
 
     async def wait_for_round(self, round_number: int) -> int:
         """Wait until the status reports round_number or a later round, and return the reported round."""
@@ -233,13 +262,13 @@ class Peer:
 
     async def _fetch_commit(self, round_number: int) -> Commit:
         await self._check_committed(round_number)
-        return await self.parts.history.fetch_commit(round_number)
+        return await self.components.history.fetch_commit(round_number)
 
     async def _check_committed(self, round_number: int) -> None:
         await self.wait_for_start()
-        if self.parts.state.is_unused:
+        if self.components.state.is_unused:
             await self._wait_for_ledger()
-        latest_round = max(self._context.ledger.round, self.parts.spread.held_round)
+        latest_round = max(self._context.ledger.round, self.components.disseminator.held_round)
         if not 0 <= round_number <= latest_round:
             raise NotFoundError(f"this peer does not know round {round_number} to be committed")
 
@@ -280,29 +309,31 @@ class Peer:
 
     def has_model(self, round_number: int) -> bool:
         """Return whether a model of round_number is on disk, so that get_model normally needs no other peer."""
-        return bool(self.parts.store.list_models(round_number))
+        return bool(self.components.store.list_models(round_number))
 
     async def get_model(self, round_number: int) -> Buffer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
-        return await self.parts.history.fetch_model(await self._fetch_commit(round_number))
+        return await self.components.history.fetch_model(await self._fetch_commit(round_number))
 
     async def get_holders(self, round_number: int) -> list[str]:
         """Raises NotFoundError or UnavailableError."""
         await self._check_committed(round_number)
-        return self._get_names(await self.parts.history.find_holders(round_number))
+        return self._get_names(await self.components.history.find_holders(round_number))
 
     async def _wait_for_ledger(self) -> None:
         """After a start, the stored ledger may be far behind, and answers from it would mislead."""
 
         def is_current() -> bool:
-            return self.parts.recovery.is_polled or self._has_given_up_polling
+            return self.components.catch_up.has_read_quorum or self._has_quorum_read_timed_out
 
         if not await self._changed.wait_until(is_current, self._context.settings.request_timeout):
             cause = (
-                "its fleet has not started" if self.parts.recovery.is_unfounded else "no quorum has answered"
+                "its fleet has not started"
+                if self.components.catch_up.is_unfounded
+                else "no quorum has answered"
             )
             raise UnavailableError(
-                self.parts.state.storage_error
+                self.components.state.storage_error
                 or f"the peer is recovering, since {cause}; see `hubfleet status`"
             )
 
@@ -325,14 +356,14 @@ class Peer:
         context = self._context
         if reason := context.messenger.admission.denial_reason:
             raise UnavailableError(f"this peer is locked out: {reason}")
-        if not self.parts.recovery.has_joined:
+        if not self.components.catch_up.has_joined:
             raise UnavailableError("this peer has not joined the fleet yet")
         if context.is_stopped_by_fork:
             raise UnavailableError(
                 "the history has forked, and this peer does not vote; see `hubfleet status`"
             )
         if base_round == context.ledger.round + 1:
-            # The client may have learnt of that round from a peer that heard of it first, which needs no poll.
+            # The client may have learnt of that round from a peer that heard of it first, which needs no quorum read.
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
@@ -351,7 +382,7 @@ class Peer:
     async def _query_ledger(self, has_subject: Callable[[Ledger], bool], subject: str) -> bool:
         """Return False only if no ledger committed before this call has subject. Raises UnavailableError.
 
-        A pulse cannot prove that, since it may have been in transit for any time. Only a poll can.
+        A heartbeat cannot prove that, since it may have been in transit for any time. Only a quorum read can.
         """
         context = self._context
 
@@ -360,12 +391,12 @@ class Peer:
 
         if is_known():
             return True
-        if not self._hears_quorum():
+        if not self._has_quorum_contact():
             raise UnavailableError(f"the peer hears no quorum, and does not know {subject}")
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(context.settings.failure_timeout):
                 await run_until_first(
-                    self.parts.recovery.refresh_ledger(), context.ledger_changed.wait_until(is_known)
+                    self.components.catch_up.refresh_ledger(), context.ledger_changed.wait_until(is_known)
                 )
             return is_known()
         raise UnavailableError(f"the peer does not know {subject}, and no quorum has confirmed its ledger")
@@ -406,19 +437,19 @@ class Peer:
     async def list_held_updates(self) -> list[str]:
         """Return the ids of the unsettled updates on this peer's disk. Raises UnavailableError."""
         await self.wait_for_start()
-        entries = self.parts.inbox.list_complete(Purpose.ORIGINAL)
+        entries = self.components.inbox.list_complete(Purpose.ORIGINAL)
         return sorted(entry.manifest.updates[0].id for entry in entries)
 
     async def wait_for_training(self, after_round: int) -> int:
         """Return the base round to train on: above after_round, once no own update is unsettled."""
         while True:
-            await self._changed.wait_until(lambda: not self.parts.courier.list_own())
+            await self._changed.wait_until(lambda: not self.components.replicator.list_own())
             # The ledger settles an update before that round is held. After an update that was one round late,
             # training on the held round would make every later update late too. A site that is later still
             # is limited by its uplink, which should not idle during the download.
             is_one_round_late = self._context.ledger.round == after_round + 2
             base_round = await self.wait_for_round(after_round + (2 if is_one_round_late else 1))
-            if not self.parts.courier.list_own() and self._context.ledger.settled.is_open(
+            if not self.components.replicator.list_own() and self._context.ledger.settled.is_open(
                 (self._context.peer_id, base_round)
             ):
                 return base_round
@@ -433,4 +464,4 @@ class Peer:
     def skip_round(self, base_round: int) -> None:
         """Tell the fleet not to wait for an update of this peer for base_round."""
         self._skipped_round = max(self._skipped_round, base_round)
-        self.parts.voter.report_changes()
+        self.components.voter.report_changes()

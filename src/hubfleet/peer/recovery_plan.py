@@ -11,17 +11,17 @@ from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.fork import Branches
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, ModelManifest, RoundNumber
-from hubfleet.ledger.roster import Lineage, PeerId, Roster
+from hubfleet.ledger.roster import PeerId, Roster, Timeline
 from hubfleet.transport.keyring import Keyring
 
 FREEZE_PURPOSE = "recovery-freeze"
-LINEAGE_ID_BYTES = 16
+TIMELINE_ID_BYTES = 16
 
 
 class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
     """The admin's order to stop voting, and to adopt no round until that of the recovery."""
 
-    lineage_id: Annotated[bytes, msgspec.Meta(min_length=LINEAGE_ID_BYTES, max_length=LINEAGE_ID_BYTES)]
+    timeline_id: Annotated[bytes, msgspec.Meta(min_length=TIMELINE_ID_BYTES, max_length=TIMELINE_ID_BYTES)]
     last_round: RoundNumber
     """A peer that knows a later round ignores the order, so that it cannot be replayed."""
     branch_hash: bytes = b""
@@ -34,7 +34,7 @@ class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
         )
 
     def encode_signed_fields(self) -> bytes:
-        return msgspec.msgpack.encode((self.lineage_id, self.last_round, self.branch_hash))
+        return msgspec.msgpack.encode((self.timeline_id, self.last_round, self.branch_hash))
 
     def is_signed(self, keyring: Keyring) -> bool:
         return keyring.verify_admin(FREEZE_PURPOSE, self.encode_signed_fields(), self.signature)
@@ -47,10 +47,10 @@ class StoreReport(msgspec.Struct, frozen=True):
     round: RoundNumber
     record_hash: Digest
     roster_version: int
-    lineage: Lineage | None
+    timeline: Timeline | None
     is_intact: bool
     """The store is neither fenced nor failing, so it has forgotten no vote."""
-    awaited_lineage_id: bytes | None
+    awaited_timeline_id: bytes | None
     vote: Vote | None
     """Its vote in the round after round."""
     held_round: RoundNumber | None
@@ -108,15 +108,15 @@ def is_recovered(commit: Commit, ledger: Ledger) -> bool:
     )
 
 
-def is_compatible(report: StoreReport, lineage: Lineage | None) -> bool:
-    """Return whether all rounds in report belong to the history that continues with lineage."""
-    if report.lineage == lineage:
+def is_compatible(report: StoreReport, timeline: Timeline | None) -> bool:
+    """Return whether all rounds in report belong to the history that continues with timeline."""
+    if report.timeline == timeline:
         return True
-    return lineage is not None and report.round < lineage.first_round
+    return timeline is not None and report.round < timeline.first_round
 
 
 def create_plan(
-    all_reports: Sequence[StoreReport], roster: Roster, lineage_id: bytes | None, fork: ForkPlan | None
+    all_reports: Sequence[StoreReport], roster: Roster, timeline_id: bytes | None, fork: ForkPlan | None
 ) -> RecoveryPlan:
     """Choose as phase 1 of Paxos does: the vote with the highest ballot may have been committed.
 
@@ -144,7 +144,7 @@ def create_plan(
         unfrozen=[
             report.peer_id
             for report in all_reports
-            if lineage_id is None or report.awaited_lineage_id != lineage_id
+            if timeline_id is None or report.awaited_timeline_id != timeline_id
         ],
         committed_round=committed_round,
         source=source.peer_id,
@@ -166,7 +166,7 @@ def build_recovered_ledger(
     unarchived = {number for number in unarchived_rounds if number < body.archived_round_count}
     record = parent.build_record(
         model,
-        present=make_bitmap(parent.roster.by_id),
+        live_peers=make_bitmap(parent.roster.by_id),
         change=change,
         unarchived_rounds=sorted(unarchived.union(body.unarchived_rounds)),
     )

@@ -7,7 +7,7 @@ from functools import partial
 
 from hubfleet.aggregation.inbox import ORIGINAL_DIRECTORY
 from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.durable import TEMPORARY_SUFFIX
 
@@ -25,13 +25,13 @@ class RestartRequiredError(Exception):
     """Ends Peer.run. The ledger of one Peer never goes back, so the caller must construct a new one."""
 
 
-async def finish_abandonment(parts: Parts) -> None:
+async def finish_abandonment(components: PeerComponents) -> None:
     """Move the files that the loaded state marks as abandoned, if any. Waits while the disk fails."""
-    context, state = parts.context, parts.state
+    context, state = components.context, components.state
     while (first_round := state.first_abandoned_round) is not None:
         try:
             await context.disk.run(
-                partial(_move_files, context.disk, first_round, state.awaited_lineage_id or b"")
+                partial(_move_files, context.disk, first_round, state.awaited_timeline_id or b"")
             )
             state.first_abandoned_round = None
         except OSError as error:
@@ -39,9 +39,9 @@ async def finish_abandonment(parts: Parts) -> None:
             await asyncio.sleep(context.heartbeat_interval)
 
 
-def _move_files(disk: Disk, first_round: int, lineage_id: bytes) -> None:
+def _move_files(disk: Disk, first_round: int, timeline_id: bytes) -> None:
     """Move the records, models and updates of first_round and later. Blocks, and can be repeated after a crash."""
-    target = f"{ABANDONED_DIRECTORY}/{lineage_id.hex()}"
+    target = f"{ABANDONED_DIRECTORY}/{timeline_id.hex()}"
     for directory, parent in ((ABANDONED_DIRECTORY, "."), (target, ABANDONED_DIRECTORY)):
         disk.make_directory(directory)
         disk.sync_directory(parent)

@@ -5,8 +5,8 @@ import math
 from hubfleet.aggregation.lag import DEGRADED_BYTES_PER_SECOND
 from hubfleet.distribution.import_policy import IMPORT_FAN_OUT
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
+from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.hub_plan import HubPlan
-from hubfleet.peer.parts import Parts
 from hubfleet.runtime.tasks import get_time
 
 COMMIT_RESERVE_SECONDS = 60.0
@@ -16,12 +16,12 @@ DEGRADED_TRANSFER_COUNT = 2  # Models that the sum and the spread cost at DEGRAD
 
 
 class RoundBudget:
-    def __init__(self, parts: Parts, hub_plan: HubPlan) -> None:
-        self.commit_time = parts.follower.commit_time
+    def __init__(self, components: PeerComponents, hub_plan: HubPlan) -> None:
+        self.commit_time = components.follower.commit_time
         """When the interval began: at the previous commit, or when the fleet started."""
-        self._parts = parts
+        self._components = components
         self._hub_plan = hub_plan
-        self._ledger = parts.context.ledger
+        self._ledger = components.context.ledger
         self._settings = self._ledger.roster.settings
         self._model_size = self._ledger.record.body.model.size
         roster = self._ledger.roster
@@ -36,7 +36,7 @@ class RoundBudget:
 
     def get_usual_seconds(self) -> float:
         """Return how long one model may need between sites, by the previous round and by the stated rates."""
-        return max(self.get_slowest_upload_seconds(), self._parts.follower.spread_seconds)
+        return max(self.get_slowest_upload_seconds(), self._components.follower.dissemination_seconds)
 
     def estimate_resend_seconds(self, share: float) -> float:
         """Return how long all sites need to send this share of their batches at once."""
@@ -49,12 +49,16 @@ class RoundBudget:
 
     def _estimate_commit_seconds(self) -> float:
         """Return the time for the sums, and for a model that several importers read from this site at once."""
-        by_id, spread_seconds = self._ledger.roster.by_id, self._parts.follower.spread_seconds
+        by_id, dissemination_seconds = (
+            self._ledger.roster.by_id,
+            self._components.follower.dissemination_seconds,
+        )
         hub_rate = min(by_id[hub].uplink_bytes_per_second for hub in self._hub_plan.hubs)
-        upload_seconds = self._model_size / self._parts.context.member.uplink_bytes_per_second
+        upload_seconds = self._model_size / self._components.context.member.uplink_bytes_per_second
         sum_seconds = max(upload_seconds, self._model_size / hub_rate) / 2
         return sum_seconds + max(
-            IMPORT_FAN_OUT * upload_seconds, spread_seconds if math.isfinite(spread_seconds) else 0.0
+            IMPORT_FAN_OUT * upload_seconds,
+            dissemination_seconds if math.isfinite(dissemination_seconds) else 0.0,
         )
 
     def _get_start_time(self, open_time: float) -> float:

@@ -6,11 +6,11 @@ import math
 
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.collector import Submit
-from hubfleet.consensus.messages import Pulse, Report
+from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
 from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.overlay.plan import Plan
+from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.coordinator import Coordinator, Outcome
-from hubfleet.peer.parts import Parts
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
@@ -26,21 +26,24 @@ SUCCESSOR_COUNT = 3  # Hubs of a lost coordinator's plan that may take over befo
 
 
 class RoundDriver:
-    def __init__(self, parts: Parts) -> None:
-        self._parts = parts
-        self._context = context = parts.context
+    def __init__(self, components: PeerComponents) -> None:
+        self._components = components
+        self._context = context = components.context
         self._coordinator: Coordinator | None = None
-        self._resigned_time = -math.inf
+        self._step_down_time = -math.inf
         self._verification_lock = asyncio.Lock()
         self._led_attempt = (
-            0  # The election at the latest pulse. All who miss the next pulse start the same new one.
+            0  # The election at the latest heartbeat. All who miss the next heartbeat start the same new one.
         )
         self._changed = Signal(
-            context.ledger_changed, parts.follower.pulsed, parts.follower.suspected, parts.elevator.changed
+            context.ledger_changed,
+            components.follower.heartbeat_received,
+            components.follower.suspected,
+            components.elevator.changed,
         )
-        parts.links.down_callbacks.append(self._on_link_down)
-        parts.follower.deliver_report = self._on_report
-        parts.follower.pulsed.subscribe(self._on_pulse)
+        components.links.down_callbacks.append(self._on_link_down)
+        components.follower.deliver_response = self._on_response
+        components.follower.heartbeat_received.subscribe(self._on_heartbeat)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.serve(Submit, self._serve_submit)
         context.messenger.serve(ProposeChange, self._serve_change)
@@ -51,22 +54,22 @@ class RoundDriver:
         return self._coordinator
 
     async def run(self) -> None:
-        parts, context = self._parts, self._context
+        components, context = self._components, self._context
         while True:
             if not self._may_lead():
-                await parts.recovery.changed.wait_until(self._may_lead)
+                await components.catch_up.changed.wait_until(self._may_lead)
                 await asyncio.sleep(STAGGER_HEARTBEATS * context.heartbeat_interval)
             if (rank := await self._wait_for_turn()) is not None:
-                await self._lead(rank)
+                await self._run_ballots(rank)
 
     def _may_lead(self) -> bool:
-        return self._parts.recovery.is_voter and self._parts.recovery.is_caught_up
+        return self._components.catch_up.is_voter and self._components.catch_up.is_caught_up
 
     async def _wait_for_turn(self) -> int | None:
         """Follow the open round. Return this peer's rank if it is its turn to coordinate, or None at a commit."""
-        context, follower, elevator = self._context, self._parts.follower, self._parts.elevator
+        context, follower, elevator = self._context, self._components.follower, self._components.elevator
         ledger = context.ledger
-        vacant_time, attempt, was_led = get_time(), elevator.current.attempt, follower.pulse is not None
+        vacant_time, attempt, was_led = get_time(), elevator.current.attempt, follower.heartbeat is not None
         has_lost_coordinator = False
         while context.ledger is ledger and self._may_lead():
             now = get_time()
@@ -83,23 +86,23 @@ class RoundDriver:
                 # Another peer began a new attempt. Its hubs get their full time, or peers whose timers
                 # differ would cut each other's attempts short for ever.
                 vacant_time, attempt = now, elevator.current.attempt
-            rank = self._get_rank(follower.pulse if has_lost_coordinator else None)
+            rank = self._get_rank(follower.heartbeat if has_lost_coordinator else None)
             turn_time = math.inf
             if rank is not None:
                 turn_time = vacant_time + rank * STAGGER_HEARTBEATS * context.heartbeat_interval
-                turn_time = max(turn_time, self._resigned_time + context.settings.request_timeout)
+                turn_time = max(turn_time, self._step_down_time + context.settings.request_timeout)
                 if now >= turn_time:
                     return rank
             await self._changed.wait(min(turn_time, vacant_time + context.settings.request_timeout) - now)
         return None
 
-    def _get_rank(self, lost: Pulse | None) -> int | None:
-        own_id, election = self._context.peer_id, self._parts.elevator.current
+    def _get_rank(self, lost: Heartbeat | None) -> int | None:
+        own_id, election = self._context.peer_id, self._components.elevator.current
         hubs = lost.hubs if lost and len(lost.hubs) > 1 else self._context.ledger.record.body.hubs
         hubs = tuple(hub for hub in hubs if hub in self._context.roster.by_id)
         successors = [hub for hub in hubs if hub != lost.coordinator][:SUCCESSOR_COUNT] if lost else []
         is_faulty = own_id in self._context.faults.list_faulty_peers()
-        if own_id in successors and not is_faulty and not self._parts.elevator.is_site_slow():
+        if own_id in successors and not is_faulty and not self._components.elevator.is_site_slow():
             return successors.index(own_id)
         if own_id not in election.hubs:
             return None
@@ -107,61 +110,68 @@ class RoundDriver:
         rank = max(len(successors), election.attempt > 0) + list(election.hubs).index(own_id)
         return rank + SLOW_SITE_RANK_OFFSET * (is_faulty or own_id not in self._context.roster.well_connected)
 
-    async def _lead(self, rank: int) -> None:
-        parts, context = self._parts, self._context
-        outcome, previous = Outcome.OUTBID, parts.follower.pulse
-        promised = parts.state.acceptor.promised
-        number = max(parts.follower.highest_ballot_number, promised[0] if promised else 0)
+    async def _run_ballots(self, rank: int) -> None:
+        components, context = self._components, self._context
+        outcome, previous = Outcome.OUTBID, components.follower.heartbeat
+        promised = components.state.acceptor.promised
+        number = max(components.follower.highest_ballot_number, promised[0] if promised else 0)
         may_raise_ballot = True
         while outcome == Outcome.OUTBID:
             ballot = number + 1, -rank, context.peer_id, context.rng.getrandbits(63)
             logger.debug("coordinating round %d with ballot %s", context.ledger.round + 1, ballot)
-            self._coordinator = coordinator = Coordinator(parts, ballot, previous)
+            self._coordinator = coordinator = Coordinator(components, ballot, previous)
             coordinator.may_raise_ballot = may_raise_ballot
             try:
                 outcome = await coordinator.run()
             finally:
                 self._coordinator = None
             number, may_raise_ballot = coordinator.highest_ballot_number, coordinator.may_raise_ballot
-        if outcome == Outcome.RESIGNED:
-            self._resigned_time = get_time()
+        if outcome == Outcome.STEPPED_DOWN:
+            self._step_down_time = get_time()
 
-    def _on_pulse(self) -> None:
-        follower = self._parts.follower
-        pulse = follower.pulse
-        assert pulse is not None
-        self._led_attempt = self._parts.elevator.current.attempt
-        if pulse.candidate:
-            self._parts.board.publish(None)
-        elif pulse.plan_id:
-            separated_peers = decode_bitmap(pulse.separated_peers)
+    def _on_heartbeat(self) -> None:
+        follower = self._components.follower
+        heartbeat = follower.heartbeat
+        assert heartbeat is not None
+        self._led_attempt = self._components.elevator.current.attempt
+        if heartbeat.candidate:
+            self._components.current_plan.publish(None)
+        elif heartbeat.plan_id:
+            separated_peers = decode_bitmap(heartbeat.separated_peers)
             plan = Plan(
-                pulse.round, pulse.coordinator, pulse.hubs, pulse.shares, pulse.plan_id, separated_peers
+                heartbeat.round,
+                heartbeat.coordinator,
+                heartbeat.hubs,
+                heartbeat.shares,
+                heartbeat.plan_id,
+                separated_peers,
             )
-            self._parts.board.publish(plan, follower.heard_time + pulse.left_milliseconds / 1000)
-        if pulse.has_quorum:
-            self._parts.elevator.elect_next(pulse.hubs)
+            self._components.current_plan.publish(
+                plan, follower.heartbeat_time + heartbeat.left_milliseconds / 1000
+            )
+        if heartbeat.has_quorum:
+            self._components.elevator.elect_next(heartbeat.hubs)
         if self._coordinator:
-            self._coordinator.wake()
+            self._coordinator.notify_change()
 
     def _on_link_down(self, channel: Channel) -> None:
-        follower = self._parts.follower
+        follower = self._components.follower
 
-        async def probe_coordinator(pulse: Pulse) -> None:
-            if await is_refusing_connections(self._context.messenger, pulse.coordinator):
-                follower.suspect_coordinator(pulse)
+        async def probe_coordinator(heartbeat: Heartbeat) -> None:
+            if await is_refusing_connections(self._context.messenger, heartbeat.coordinator):
+                follower.suspect_coordinator(heartbeat)
 
-        if follower.pulse and follower.pulse.coordinator == channel.peer_id and not channel.is_open:
-            self._context.tasks.spawn(probe_coordinator(follower.pulse))
+        if follower.heartbeat and follower.heartbeat.coordinator == channel.peer_id and not channel.is_open:
+            self._context.tasks.spawn(probe_coordinator(follower.heartbeat))
 
     def _on_ledger_changed(self) -> None:
-        self._parts.board.publish(None)
+        self._components.current_plan.publish(None)
         if self._coordinator:
-            self._coordinator.wake()
+            self._coordinator.notify_change()
 
-    def _on_report(self, report: Report) -> None:
+    def _on_response(self, response: HeartbeatResponse) -> None:
         if self._coordinator:
-            self._coordinator.on_report(report)
+            self._coordinator.on_response(response)
 
     async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
         self._require_coordinator()
@@ -172,7 +182,7 @@ class RoundDriver:
             await context.disk.run(
                 lambda: verify_signatures(context.keyring, manifest.updates, manifest.signatures)
             )
-        if not self._parts.inbox.projector.is_well_formed(manifest.checksum):
+        if not self._components.inbox.projector.is_well_formed(manifest.checksum):
             raise RefusedError("the batch has no valid checksum")
         return self._require_coordinator().on_submit(request), b""
 

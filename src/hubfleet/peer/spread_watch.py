@@ -10,23 +10,23 @@ from hubfleet.distribution.import_policy import MAX_IMPORT_FAN_OUT
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.overlay.gateways import GATEWAY_COUNT
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.tasks import get_time
 
 PROGRESS_SHARE = 1 / 3  # Of the model. With less, a trickle would keep a slow coordinator from stalling.
 
 
 class SpreadWatch:
-    def __init__(self, parts: Parts, record: EncodedRecord) -> None:
-        self._parts = parts
+    def __init__(self, components: PeerComponents, record: EncodedRecord) -> None:
+        self._components = components
         self._record = record
         self._model_size = record.body.model.size
         self._start_time = self._window_time = self._progress_time = get_time()
-        self._start_bytes = parts.spread.remote_served_bytes
+        self._start_bytes = components.disseminator.remote_served_bytes
         self._window_share = self._progress_share = 0.0
 
     def _get_sent_share(self) -> float:
-        return (self._parts.spread.remote_served_bytes - self._start_bytes) / self._model_size
+        return (self._components.disseminator.remote_served_bytes - self._start_bytes) / self._model_size
 
     def poll_progress_time(self) -> float:
         """Return when a poll last found another PROGRESS_SHARE sent, up to what all importers need."""
@@ -39,13 +39,13 @@ class SpreadWatch:
 
         See is_lagging for spare_seconds.
         """
-        context, elapsed_seconds = self._parts.context, get_time() - self._window_time
+        context, elapsed_seconds = self._components.context, get_time() - self._window_time
         sent_bytes, total_seconds = self._get_sent_share() * self._model_size, get_time() - self._start_time
         idle_seconds = get_time() - self._progress_time
         if 2 * PROGRESS_SHARE * self._model_size < DEGRADED_BYTES_PER_SECOND * idle_seconds:
             sent_bytes = 0.0  # A fast start must not hide the current rate.
         is_late = is_overdue(context.settings, sent_bytes, total_seconds, usual_seconds, spare_seconds)
-        if is_late and not self._parts.spread.has_remote_source(self._record):
+        if is_late and not self._components.disseminator.has_remote_source(self._record):
             return True  # Bytes count as sent once they are queued, so the rate below can be far too high.
         if elapsed_seconds < 2 * get_measurement_seconds(context.settings):
             return False

@@ -5,8 +5,8 @@ staged: a majority of the new roster stores the parent record and the candidate 
 roster could be bound to a round that none of its live members holds.
 """
 
+from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
-from hubfleet.consensus.roll_call import RollCall
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.record import RoundNumber
@@ -28,7 +28,9 @@ class ProposeChange(Message, frozen=True):
 
 
 class Staging:
-    def __init__(self, change: SignedChange, old_roster: Roster, roster: Roster, roll_call: RollCall) -> None:
+    def __init__(
+        self, change: SignedChange, old_roster: Roster, roster: Roster, liveness: LivenessTracker
+    ) -> None:
         """roster results from applying change to old_roster."""
         self.change = change
         self.is_needed = roster.bitmap != old_roster.bitmap
@@ -36,7 +38,7 @@ class Staging:
         self.unconfirmed_peers = 0
         """For Record.unconfirmed_peers."""
         self._roster = roster
-        self._roll_call = roll_call
+        self._liveness = liveness
         self._holders = 0
 
     def add_entries(self, entries: tuple[int, ...]) -> bool:
@@ -47,7 +49,7 @@ class Staging:
 
     def get_live(self, now: float) -> int:
         """Return the bitmap of the members of the new roster that could vote now."""
-        return self._roll_call.get_promised(now) & self._roll_call.get_healthy(now) & self._roster.bitmap
+        return self._liveness.get_promised(now) & self._liveness.get_healthy(now) & self._roster.bitmap
 
     def has_live_quorum(self, now: float) -> bool:
         return self._roster.is_quorum(self.get_live(now))

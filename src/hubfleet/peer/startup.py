@@ -7,40 +7,40 @@ from collections.abc import Callable
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import EncodedRecord
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.rejoin import finish_abandonment
 
 logger = logging.getLogger(__name__)
 
 
-async def open_store(parts: Parts, read_initial_model: Callable[[], bytes]) -> None:
+async def open_store(components: PeerComponents, read_initial_model: Callable[[], bytes]) -> None:
     """Return once the store is usable. While the disk fails, the status says why and this waits."""
-    context, state = parts.context, parts.state
+    context, state = components.context, components.state
     must_save = await state.load()
-    await finish_abandonment(parts)
-    await parts.store.load()
-    if (damage := await _find_damage(parts)) and state.fence is None:
+    await finish_abandonment(components)
+    await components.store.load()
+    if (damage := await _find_damage(components)) and state.fence is None:
         state.set_fence(damage)
         must_save = True
-    parts.store.on_model_lost = parts.recovery.on_model_lost
+    components.store.on_model_lost = components.catch_up.on_model_lost
     context.tasks.spawn(state.run())
     if must_save:
         await state.save()
     while True:
         try:
-            await _prepare_files(parts, read_initial_model)
+            await _prepare_files(components, read_initial_model)
             break
         except OSError as error:
             state.report_error(error)
             await asyncio.sleep(context.heartbeat_interval)
-    parts.store.remember_commit(context.ledger.commit)
+    components.store.remember_commit(context.ledger.commit)
     state.add_commit(context.ledger.commit)
-    await _replay_records(parts)
+    await _replay_records(components)
 
 
-async def _find_damage(parts: Parts) -> str | None:
+async def _find_damage(components: PeerComponents) -> str | None:
     """Verify every file that this peer may vote on or report, and find the round that it holds."""
-    store, state = parts.store, parts.state
+    store, state = components.store, components.state
     damaged_round = -1
     # state.held_round is saved late, and a newer round may have moved to the archive meanwhile.
     archived_round = max(store.archived_rounds, default=-1)
@@ -49,53 +49,59 @@ async def _find_damage(parts: Parts) -> str | None:
             if not await store.verify_model(round_number, sha256):
                 damaged_round = max(damaged_round, round_number)
     for round_number in store.list_complete_rounds():
-        if parts.spread.held is None:
+        if components.disseminator.held is None:
             models = store.list_models(round_number)
-            parts.spread.held = await parts.history.verify_round(round_number)
+            components.disseminator.held = await components.history.verify_round(round_number)
             # Without damage, the check fails only for a round whose stored models are candidates that lost.
             if not store.has_record(round_number) or store.list_models(round_number) != models:
                 damaged_round = max(damaged_round, round_number)
     # An older copy stands for no vote and no report, so losing it needs no fence.
     latest_round = max(state.held_round, damaged_round, archived_round)
-    damage = f"round {latest_round} is missing or damaged" if parts.spread.held_round < latest_round else None
+    damage = (
+        f"round {latest_round} is missing or damaged"
+        if components.disseminator.held_round < latest_round
+        else None
+    )
     if state.acceptor.voted_record:
         record = EncodedRecord.decode(state.acceptor.voted_record)
         # Once a commit of that or a later round is stored, the vote is obsolete and its model may be gone.
-        is_obsolete = parts.spread.held_round >= record.round or await store.read_commit(record.round)
+        is_obsolete = components.disseminator.held_round >= record.round or await store.read_commit(
+            record.round
+        )
         if not is_obsolete and not store.has_model(record.round, record.body.model.sha256):
             damage = damage or f"the model voted for in round {record.round} is missing"
     return damage
 
 
-async def _prepare_files(parts: Parts, read_initial_model: Callable[[], bytes]) -> None:
-    disk, ledger = parts.context.disk, parts.context.ledger
-    is_unused = parts.state.is_unused
+async def _prepare_files(components: PeerComponents, read_initial_model: Callable[[], bytes]) -> None:
+    disk, ledger = components.context.disk, components.context.ledger
+    is_unused = components.state.is_unused
 
     def prepare_directories() -> None:
         disk.remove(UNUSED_MARKER)
-        if is_unused:  # Store version 2 published round 0 before the first poll.
+        if is_unused:  # Store version 2 published round 0 before the first quorum read.
             disk.remove(LATEST_MODEL_PATH)
-        parts.store.remove_partial_files()
+        components.store.remove_partial_files()
 
     await disk.run(prepare_directories)
-    await parts.inbox.load()
-    await parts.drain.load()
-    await parts.expiry_log.load()
+    await components.inbox.load()
+    await components.drain.load()
+    await components.expiry_log.load()
     manifest = ledger.record.body.model
-    if ledger.round == 0 and not parts.store.has_model(0, manifest.sha256):
+    if ledger.round == 0 and not components.store.has_model(0, manifest.sha256):
         model = await disk.run(read_initial_model)
         if manifest.matches(model):
-            await parts.store.save_model(0, manifest.sha256, model)
+            await components.store.save_model(0, manifest.sha256, model)
         else:
             logger.warning("the provisioned initial model is damaged, so it will be fetched from other peers")
 
 
-async def _replay_records(parts: Parts) -> None:
+async def _replay_records(components: PeerComponents) -> None:
     """Adopt the commits that were stored just before the stop, ahead of the state file."""
-    context = parts.context
-    while commit := await parts.store.read_commit(context.ledger.round + 1):
+    context = components.context
+    while commit := await components.store.read_commit(context.ledger.round + 1):
         context.adopt(context.ledger.advance(commit))
         if context.ledger.round < commit.round:
             break
-    if voted_record := parts.state.acceptor.voted_record:
-        parts.records.add_candidate(EncodedRecord.decode(voted_record))
+    if voted_record := components.state.acceptor.voted_record:
+        components.records.add_candidate(EncodedRecord.decode(voted_record))

@@ -84,7 +84,7 @@ class UpdateDrain:
             is_held = entry.is_complete or owner == self._context.peer_id
             is_needed = is_new or owner in leaving or owner not in self._context.roster.by_id
             if entry.purpose == Purpose.ORIGINAL and is_held and is_needed and entry not in lease.copy_tasks:
-                copying = self._inbox.run_while_present(entry, self._hand_over_entry(entry, leaving))
+                copying = self._inbox.run_while_present(entry, self._drain_entry(entry, leaving))
                 lease.copy_tasks[entry] = self._context.tasks.spawn(copying)
         await self._update_marker()
         if lease.copy_tasks:  # The answer comes as soon as short copies are done.
@@ -104,7 +104,7 @@ class UpdateDrain:
         for entry in entries:
             is_foreign = (
                 entry.manifest.updates[0].peer != context.peer_id
-            )  # The courier copies an own update.
+            )  # The replicator copies an own update.
             copying = self._repair.ensure_other_copy(entry, leaving, may_copy=is_foreign)
             tasks.append(context.tasks.spawn(self._inbox.run_while_present(entry, copying)))
         if tasks:
@@ -153,7 +153,7 @@ class UpdateDrain:
                     )
                     self._has_marker = is_active
 
-    async def _hand_over_entry(self, entry: Entry, leaving: frozenset[int]) -> None:
+    async def _drain_entry(self, entry: Entry, leaving: frozenset[int]) -> None:
         """Only the first copy crosses this site's uplink. Its holder makes the second."""
         update = entry.manifest.updates[0]
         await self._inbox.changed.wait_until(lambda: entry.is_complete)

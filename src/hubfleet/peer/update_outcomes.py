@@ -30,7 +30,7 @@ KeyIndex: TypeAlias = dict[RoundNumber, bytes]
 
 class GetKeyIndex(Message, frozen=True):
     round: RoundNumber
-    lineage_id: bytes
+    timeline_id: bytes
 
 
 def build_key_index(record: EncodedRecord) -> KeyIndex:
@@ -77,7 +77,7 @@ class UpdateOutcomes:
 
     async def _fetch_index(self, round_number: int) -> KeyIndex | None:
         """Return None for a round that no holder has, if an operator has accepted its loss."""
-        request = GetKeyIndex(round_number, self._history.lineage_id)
+        request = GetKeyIndex(round_number, self._history.timeline_id)
         index = self._cache.get(request)
         if index is None:
             index = await self._read_index(round_number)
@@ -106,7 +106,7 @@ class UpdateOutcomes:
         return build_key_index(commit.record) if commit else None
 
     async def _serve_index(self, sender: int, request: GetKeyIndex, payload: Buffer) -> Reply:
-        self._history.check_lineage(request.lineage_id)
+        self._history.check_timeline(request.timeline_id)
         if (index := await self._read_index(request.round)) is None:
             raise RefusedError(f"the record of round {request.round} is not here")
         return index, b""

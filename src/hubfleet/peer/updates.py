@@ -7,7 +7,7 @@ from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Metrics, N
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.integrity.checksum import Checksum
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT, Update, parse_update_key
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.views import UpdateView
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import get_time
@@ -18,14 +18,14 @@ ACKNOWLEDGE_TIMEOUT_FACTOR = 3  # In request timeouts, plus the time to copy one
 
 
 class Updates:
-    def __init__(self, parts: Parts) -> None:
-        self._context = parts.context
-        self._layout = parts.layout
-        self._inbox = parts.inbox
-        self._courier = parts.courier
-        self._locator = parts.locator
-        self._outcomes = parts.outcomes
-        self._drain = parts.drain
+    def __init__(self, components: PeerComponents) -> None:
+        self._context = components.context
+        self._layout = components.layout
+        self._inbox = components.inbox
+        self._replicator = components.replicator
+        self._locator = components.locator
+        self._outcomes = components.outcomes
+        self._drain = components.drain
 
     async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
         """base_round must not be above the ledger's round."""
@@ -66,7 +66,9 @@ class Updates:
 
     def _check_pending(self, update: Update) -> None:
         """Raise unless update repeats a pending update, or there is room for it."""
-        pending = {entry.manifest.base_round: entry.manifest.updates[0] for entry in self._courier.list_own()}
+        pending = {
+            entry.manifest.base_round: entry.manifest.updates[0] for entry in self._replicator.list_own()
+        }
         if pending.get(update.base_round, update) != update:
             raise ConflictError(f"another update for base round {update.base_round} is already pending")
         if update.base_round not in pending and self._drain.is_active:
@@ -79,17 +81,17 @@ class Updates:
 
     async def _wait_for_replica(self, entry: Entry, is_new: bool) -> bool:
         """Return True once a second peer has entry on disk, or False once its key is settled."""
-        context, courier = self._context, self._courier
+        context, replicator = self._context, self._replicator
         copy_seconds = self._inbox.geometry.vector_size / context.member.uplink_bytes_per_second
         deadline = (
             get_time() + ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout + 2 * copy_seconds
         )
-        await courier.changed.wait_until(
-            lambda: entry in courier.replicas or not self._inbox.contains(entry), deadline - get_time()
+        await replicator.changed.wait_until(
+            lambda: entry in replicator.replicas or not self._inbox.contains(entry), deadline - get_time()
         )
         if not self._inbox.is_open(entry.manifest):
             return False
-        if entry not in courier.replicas:
+        if entry not in replicator.replicas:
             entry.is_unacknowledged |= is_new
             raise UnavailableError("no second peer has stored the update yet; a retry is safe")
         return True

@@ -128,7 +128,7 @@ class MemberView(msgspec.Struct, frozen=True):
     downlink_mbit: float | None
     batch_bits: int
     is_present: bool | None
-    """Whether the peer answered the roll call of the latest round. None in round 0, which had none."""
+    """Whether the peer answered the liveness check of the latest round. None in round 0, which had none."""
 
 
 class RosterView(msgspec.Struct, frozen=True):

@@ -29,8 +29,8 @@ def compute_link_bound(roster: Roster, model_size: int) -> float:
         max(_compute_upload_seconds(link, 1) for link in links),
         model_copy_count / sum(downlinks[: roster.hub_count]),
     )
-    spread_seconds = max(1 / min(downlinks), (len(links) - 1) / sum(uplinks))
-    return model_size * (collect_seconds + spread_seconds)
+    dissemination_seconds = max(1 / min(downlinks), (len(links) - 1) / sum(uplinks))
+    return model_size * (collect_seconds + dissemination_seconds)
 
 
 def find_slow_sites(roster: Roster, model_size: int) -> list[SlowSite]:

@@ -10,10 +10,10 @@ from hubfleet.errors import ConfigurationError, ConflictError
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Lineage
-from hubfleet.peer.freezer import InstallRecovery
-from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, LINEAGE_ID_BYTES, FreezeOrder
-from hubfleet.peer.survey import Installation, Survey
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Timeline
+from hubfleet.peer.recovery_participant import InstallRecovery
+from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, TIMELINE_ID_BYTES, FreezeOrder
+from hubfleet.peer.recovery_status import Installation, RecoveryStatus
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow
 
@@ -30,18 +30,29 @@ class RecoveryDraft:
     is invalid.
     """
 
-    def __init__(self, survey: Survey, rows: Sequence[InventoryRow], preview: Survey | None = None) -> None:
-        if len(survey.plan.intact) >= survey.plan.quorum_size and survey.plan.fork is None:
+    def __init__(
+        self,
+        recovery_status: RecoveryStatus,
+        rows: Sequence[InventoryRow],
+        preview: RecoveryStatus | None = None,
+    ) -> None:
+        if (
+            len(recovery_status.plan.intact) >= recovery_status.plan.quorum_size
+            and recovery_status.plan.fork is None
+        ):
             raise ConflictError(
-                f"{len(survey.plan.intact)} intact peers answer, and a quorum is {survey.plan.quorum_size}, so "
+                f"{len(recovery_status.plan.intact)} intact peers answer, "
+                f"and a quorum is {recovery_status.plan.quorum_size}, so "
                 "the fleet needs no recovery; remove lost peers with `hubfleet members remove`"
             )
-        self.survey = survey
-        self.parent = parent = Ledger.from_genesis(survey.genesis)
+        self.recovery_status = recovery_status
+        self.parent = parent = Ledger.from_genesis(recovery_status.genesis)
         self.edit = edit = RosterEdit(parent.roster)
-        survivors = set(survey.plan.survivors)
-        self._intact_count = len(survivors.intersection((preview or survey).plan.intact))
-        keeps_roster = survey.plan.fork is not None and parent.roster.is_quorum(make_bitmap(survivors))
+        survivors = set(recovery_status.plan.survivors)
+        self._intact_count = len(survivors.intersection((preview or recovery_status).plan.intact))
+        keeps_roster = recovery_status.plan.fork is not None and parent.roster.is_quorum(
+            make_bitmap(survivors)
+        )
         for member in parent.roster.members:
             if member.id not in survivors and not keeps_roster:
                 if preview and member.id in preview.plan.survivors:
@@ -70,15 +81,15 @@ class RecoveryDraft:
         return len(roster.members) - self._intact_count < roster.quorum_size
 
     def create_freeze_order(self, sign: Signer) -> FreezeOrder:
-        plan, lineage_id = self.survey.plan, secrets.token_bytes(LINEAGE_ID_BYTES)
-        order = FreezeOrder(lineage_id, plan.committed_round, plan.fork.branch_hash if plan.fork else b"")
+        plan, timeline_id = self.recovery_status.plan, secrets.token_bytes(TIMELINE_ID_BYTES)
+        order = FreezeOrder(timeline_id, plan.committed_round, plan.fork.branch_hash if plan.fork else b"")
         return msgspec.structs.replace(order, signature=sign(FREEZE_PURPOSE, order.encode_signed_fields()))
 
     def create_installation(
         self, order: FreezeOrder, sign: Signer, key_generations: Mapping[int, int]
     ) -> Installation:
         """The draft must be that of the survey which answered order."""
-        parent, plan = self.parent, self.survey.plan
+        parent, plan = self.parent, self.recovery_status.plan
         if plan.unfrozen:
             raise ConflictError(
                 f"peer {parent.roster.get_name(plan.unfrozen[0])} has seen a round after {order.last_round}, "
@@ -92,9 +103,9 @@ class RecoveryDraft:
             removed=tuple(self.edit.removed),
             settings=self.edit.get_changed_settings(),
             key_generations=dict(key_generations),
-            lineage=Lineage(order.lineage_id, parent.round + 1),
+            timeline=Timeline(order.timeline_id, parent.round + 1),
         )
         request = InstallRecovery(
-            change, parent.record.hash, self.survey.model, tuple(plan.unarchived_rounds)
+            change, parent.record.hash, self.recovery_status.model, tuple(plan.unarchived_rounds)
         )
         return Installation(plan.source, request)

@@ -13,9 +13,9 @@ logger = logging.getLogger(__name__)
 class EventLogger:
     def __init__(self, peer: Peer, monitor: FleetMonitor) -> None:
         self._peer = peer
-        self._context = peer.parts.context
+        self._context = peer.components.context
         self._monitor = monitor
-        self._present = 0
+        self._live_peers = 0
         self._absent_sites: set[str] = set()
         self._context.ledger_changed.subscribe(self._log_commit)
         self._context.roster_changed.subscribe(self._log_roster)
@@ -44,11 +44,11 @@ class EventLogger:
             "model_hash": record.body.model.sha256.hex(),
             "update_count": len(record.updates),
             "rejected_update_count": len(record.body.rejections),
-            "present_peer_count": record.present.bit_count(),
+            "present_peer_count": record.live_peers.bit_count(),
         }
         logger.info("round %d is committed", ledger.round, extra=fields)
-        if record.present != self._present:
-            self._present = record.present
+        if record.live_peers != self._live_peers:
+            self._live_peers = record.live_peers
             self._log_site_changes(set(list_absent_sites(ledger)))
 
     def _log_site_changes(self, absent_sites: set[str]) -> None:
@@ -59,7 +59,7 @@ class EventLogger:
             (logging.INFO, "sites_returned", "are back in", sorted(returned_sites)),
         ):
             if sites:
-                message = f"sites {text} the roll call of round {ledger.round}: {format_names(sites)}"
+                message = f"sites {text} the liveness check of round {ledger.round}: {format_names(sites)}"
                 logger.log(
                     level, "%s", message, extra={"event": event, "round": ledger.round, "sites": sites}
                 )

@@ -103,7 +103,7 @@ async def _serve_peer(
         )
         buffer_bytes = max(peer.layout.model_size, peer.layout.vector_size)
         transfer_count = count_transfer_slots(list_memory_limits(), buffer_bytes)
-        context = peer.parts.context
+        context = peer.components.context
         network.on_accept = context.messenger.get_channel
         certificates = CertificateService(context, directory, keyring, network)
         runner = None

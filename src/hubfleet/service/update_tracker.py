@@ -27,7 +27,7 @@ class UpdateTracker:
         """Each round that the peer reported, with the time."""
         self._round_arrived = asyncio.Event()
         peer.on_acknowledged = self._add_update
-        peer.parts.expiry_log.on_expired = metrics.rejected_updates.labels("expired").inc
+        peer.components.expiry_log.on_expired = metrics.rejected_updates.labels("expired").inc
 
     async def run(self) -> None:
         # Two tasks, since finding an outcome in a skipped round waits for other peers.
@@ -51,7 +51,7 @@ class UpdateTracker:
             self._round_arrived.clear()
             for update_id in list(self._submit_times):
                 key = parse_update_key(update_id)
-                if key and not self._peer.parts.context.ledger.settled.is_open(key):
+                if key and not self._peer.components.context.ledger.settled.is_open(key):
                     with suppress(HubfleetError):
                         await self._settle_update(update_id)
 
@@ -63,7 +63,7 @@ class UpdateTracker:
             return
         if update.reason == "expired":  # The local copy may have been damaged, and dropped before it expired.
             del self._submit_times[update_id]
-            self._peer.parts.expiry_log.report_expiry(update_id)
+            self._peer.components.expiry_log.report_expiry(update_id)
         elif update.round is None or update.state == "rejected":
             del self._submit_times[update_id]
             self._metrics.rejected_updates.labels("other").inc()

@@ -30,13 +30,13 @@ def is_damage(error: OSError) -> bool:
     return isinstance(error, CorruptionError) or error.errno in _DAMAGE_ERRORS
 
 
-def seal_value(value: object) -> bytes:
+def encode_with_checksum(value: object) -> bytes:
     """Return the digest of what follows, one byte with STORE_VERSION, and value as MessagePack."""
     body = bytes([STORE_VERSION]) + msgspec.msgpack.encode(value)
     return compute_digest(body) + body
 
 
-def unseal_value(data: bytes, value_type: type[ValueT]) -> ValueT:
+def decode_with_checksum(data: bytes, value_type: type[ValueT]) -> ValueT:
     body = memoryview(data)[DIGEST_SIZE:]
     if not body or compute_digest(body) != data[:DIGEST_SIZE]:
         raise CorruptionError("checksum mismatch")

@@ -38,7 +38,7 @@ def find_identity(disk: Disk, path: str) -> str | None:
 
 
 def read_unique_file(disk: Disk, path: str) -> tuple[bytes, bool]:
-    """Return the content of a file that seal_value encoded, and whether it is marked as replaced."""
+    """Return the content of a file that encode_with_checksum encoded, and whether it is marked as replaced."""
     data = disk.read(path)
     if data.startswith(REPLACED_MARKER):
         return compute_digest(data[DIGEST_SIZE:])[: len(REPLACED_MARKER)] + data[len(REPLACED_MARKER) :], True

@@ -1,6 +1,6 @@
 """Turns a path that drops only large packets (an MTU black hole) into a path that is cut.
 
-Roll calls pass such a path, and updates and models do not, so a peer behind it would keep its roles and fail in each.
+Heartbeats pass such a path, and updates and models do not, so a peer behind it would keep its roles and fail in each.
 Once the path carries nothing, the usual failover and detours apply. See journal/black-holes.md.
 
 1. A stalled connection, or repeated timeouts of a dial, start a diagnosis.

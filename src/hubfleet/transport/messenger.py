@@ -26,7 +26,7 @@ from hubfleet.transport.channel import (
     decode_response,
     encode_header,
 )
-from hubfleet.transport.detour import DetourSigner, Forward, ForwardReply
+from hubfleet.transport.forwarding import Forward, ForwardReply, ForwardSigner
 from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.network import Connection, Network
 
@@ -94,7 +94,7 @@ class Messenger:
         ] = {}
         self._services: dict[str, _Service] = {}
         self._envelope_decoder = msgspec.msgpack.Decoder(Envelope)
-        self._signer = DetourSigner(peer_id, keyring, lambda *identity: admission.get_access(*identity))
+        self._signer = ForwardSigner(peer_id, keyring, lambda *identity: admission.get_access(*identity))
         self.serve(Forward, self._serve_forward)
         self.subscribe(Denied, admission.on_denied)
         self.black_holes = BlackHoleDetector(
@@ -125,9 +125,9 @@ class Messenger:
     async def start(self) -> None:
         await self._network.listen(self)
         self.is_started = True
-        self._tasks.spawn(self._sweep_channels())
+        self._tasks.spawn(self._close_idle_channels())
 
-    async def _sweep_channels(self) -> None:
+    async def _close_idle_channels(self) -> None:
         while True:
             await asyncio.sleep(self.request_timeout / 4)
             now = get_time()
@@ -264,17 +264,17 @@ class Messenger:
         response_type: type[ResponseT],
         payload: Buffer = b"",
         *,
-        may_detour: bool = False,
+        may_forward: bool = False,
         extra_timeout: float = 0.0,
     ) -> tuple[ResponseT, Buffer]:
         """Send an idempotent request to any peer, this one included. Raises OSError.
 
-        With may_detour, the request goes through other peers while peer_id cannot be dialled.
+        With may_forward, the request goes through other peers while peer_id cannot be dialled.
         """
         if peer_id == self._peer_id:
             reply: Reply = await self._services[type(request).__name__].handler(peer_id, request, payload)
             return reply
-        if not may_detour or await self._is_reachable(peer_id):
+        if not may_forward or await self._is_reachable(peer_id):
             return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
         if self._get_address(peer_id) is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")

@@ -38,7 +38,7 @@ class Overlay:
             self.now += 1.0
             caches = {}
             for peer_id, election in self.elections.items():
-                election.beat += 1
+                election.heartbeat_counter += 1
                 caches[peer_id] = election.build_cache(self.links[peer_id])
             for peer_id, election in self.elections.items():
                 received = [(neighbour, caches[neighbour]) for neighbour in self.links[peer_id]]
@@ -127,18 +127,18 @@ def test_dead_hub_expires_although_every_cache_repeats_it():
     assert set(live_hubs) < set(hubs)
 
 
-def test_only_a_higher_beat_is_evidence_that_a_hub_is_alive():
+def test_only_a_higher_heartbeat_counter_is_evidence_that_a_hub_is_alive():
     election = create_election(create_roster(1, 1, 1, hub_count=3))
 
-    def receive_cache(hub_beat, now):
-        cache = Cache(1, 0, hubs=(2,), hub_beats=(hub_beat,), links=(), beat=int(now))
+    def receive_cache(hub_counter, now):
+        cache = Cache(1, 0, hubs=(2,), hub_counters=(hub_counter,), links=(), heartbeat_counter=int(now))
         election.note_evidence(1, cache, now)
         return election.run_cycle([(1, cache)], now), set(election.hubs)
 
-    assert receive_cache(hub_beat=5, now=0.0) == (True, {0, 1, 2})
-    assert receive_cache(hub_beat=5, now=EVIDENCE_TIMEOUT) == (False, {0, 1, 2})
-    assert receive_cache(hub_beat=5, now=7.0) == (True, {0, 1})
-    assert receive_cache(hub_beat=6, now=8.0) == (True, {0, 1, 2})
+    assert receive_cache(hub_counter=5, now=0.0) == (True, {0, 1, 2})
+    assert receive_cache(hub_counter=5, now=EVIDENCE_TIMEOUT) == (False, {0, 1, 2})
+    assert receive_cache(hub_counter=5, now=7.0) == (True, {0, 1})
+    assert receive_cache(hub_counter=6, now=8.0) == (True, {0, 1, 2})
 
 
 def test_hubs_of_another_election_and_unknown_peers_are_ignored():

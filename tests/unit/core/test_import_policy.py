@@ -22,7 +22,7 @@ ALL_CHUNKS = 0b1111
 
 
 def create_policy(rank, absent=(), is_catch_up=False):
-    record = build_next_record(create_ledger(ROSTER), present=ROSTER.bitmap & ~make_bitmap(absent))
+    record = build_next_record(create_ledger(ROSTER), live_peers=ROSTER.bitmap & ~make_bitmap(absent))
     return ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[rank]], record, is_catch_up)
 
 
@@ -82,12 +82,12 @@ def test_slow_and_avoided_sources_are_used_only_after_a_stall():
 
 def test_importers_form_a_tree_below_the_first_hub_with_slow_sites_as_leaves():
     roster = create_roster(*[3] * 20, site_mbit={4: 1.0, 9: 1.0})
-    present = roster.bitmap & ~make_bitmap(roster.by_site["s7"])
-    record = build_next_record(create_ledger(roster), hubs=[0, 3], present=present)
+    live_peers = roster.bitmap & ~make_bitmap(roster.by_site["s7"])
+    record = build_next_record(create_ledger(roster), hubs=[0, 3], live_peers=live_peers)
     importers = [
         member
         for member in roster.members
-        if get_site_rank(roster, member, 1, present) == 0 and member.site not in ("s0", "s7")
+        if get_site_rank(roster, member, 1, live_peers) == 0 and member.site not in ("s0", "s7")
     ]
 
     upstreams = {member.id: find_upstream(roster, member, record) for member in importers}
@@ -109,9 +109,9 @@ def test_second_importer_stops_once_a_local_neighbour_has_a_chunk_first():
 
 
 def test_outage_during_a_download_does_not_count_as_a_stall():
-    record = build_next_record(create_ledger(ROSTER), present=ROSTER.bitmap)
+    record = build_next_record(create_ledger(ROSTER), live_peers=ROSTER.bitmap)
     model = msgspec.structs.replace(record.body.model, chunk_digests=(bytes(32),) * 4)
-    record = SimpleNamespace(round=1, present=ROSTER.bitmap, body=SimpleNamespace(model=model))
+    record = SimpleNamespace(round=1, live_peers=ROSTER.bitmap, body=SimpleNamespace(model=model))
     policy = ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[0]], record, is_catch_up=False)
     sources = dict.fromkeys((REMOTE, SLOW_REMOTE), ALL_CHUNKS)
     policy.split_sources(sources, 0b1110, (), 0.0)
@@ -121,7 +121,7 @@ def test_outage_during_a_download_does_not_count_as_a_stall():
 
 def test_importers_of_many_slow_sites_share_the_fast_ones():
     roster = create_roster(*[20] * 3, *[1] * 20, site_mbit=dict.fromkeys(range(3, 23), 1.0))
-    record = build_next_record(create_ledger(roster), hubs=[0], present=roster.bitmap)
+    record = build_next_record(create_ledger(roster), hubs=[0], live_peers=roster.bitmap)
 
     upstreams = [roster.by_id[find_upstream(roster, member, record)] for member in roster.members[60:]]
 
@@ -130,7 +130,7 @@ def test_importers_of_many_slow_sites_share_the_fast_ones():
 
 
 def count_children_by_site(roster):
-    record = build_next_record(create_ledger(roster), hubs=[0], present=roster.bitmap)
+    record = build_next_record(create_ledger(roster), hubs=[0], live_peers=roster.bitmap)
     return Counter(roster.by_id[find_upstream(roster, member, record)].site for member in roster.members[1:])
 
 

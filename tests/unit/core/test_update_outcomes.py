@@ -17,7 +17,7 @@ ABSENT_PEER = 7
 class RemoteHistory:
     """Every round settles the previous round's update of each peer but ABSENT_PEER."""
 
-    lineage_id = b""
+    timeline_id = b""
 
     def __init__(self):
         self.received_bytes = 0

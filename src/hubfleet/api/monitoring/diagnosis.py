@@ -7,10 +7,10 @@ from functools import cached_property
 
 import msgspec
 
-from hubfleet.api.monitoring.census import Census
+from hubfleet.api.monitoring.fleet_status import FleetStatus
 from hubfleet.api.monitoring.views import Health, Level, Phase
 from hubfleet.api.schema import Status
-from hubfleet.consensus.messages import Condition, Pulse
+from hubfleet.consensus.messages import Condition, Heartbeat
 from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.ledger import Ledger
@@ -62,9 +62,9 @@ def is_locked_out(status: StatusView) -> bool:
 
 
 def list_absent_sites(ledger: Ledger) -> list[str]:
-    """Return the sites of which no peer answered the roll call of the latest record."""
-    present = set(list_bits(ledger.record.present))
-    return _list_sites_without(present, ledger.roster) if present else []
+    """Return the sites of which no peer answered the liveness check of the latest record."""
+    live_peers = set(list_bits(ledger.record.live_peers))
+    return _list_sites_without(live_peers, ledger.roster) if live_peers else []
 
 
 def _list_sites_without(peer_ids: set[int], roster: Roster) -> list[str]:
@@ -77,29 +77,29 @@ class Observation:
 
     status: Status
     ledger: Ledger
-    census: Census | None
-    pulse: Pulse | None
+    fleet_status: FleetStatus | None
+    heartbeat: Heartbeat | None
     """Of a live coordinator."""
-    pulse_age: float
+    heartbeat_age: float
     idle_seconds: float
     """Since the peer last learnt of a commit."""
 
     def decode_peers(self, bitmap: bytes) -> set[int]:
-        """A census can be one roster older or newer than the ledger, so unknown peers are left out."""
+        """A fleet status can be one roster older or newer than the ledger, so unknown peers are left out."""
         return set(list_bits(decode_bitmap(bitmap) & self.ledger.roster.bitmap))
 
     def list_names(self, peer_ids: Iterable[int]) -> list[str]:
         return sorted(map(self.ledger.roster.get_name, peer_ids))
 
     @cached_property
-    def heard(self) -> set[int]:
-        return self.decode_peers(self.census.heard) if self.census else set()
+    def live_peers(self) -> set[int]:
+        return self.decode_peers(self.fleet_status.live_peers) if self.fleet_status else set()
 
     @cached_property
     def peers_by_condition(self) -> dict[Condition, set[int]]:
         peers: dict[Condition, set[int]] = {condition: set() for condition in Condition}
-        for peer_id, condition, _ in self.census.notices if self.census else ():
-            if peer_id in self.heard:
+        for peer_id, condition, _ in self.fleet_status.notices if self.fleet_status else ():
+            if peer_id in self.live_peers:
                 peers[condition].add(peer_id)
         return peers
 
@@ -113,19 +113,19 @@ class Observation:
 
     @cached_property
     def awaited_peers(self) -> list[str]:
-        if not self.status.is_fleet_unfounded or self.census is None:
+        if not self.status.is_fleet_unfounded or self.fleet_status is None:
             return []
-        return self.list_names(set(self.ledger.roster.by_id) - self.decode_peers(self.census.eligible))
+        return self.list_names(set(self.ledger.roster.by_id) - self.decode_peers(self.fleet_status.eligible))
 
     @cached_property
     def unreachable_sites(self) -> list[str]:
-        return _list_sites_without(self.heard, self.ledger.roster) if self.census else []
+        return _list_sites_without(self.live_peers, self.ledger.roster) if self.fleet_status else []
 
 
 def diagnose_fleet(observation: Observation) -> Health:
     status, roster = observation.status, observation.ledger.roster
-    heard_count = len(observation.heard) if observation.census else status.heard_peer_count
-    counts = f"hears {heard_count:,} of {len(roster.members):,} peers, needs {roster.quorum_size:,}"
+    live_count = len(observation.live_peers) if observation.fleet_status else status.heard_peer_count
+    counts = f"hears {live_count:,} of {len(roster.members):,} peers, needs {roster.quorum_size:,}"
     phase, progress = _describe_progress(observation)
     problems = ([status.fork.summary] if status.fork else []) + _list_own_problems(status)
     if phase not in ("locked_out", "joining"):
@@ -145,7 +145,7 @@ def diagnose_fleet(observation: Observation) -> Health:
         level = "stalled"
     clauses = [counts] if phase == "no_quorum" else [progress, counts]
     return Health(
-        **msgspec.structs.asdict(msgspec.structs.replace(status, heard_peer_count=heard_count)),
+        **msgspec.structs.asdict(msgspec.structs.replace(status, heard_peer_count=live_count)),
         level=level,
         phase=phase,
         progress=counts if phase == "no_quorum" else progress,
@@ -159,7 +159,11 @@ def diagnose_fleet(observation: Observation) -> Health:
 
 
 def _describe_progress(observation: Observation) -> tuple[Phase, str]:
-    census, pulse, roster = observation.census, observation.pulse, observation.ledger.roster
+    fleet_status, heartbeat, roster = (
+        observation.fleet_status,
+        observation.heartbeat,
+        observation.ledger.roster,
+    )
     if is_locked_out(observation.status):
         reason = observation.status.denial_reason or "this peer was removed from the roster"
         return "locked_out", f"locked out: {reason}"
@@ -173,34 +177,34 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
             "waiting_for_start",
             f"the fleet waits for {names}, or for `hubfleet start` if no peer has ever trained",
         )
-    if census is None:
+    if fleet_status is None:
         return "no_coordinator", "no coordinator answers"
-    if len(observation.heard) < roster.quorum_size:
+    if len(observation.live_peers) < roster.quorum_size:
         return "no_quorum", ""
-    if (eligible_count := len(observation.decode_peers(census.eligible))) < roster.quorum_size:
+    if (eligible_count := len(observation.decode_peers(fleet_status.eligible))) < roster.quorum_size:
         return "too_few_voters", f"only {format_count(eligible_count, 'peer')} can vote"
-    if census.is_poll:
+    if fleet_status.is_quorum_read:
         return "polling", "the start-up poll is waiting for answers"
     name = f"round {observation.ledger.round + 1:,}"
-    if pulse and pulse.proposal and pulse.round == census.round:
-        vote_count = len(observation.decode_peers(census.voters))
+    if heartbeat and heartbeat.proposal and heartbeat.round == fleet_status.round:
+        vote_count = len(observation.decode_peers(fleet_status.voters))
         return "voting", f"{name} is spreading its model, and has {format_count(vote_count, 'vote')}"
-    if pulse is None or not pulse.plan_id or pulse.round != census.round:
-        writers = observation.heard - observation.peers_by_condition[Condition.STORAGE_ERROR]
+    if heartbeat is None or not heartbeat.plan_id or heartbeat.round != fleet_status.round:
+        writers = observation.live_peers - observation.peers_by_condition[Condition.STORAGE_ERROR]
         full_peers = writers & observation.peers_by_condition[Condition.FULL_DISK]
         if is_archive_full(roster, len(writers), len(full_peers)):
             return (
                 "archive_full",
                 f"the archive is full, so {name} waits for `hubfleet prune` or more disk space",
             )
-        return "roll_call", f"{name} is taking its roll call"
-    updates = f"updates from {format_count(len(observation.decode_peers(census.contributors)), 'peer')}"
-    if census.is_closed:
+        return "roll_call", f"{name} is taking its liveness check"
+    updates = f"updates from {format_count(len(observation.decode_peers(fleet_status.contributors)), 'peer')}"
+    if fleet_status.is_closed:
         return "combining", f"{name} is combining {updates}"
-    if (open_seconds := pulse.open_milliseconds / 1000 + observation.pulse_age) < 0:
+    if (open_seconds := heartbeat.open_milliseconds / 1000 + observation.heartbeat_age) < 0:
         return "waiting_for_period", f"{name} opens in {format_duration(-open_seconds)}, and has {updates}"
-    time_left = format_duration(pulse.left_milliseconds / 1000 - observation.pulse_age)
-    if awaited := observation.list_names(observation.decode_peers(census.awaited)):
+    time_left = format_duration(heartbeat.left_milliseconds / 1000 - observation.heartbeat_age)
+    if awaited := observation.list_names(observation.decode_peers(fleet_status.awaited)):
         subject = f"updates from {format_count(len(awaited), 'peer')} ({format_names(awaited)})"
         return "waiting_for_updates", f"{name} waits at most {time_left} more for {subject}"
     return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}"
@@ -208,18 +212,18 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
 
 def _explain_missing_voters(observation: Observation) -> list[str]:
     """Name the peers that answer without a vote and report no cause, and then the next step."""
-    assert observation.census is not None
+    assert observation.fleet_status is not None
     by_condition = observation.peers_by_condition
     fenced, failing = by_condition[Condition.FENCED], by_condition[Condition.STORAGE_ERROR]
-    eligible = observation.decode_peers(observation.census.eligible)
-    waiting = observation.list_names(observation.heard - eligible - fenced - failing)
+    eligible = observation.decode_peers(observation.fleet_status.eligible)
+    waiting = observation.list_names(observation.live_peers - eligible - fenced - failing)
     clauses = [f"waiting for a quorum of started peers: {format_names(waiting)}"] if waiting else []
     steps = ["repair the disks"] if failing else []
-    if len(observation.heard) < len(observation.ledger.roster.members):
+    if len(observation.live_peers) < len(observation.ledger.roster.members):
         steps.append("start the unreachable peers")
     if steps:
         clauses.append(f"{' or '.join(steps)}, and run `hubfleet recover` only if their stores are lost")
-    elif len(observation.heard - fenced) < observation.ledger.roster.quorum_size:
+    elif len(observation.live_peers - fenced) < observation.ledger.roster.quorum_size:
         clauses.append("run `hubfleet recover`")
     return clauses
 
@@ -255,12 +259,12 @@ def _list_limited_peers(observation: Observation) -> list[str]:
 
 
 def _list_fleet_problems(observation: Observation) -> list[str]:
-    if observation.census is None:
+    if observation.fleet_status is None:
         return []
     roster, sites = observation.ledger.roster, observation.unreachable_sites
     problems = [f"unreachable sites: {format_names(sites)}"] if sites else []
     in_unreachable_sites = (roster.by_site[site] for site in sites)
-    if missing := set(roster.by_id).difference(observation.heard, *in_unreachable_sites):
+    if missing := set(roster.by_id).difference(observation.live_peers, *in_unreachable_sites):
         problems.append(f"unreachable peers: {format_names(observation.list_names(missing))}")
     for condition, label in CONDITION_LABELS.items():
         names = observation.list_names(observation.peers_by_condition[condition])

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 
 from hubfleet.aggregation.inbox import Purpose
-from hubfleet.api.monitoring.census import CensusExchange
 from hubfleet.api.monitoring.diagnosis import Observation, diagnose_fleet
+from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
 from hubfleet.api.monitoring.overview import build_overview
 from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.api.monitoring.views import Health, Overview
@@ -15,13 +15,13 @@ from hubfleet.runtime.tasks import get_time
 
 
 class FleetMonitor:
-    """Construct it before the peer runs, and on every peer, since each passes census requests on."""
+    """Construct it before the peer runs, and on every peer, since each passes fleet status requests on."""
 
     def __init__(self, peer: Peer, get_trainer_error: Callable[[], str | None]) -> None:
         self._peer = peer
         self._get_trainer_error = get_trainer_error
-        self._round_log = RoundLog(peer.parts)
-        self._census_exchange = CensusExchange(peer, self._round_log, get_trainer_error)
+        self._round_log = RoundLog(peer.components)
+        self._fleet_status_exchange = FleetStatusExchange(peer, self._round_log, get_trainer_error)
 
     async def fetch_health(self) -> Health:
         return diagnose_fleet(await self._observe_fleet())
@@ -29,7 +29,7 @@ class FleetMonitor:
     async def fetch_overview(self) -> Overview:
         self._round_log.start_backfill()
         observation = await self._observe_fleet()
-        entries = self._peer.parts.inbox.list_complete(Purpose.ORIGINAL)
+        entries = self._peer.components.inbox.list_complete(Purpose.ORIGINAL)
         return build_overview(
             observation, self._round_log, (entry.manifest.updates[0].key for entry in entries)
         )
@@ -37,15 +37,18 @@ class FleetMonitor:
     async def fetch_expired_updates(self) -> ExpiredUpdateList:
         await self._peer.wait_for_start()
         holders = (await self._observe_fleet()).peers_by_condition[Condition.EXPIRED_UPDATE]
-        return ExpiredUpdateList(await self._peer.parts.expiry_log.fetch_expiries(sorted(holders)))
+        return ExpiredUpdateList(await self._peer.components.expiry_log.fetch_expiries(sorted(holders)))
 
     async def _observe_fleet(self) -> Observation:
-        census, parts = await self._census_exchange.fetch_census(), self._peer.parts
+        fleet_status, components = (
+            await self._fleet_status_exchange.fetch_fleet_status(),
+            self._peer.components,
+        )
         return Observation(
             status=Status.from_view(self._peer.get_status(), self._get_trainer_error()),
-            ledger=parts.context.ledger,
-            census=census,
-            pulse=parts.follower.pulse if parts.follower.is_live else None,
-            pulse_age=get_time() - parts.follower.heard_time,
+            ledger=components.context.ledger,
+            fleet_status=fleet_status,
+            heartbeat=components.follower.heartbeat if components.follower.is_live else None,
+            heartbeat_age=get_time() - components.follower.heartbeat_time,
             idle_seconds=self._round_log.get_idle_seconds(),
         )

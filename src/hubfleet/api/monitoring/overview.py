@@ -46,9 +46,9 @@ def compute_site_lags(ledger: Ledger) -> dict[str, int]:
 def _list_sites(observation: Observation) -> list[SiteView]:
     ledger, lags, sites = observation.ledger, compute_site_lags(observation.ledger), []
     for name, peer_ids in sorted(ledger.roster.by_site.items()):
-        heard, lag = observation.heard.intersection(peer_ids), lags.get(name)
-        groups = {"unreachable": set(peer_ids) - heard if heard else set()} | {
-            label: observation.peers_by_condition[condition] & heard
+        live_peers, lag = observation.live_peers.intersection(peer_ids), lags.get(name)
+        groups = {"unreachable": set(peer_ids) - live_peers if live_peers else set()} | {
+            label: observation.peers_by_condition[condition] & live_peers
             for condition, label in CONDITION_LABELS.items()
         }
         problems = [
@@ -57,20 +57,20 @@ def _list_sites(observation: Observation) -> list[SiteView]:
             if group
         ]
         state: SiteState = "healthy" if lag == 0 or ledger.round == 0 else "lagging"
-        if not heard:
-            state = "unreachable" if observation.census else "unknown"
+        if not live_peers:
+            state = "unreachable" if observation.fleet_status else "unknown"
         elif problems:
             state = "degraded"
-        sites.append(SiteView(name, state, len(peer_ids), len(heard), lag, problems))
+        sites.append(SiteView(name, state, len(peer_ids), len(live_peers), lag, problems))
     return sites
 
 
 def _list_deferred_keys(observation: Observation, held_keys: Iterable[UpdateKey]) -> list[UpdateKey]:
     """Return the open keys that have missed a round, or whose round has no quorum, the oldest first."""
-    ledger, census = observation.ledger, observation.census
+    ledger, fleet_status = observation.ledger, observation.fleet_status
     is_stalled = observation.status.state == "isolated"
     keys = {key for key in held_keys if key[1] < ledger.round or is_stalled}
-    for peer_id, condition, base_round in census.notices if census else ():
+    for peer_id, condition, base_round in fleet_status.notices if fleet_status else ():
         if condition == Condition.DEFERRED_UPDATE:
             keys.add((peer_id, base_round))
     open_keys = (key for key in keys if ledger.roster.is_owner(*key) and ledger.settled.is_open(key))
@@ -78,12 +78,12 @@ def _list_deferred_keys(observation: Observation, held_keys: Iterable[UpdateKey]
 
 
 def _describe_deferrals(observation: Observation, keys: Iterable[UpdateKey]) -> list[UpdateIssue]:
-    ledger, census, issues = observation.ledger, observation.census, []
-    contributors = observation.decode_peers(census.contributors) if census else set()
+    ledger, fleet_status, issues = observation.ledger, observation.fleet_status, []
+    contributors = observation.decode_peers(fleet_status.contributors) if fleet_status else set()
     for peer_id, base_round in keys:
         if observation.status.state == "isolated":
             reason = "no quorum can commit it"
-        elif peer_id not in observation.heard:
+        elif peer_id not in observation.live_peers:
             reason = "its peer is unreachable, and this peer holds a copy"
         elif peer_id in contributors:
             reason = f"missed round {base_round + 1:,}; its peer has since delivered an update to the hubs"

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from hubfleet.api.monitoring.views import RoundSummary
 from hubfleet.errors import HubfleetError
 from hubfleet.ledger.record import EncodedRecord, Rejection
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.tasks import get_time
 
 RECENT_ROUND_COUNT = 48
@@ -34,7 +34,7 @@ def summarize_record(record: EncodedRecord, interval_seconds: float | None) -> R
         update_count=len(record.updates),
         late_update_count=sum(update.base_round < body.round - 1 for update in record.updates),
         rejected_update_count=len(body.rejections),
-        present_peer_count=record.present.bit_count(),
+        present_peer_count=record.live_peers.bit_count(),
         metrics=body.metrics,
     )
 
@@ -42,17 +42,17 @@ def summarize_record(record: EncodedRecord, interval_seconds: float | None) -> R
 class RoundLog:
     """Fills as rounds commit. Records from before the start are fetched only while somebody watches."""
 
-    def __init__(self, parts: Parts) -> None:
-        self._parts = parts
-        self._context = parts.context
+    def __init__(self, components: PeerComponents) -> None:
+        self._components = components
+        self._context = components.context
         self._summaries: dict[int, RoundSummary] = {}
         self._rejections: dict[int, tuple[Rejection, ...]] = {}
-        self._round = parts.context.ledger.round
+        self._round = components.context.ledger.round
         self._change_time = get_time()
         self._is_commit_seen = False
         self._retry_times: dict[int, float] = {}
         self._backfill: asyncio.Task[None] | None = None
-        parts.context.ledger_changed.subscribe(self._on_ledger_changed)
+        components.context.ledger_changed.subscribe(self._on_ledger_changed)
 
     def get_commit_age(self) -> float | None:
         """Return the seconds since the latest commit, or None if this peer learnt of it by catching up."""
@@ -75,16 +75,18 @@ class RoundLog:
             self._backfill = self._context.tasks.spawn(self._fetch_missing())
 
     async def _fetch_missing(self) -> None:
-        parts = self._parts
+        components = self._components
         for round_number in select_rounds(self._round):
-            is_available = parts.follower.hears_quorum() or parts.store.has_record(round_number)
+            is_available = components.follower.has_quorum_contact() or components.store.has_record(
+                round_number
+            )
             is_due = self._retry_times.get(round_number, -math.inf) <= get_time()
-            if parts.history.is_pruned(round_number):
+            if components.history.is_pruned(round_number):
                 return
             if round_number in self._summaries or not is_available or not is_due:
                 continue
             try:
-                commit = await parts.history.fetch_commit(round_number)
+                commit = await components.history.fetch_commit(round_number)
             except HubfleetError:
                 self._retry_times[round_number] = get_time() + FETCH_RETRY_SECONDS
                 return
@@ -92,7 +94,7 @@ class RoundLog:
 
     def _on_ledger_changed(self) -> None:
         ledger = self._context.ledger
-        is_seen = ledger.round == self._round + 1 and self._parts.recovery.is_polled
+        is_seen = ledger.round == self._round + 1 and self._components.catch_up.has_read_quorum
         interval_seconds = self.get_commit_age() if is_seen else None
         self._round, self._change_time, self._is_commit_seen = ledger.round, get_time(), is_seen
         self._add_record(ledger.record, interval_seconds)

@@ -10,7 +10,7 @@ from hubfleet.transport.admission import Access
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.keyring import Identity, Keyring, Signature
 
-MAX_DETOUR_HOPS = 16
+MAX_FORWARD_HOPS = 16
 _REQUEST_PURPOSE, _REPLY_PURPOSE = "forwarded request", "forwarded reply"
 
 
@@ -19,7 +19,7 @@ class Forward(Message, frozen=True):
 
     origin: int
     target: int
-    hops_left: Annotated[int, msgspec.Meta(le=MAX_DETOUR_HOPS)]
+    hops_left: Annotated[int, msgspec.Meta(le=MAX_FORWARD_HOPS)]
     type_name: str
     request: bytes
     signature: Signature
@@ -30,7 +30,7 @@ class ForwardReply(Message, frozen=True):
     signature: Signature
 
 
-class DetourSigner:
+class ForwardSigner:
     """The verify methods raise RefusedError."""
 
     def __init__(self, peer_id: int, keyring: Keyring, get_access: Callable[[int, int], Access]) -> None:
@@ -41,7 +41,7 @@ class DetourSigner:
     def sign_request(self, target: int, request: Message, payload: Buffer) -> Forward:
         type_name, encoded = type(request).__name__, msgspec.msgpack.encode(request)
         signature = self._keyring.sign(_REQUEST_PURPOSE, _encode_fields(payload, target, type_name, encoded))
-        return Forward(self._peer_id, target, MAX_DETOUR_HOPS, type_name, encoded, signature)
+        return Forward(self._peer_id, target, MAX_FORWARD_HOPS, type_name, encoded, signature)
 
     def verify_request(self, forward: Forward, payload: Buffer) -> Identity:
         data = _encode_fields(payload, forward.target, forward.type_name, forward.request)

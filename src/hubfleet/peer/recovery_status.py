@@ -12,8 +12,8 @@ from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.ledger.roster import PeerId
-from hubfleet.peer.freezer import GetParent, InstallRecovery, ReportStore
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
+from hubfleet.peer.recovery_participant import GetParent, InstallRecovery, ReportStore
 from hubfleet.peer.recovery_plan import (
     ForkPlan,
     FreezeOrder,
@@ -32,7 +32,7 @@ REPORT_ATTEMPT_COUNT = 2
 """A member without a report is removed permanently, so one timeout is not enough evidence."""
 
 
-class Survey(msgspec.Struct, frozen=True):
+class RecoveryStatus(msgspec.Struct, frozen=True):
     plan: RecoveryPlan
     genesis: Genesis
     """Its checkpoint is the ledger that the recovery's record follows."""
@@ -45,9 +45,11 @@ class Installation(msgspec.Struct, frozen=True):
     request: InstallRecovery
 
 
-async def survey_fleet(parts: Parts, genesis: Genesis, order: FreezeOrder | None) -> Survey:
+async def collect_recovery_status(
+    components: PeerComponents, genesis: Genesis, order: FreezeOrder | None
+) -> RecoveryStatus:
     """Freeze the reachable members if there is an order, and plan a recovery from their reports."""
-    context = parts.context
+    context = components.context
     ledger, slots = context.ledger, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
     branches = context.branches
@@ -86,11 +88,11 @@ async def survey_fleet(parts: Parts, genesis: Genesis, order: FreezeOrder | None
         raise ConflictError(
             f"peer {ledger.roster.get_name(newest.peer_id)} has a newer roster than this peer; ask it instead"
         )
-    plan = create_plan(reports, ledger.roster, order.lineage_id if order else None, fork)
+    plan = create_plan(reports, ledger.roster, order.timeline_id if order else None, fork)
     if plan.model_round is None:
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     received = await _call_survivor(
-        parts, plan.source, GetParent(plan.voted_record_hash, ledger.round), Checkpoint
+        components, plan.source, GetParent(plan.voted_record_hash, ledger.round), Checkpoint
     )
     try:
         parent = ledger.skip_to(received.snapshot, received.changes[ledger.roster.version :])
@@ -99,8 +101,8 @@ async def survey_fleet(parts: Parts, genesis: Genesis, order: FreezeOrder | None
     commit = parent.commit
     if plan.model_round < commit.round:
         holders = [report.peer_id for report in on_branch if report.held_round == plan.model_round]
-        commit = await parts.history.fetch_commit(plan.model_round, holders)
-    return Survey(
+        commit = await components.history.fetch_commit(plan.model_round, holders)
+    return RecoveryStatus(
         plan, msgspec.structs.replace(genesis, checkpoint=parent.to_checkpoint()), commit.record.body.model
     )
 
@@ -120,7 +122,7 @@ def _is_on_other_branch(report: StoreReport, ledger: Ledger, branches: Branches)
         report.is_on_other_branch
         or (bool(listings) and not any(listings) and not is_verified)
         or ledger.is_conflicting(report.round, report.record_hash)
-        or not (is_newer or is_compatible(report, ledger.roster.lineage))
+        or not (is_newer or is_compatible(report, ledger.roster.timeline))
     )
 
 
@@ -138,14 +140,14 @@ def _plan_fork(
     )
 
 
-async def install_recovery(parts: Parts, installation: Installation) -> int:
-    return await _call_survivor(parts, installation.source, installation.request, int)
+async def install_recovery(components: PeerComponents, installation: Installation) -> int:
+    return await _call_survivor(components, installation.source, installation.request, int)
 
 
 async def _call_survivor(
-    parts: Parts, peer_id: int, request: Message, response_type: type[ResponseT]
+    components: PeerComponents, peer_id: int, request: Message, response_type: type[ResponseT]
 ) -> ResponseT:
     try:
-        return (await parts.context.messenger.call(peer_id, request, response_type))[0]
+        return (await components.context.messenger.call(peer_id, request, response_type))[0]
     except OSError as error:
-        raise UnavailableError(f"peer {parts.context.roster.get_name(peer_id)}: {error}") from None
+        raise UnavailableError(f"peer {components.context.roster.get_name(peer_id)}: {error}") from None

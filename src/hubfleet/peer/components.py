@@ -1,46 +1,46 @@
 """Constructs the parts of one peer and connects them."""
 
-from hubfleet.aggregation.courier import Courier
 from hubfleet.aggregation.inbox import Inbox
 from hubfleet.aggregation.reduction import Reduction
 from hubfleet.aggregation.relay import Relay
 from hubfleet.aggregation.replica_locator import ReplicaLocator
 from hubfleet.aggregation.replica_repair import ReplicaRepair
+from hubfleet.aggregation.replicator import UpdateReplicator
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Uploader
+from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
-from hubfleet.consensus.recovery import Recovery
 from hubfleet.consensus.state import DurableState
 from hubfleet.consensus.voter import Voter
 from hubfleet.context import PeerContext
 from hubfleet.distribution.archive import Archive
+from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import History
 from hubfleet.distribution.placement import Placement
 from hubfleet.distribution.records import RecordExchange
 from hubfleet.distribution.round_store import RoundStore
-from hubfleet.distribution.spread import ModelSpread
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.elevator import Elevator
 from hubfleet.overlay.links import Links
-from hubfleet.overlay.plan import PlanBoard
+from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.peer.expiry_log import ExpiryLog
 from hubfleet.peer.update_drain import UpdateDrain
 from hubfleet.peer.update_outcomes import UpdateOutcomes
 
 
-class Parts:
+class PeerComponents:
     def __init__(self, context: PeerContext, layout: Layout, fleet_id: bytes) -> None:
         self.context = context
         self.layout = layout
         self.store = store = RoundStore(context.disk)
         self.state = state = DurableState(context, store, fleet_id)
         self.links = links = Links(context)
-        self.board = board = PlanBoard()
+        self.current_plan = current_plan = CurrentPlan()
 
-        self.inbox = inbox = Inbox(context, layout, board, state.report_error, state.request_save)
-        self.routes = routes = Routes(context, links, board)
+        self.inbox = inbox = Inbox(context, layout, current_plan, state.report_error, state.request_save)
+        self.routes = routes = Routes(context, links, current_plan)
         transfers = Transfers(
             context,
             inbox,
@@ -49,10 +49,10 @@ class Parts:
             state.changed,
             lambda: state.fence is not None,
         )
-        uploader = Uploader(context, board, routes, inbox, transfers)
-        self.courier = Courier(context, board, routes, inbox, transfers, uploader)
-        self.site_wait = SiteWait(context, board, routes, uploader)
-        self.relay = Relay(context, board, routes, inbox, transfers, uploader, self.site_wait)
+        uploader = Uploader(context, current_plan, routes, inbox, transfers)
+        self.replicator = UpdateReplicator(context, current_plan, routes, inbox, transfers, uploader)
+        self.site_wait = SiteWait(context, current_plan, routes, uploader)
+        self.relay = Relay(context, current_plan, routes, inbox, transfers, uploader, self.site_wait)
         self.reduction = Reduction(context, inbox)
 
         # A commit is announced first, so that neighbours have it before anything about the next round.
@@ -63,26 +63,28 @@ class Parts:
             can_lead=self._can_lead,
             has_slow_link=uploader.is_too_slow_for_hub,
         )
-        self.spread = spread = ModelSpread(context, links, board, store, inbox.projector, state.report_error)
-        spread.get_unfit_sources = elevator.get_withdrawn_neighbours
+        self.disseminator = disseminator = ModelDisseminator(
+            context, links, current_plan, store, inbox.projector, state.report_error
+        )
+        disseminator.get_excluded_sources = elevator.get_ineligible_neighbours
         placement = Placement(context.roster)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
-        self.history = History(context, links, store, spread, placement)
+        self.history = History(context, links, store, disseminator, placement)
         self.archive = archive = Archive(
-            context, links, store, spread, self.history, placement, lambda: self.follower.quorum_time
+            context, links, store, disseminator, self.history, placement, lambda: self.follower.quorum_time
         )
 
         follower = Follower(context, links, records)
         self.follower: Follower = follower
-        self.recovery = recovery = Recovery(context, links, state, spread)
+        self.catch_up = catch_up = StartupCatchUp(context, links, state, disseminator)
         self.voter = Voter(
             context,
             follower,
             state,
-            recovery,
+            catch_up,
             records,
             store,
-            spread,
+            disseminator,
             archive,
             is_site_slow=elevator.is_site_slow,
             list_lagging_hubs=uploader.list_lagging_hubs,
@@ -98,13 +100,13 @@ class Parts:
         inbox.changed.subscribe(self.voter.report_expiring_updates)
 
         # Each of these calls a part that is constructed from it.
-        transfers.wait_for_download = spread.wait_for_download
-        transfers.takes_originals = lambda: recovery.has_joined and not self.drain.is_active
+        transfers.wait_for_download = disseminator.wait_for_download
+        transfers.takes_originals = lambda: catch_up.has_joined and not self.drain.is_active
         store.report_error = state.report_error
-        links.throttle.is_lagging = lambda: spread.is_lagging
-        links.hears_quorum = lambda: follower.is_connected() or recovery.is_poll_recent()
+        links.throttle.is_lagging = lambda: disseminator.is_lagging
+        links.has_quorum_contact = lambda: follower.is_connected() or catch_up.is_quorum_read_recent()
 
     def _can_lead(self) -> bool:
         """A peer that is several rounds behind needs its link for the catch-up."""
-        is_behind = self.spread.held_round < self.context.ledger.round - 1
+        is_behind = self.disseminator.held_round < self.context.ledger.round - 1
         return self.state.fence is None and self.state.storage_error is None and not is_behind

@@ -13,17 +13,17 @@ _HEALTHY, _CONTRIBUTING, _PROMISED, _VOTED, _FULL = map(
 
 def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int, int]:
     """Return bitmaps of the peers in entries: all, healthy, contributing, promised and voted."""
-    heard = healthy = contributing = promised = voted = 0
+    live_peers = healthy = contributing = promised = voted = 0
     for entry in entries:
         bit = 1 << (entry >> FLAG_BIT_COUNT)
-        heard |= bit
+        live_peers |= bit
         healthy = healthy | bit if entry & _HEALTHY else healthy & ~bit
         contributing = contributing | bit if entry & _CONTRIBUTING else contributing & ~bit
         if entry & _PROMISED:
             promised |= bit
         if entry & _VOTED:
             voted |= bit
-    return heard, healthy, contributing, promised, voted
+    return live_peers, healthy, contributing, promised, voted
 
 
 class FreshSet:
@@ -58,42 +58,42 @@ class FreshSet:
         return None
 
 
-class RollCall:
+class LivenessTracker:
     def __init__(self, timeout: float) -> None:
-        self.ever_heard = 0
+        self.ever_live_peers = 0
         self.full = 0
         """Bitmap of the peers whose latest report has Flag.FULL."""
-        self._heard = FreshSet(timeout)
+        self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._healthy = 0
         self._contributing = 0
 
     def add(self, entries: tuple[int, ...], now: float) -> int:
         """Take in a report's entries, and return the bitmap of those that promised."""
-        heard, healthy, contributing, promised, _ = split_entries(entries)
-        self.ever_heard |= heard
-        self._heard.add(heard, now)
+        live_peers, healthy, contributing, promised, _ = split_entries(entries)
+        self.ever_live_peers |= live_peers
+        self._live_peers.add(live_peers, now)
         self._promised.add(promised, now)
-        self._healthy = self._healthy & ~heard | healthy
-        self._contributing = self._contributing & ~heard | contributing
-        self.full = self.full & ~heard | make_bitmap(
+        self._healthy = self._healthy & ~live_peers | healthy
+        self._contributing = self._contributing & ~live_peers | contributing
+        self.full = self.full & ~live_peers | make_bitmap(
             item >> FLAG_BIT_COUNT for item in entries if item & _FULL
         )
         return promised
 
-    def get_heard(self, now: float) -> int:
-        return self._heard.get_bitmap(now)
+    def get_live_peers(self, now: float) -> int:
+        return self._live_peers.get_bitmap(now)
 
-    def has_heard(self, peers: int, since_time: float, now: float) -> bool:
+    def have_responded(self, peers: int, since_time: float, now: float) -> bool:
         """Return whether every peer of the bitmap peers has answered after since_time, and within the timeout."""
-        age = self._heard.get_quorum_age(lambda heard: not peers & ~heard, now)
+        age = self._live_peers.get_quorum_age(lambda live_peers: not peers & ~live_peers, now)
         return age is not None and now - age >= since_time
 
     def get_healthy(self, now: float) -> int:
-        return self.get_heard(now) & self._healthy
+        return self.get_live_peers(now) & self._healthy
 
     def get_contributing(self, now: float) -> int:
-        return self.get_heard(now) & self._contributing
+        return self.get_live_peers(now) & self._contributing
 
     def get_promised(self, now: float) -> int:
         return self._promised.get_bitmap(now)

@@ -18,7 +18,7 @@ from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import Roster
 from hubfleet.peer.absent_holders import AbsentHolders
 from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_rounds
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.update_drain import OFFER_TIMEOUT_FACTOR
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time, run_concurrently
@@ -26,7 +26,7 @@ from hubfleet.transport.channel import BusyError, Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
 MAX_CONCURRENT_REQUESTS = 128
-HAND_OVER_STEP = "the hand-over"
+DRAIN_STEP = "the hand-over"
 
 
 class Step(enum.IntEnum):
@@ -49,13 +49,13 @@ class PreparationState(Message, frozen=True):
     """The updates that the peer cannot hand over. They are not in pending_count."""
 
 
-class HandOverService:
-    def __init__(self, parts: Parts) -> None:
-        self._parts = parts
-        parts.context.messenger.serve(PrepareChange, self._serve_request, slot_count=4)
+class DrainService:
+    def __init__(self, components: PeerComponents) -> None:
+        self._components = components
+        components.context.messenger.serve(PrepareChange, self._serve_request, slot_count=4)
 
     async def _serve_request(self, sender: int, request: PrepareChange, payload: Buffer) -> Reply:
-        context, drain, lease_id = self._parts.context, self._parts.drain, (sender, request.change)
+        context, drain, lease_id = self._components.context, self._components.drain, (sender, request.change)
         if request.step == Step.CANCEL:
             drain.end_lease(lease_id)
             return PreparationState(0), b""
@@ -73,7 +73,7 @@ class HandOverService:
             pending_count = len(pending) - len(unreadable)
         elif request.step == Step.REPLACE_COPIES:
             pending_count = await drain.replace_copies(frozenset(change.removed))
-        entries = self._parts.inbox.list_complete(Purpose.ORIGINAL)
+        entries = self._components.inbox.list_complete(Purpose.ORIGINAL)
         return PreparationState(pending_count, _list_keys(entries), _list_keys(unreadable)), b""
 
 
@@ -81,20 +81,20 @@ def _list_keys(entries: Collection[Entry]) -> tuple[UpdateKey, ...]:
     return tuple(entry.manifest.updates[0].key for entry in entries)
 
 
-class HandOver:
+class MemberDrain:
     """The hand-over for one signed change."""
 
-    def __init__(self, parts: Parts, signed: SignedChange, skips_leaving_peers: bool) -> None:
+    def __init__(self, components: PeerComponents, signed: SignedChange, skips_leaving_peers: bool) -> None:
         """With skips_leaving_peers, they count as unreachable."""
         self.unconfirmed_peers = 0
         """For Record.unconfirmed_peers."""
-        self._parts = parts
-        self._context = parts.context
-        self._absent_holders = AbsentHolders(parts.context, parts.history)
+        self._components = components
+        self._context = components.context
+        self._absent_holders = AbsentHolders(components.context, components.history)
         self._signed = signed
         self._change = signed.decode()
         self._skipped = frozenset(self._change.removed if skips_leaving_peers else ())
-        self._rounds = parts.archive.start_hand_over(self._skipped)
+        self._rounds = components.archive.start_drain(self._skipped)
         self._drained: set[int] = set()
         self._finish_time = -math.inf
 
@@ -111,7 +111,7 @@ class HandOver:
         if leaving:
             report = await self._rounds.advance(roster)
             if report.pending_count:
-                return f"{HAND_OVER_STEP} of saved rounds: {report.pending_count} left"
+                return f"{DRAIN_STEP} of saved rounds: {report.pending_count} left"
             rounds = Loss(report.unavailable_rounds, report.unplaced_rounds)
         queried = self._context.roster.by_id if self._lowers_max_staleness() else leaving
         states = await self._request_step(queried, Step.QUERY)
@@ -125,10 +125,12 @@ class HandOver:
         states |= await self._request_step(draining, Step.DRAIN)
         await self._check_loss(rounds, states)
         if pending := [peer_id for peer_id, state in states.items() if state.pending_count]:
-            return f"{HAND_OVER_STEP} of updates: {len(pending)} peers left, such as {roster.get_name(pending[0])}"
+            return (
+                f"{DRAIN_STEP} of updates: {len(pending)} peers left, such as {roster.get_name(pending[0])}"
+            )
         if absent := make_bitmap(set(leaving) - states.keys()):
             if not self.unconfirmed_peers:
-                return f"{HAND_OVER_STEP}: a leaving peer has stopped answering"
+                return f"{DRAIN_STEP}: a leaving peer has stopped answering"
             self.unconfirmed_peers |= absent
         self._finish_time = get_time()
         return None
@@ -157,7 +159,7 @@ class HandOver:
         async def ask_peer(peer_id: int) -> PreparationState | None:
             try:
                 async with slots:
-                    return (await self._parts.history.call(peer_id, request, PreparationState))[0]
+                    return (await self._components.history.call(peer_id, request, PreparationState))[0]
             except BusyError:
                 return PreparationState(1)
             except OSError:  # A refusal, too, may be a detour's report that the peer is unreachable.
@@ -172,7 +174,7 @@ class HandOver:
         unreachable = {peer_id for peer_id in self._change.removed if peer_id not in states}
         if self._lowers_max_staleness():  # Peers that are off get less time to return with their updates.
             unreachable |= self._context.roster.by_id.keys() - states
-        owners = await self._absent_holders.find_owners(unreachable, self._parts.recovery.known_started)
+        owners = await self._absent_holders.find_owners(unreachable, self._components.catch_up.known_started)
         ledger = self._context.ledger
         base_rounds = get_expiring_base_rounds(ledger, self._get_max_staleness())
         held_keys = {key for state in states.values() for key in state.held_keys}

@@ -1,4 +1,4 @@
-"""The messages of a poll, and when its answers are enough (rules S6 and S10). No I/O."""
+"""The messages of a quorum read, and when its answers are enough (rules S6 and S10). No I/O."""
 
 import enum
 from dataclasses import dataclass, field
@@ -14,7 +14,7 @@ NONCE_BYTES = 8
 
 
 class StoreKind(enum.Enum):
-    """The values are the names of the fields of PollEcho."""
+    """The values are the names of the fields of QuorumReadResponse."""
 
     INTACT = "intact"
     UNUSED = "unused"
@@ -25,12 +25,12 @@ class StoreKind(enum.Enum):
 @dataclass(frozen=True)
 class Answer:
     kind: StoreKind | None
-    """None until the peer has saved the poll's registry, and its own claim to its store."""
+    """None until the peer has saved the quorum read's registry, and its own claim to its store."""
     highest_round: int
     known: Registry
 
 
-class PollResult(Message, frozen=True):
+class QuorumReadResult(Message, frozen=True):
     committed_round: RoundNumber
     highest_round: RoundNumber
     """H: the highest round that any answering peer had voted in or seen committed."""
@@ -48,23 +48,23 @@ class PollResult(Message, frozen=True):
         return nonce.to_bytes(NONCE_BYTES) in self.nonces
 
 
-class Poll(Message, frozen=True):
+class QuorumReadRequest(Message, frozen=True):
     id: int
     sequence: int
     generation: int
-    """0 in the last message of a poll, which only carries the result."""
-    result: PollResult | None
+    """0 in the last message of a quorum read, which only carries the result."""
+    result: QuorumReadResult | None
     heard_peer_count: int = 0
     registry: Registry = Registry()
     """A peer answers as intact only after it has saved these entries. Constant within a generation."""
 
 
-class PollEcho(Message, frozen=True):
+class QuorumReadResponse(Message, frozen=True):
     id: int
     generation: int
     nonces: tuple[int, ...] = ()
     known: Registry = Registry()
-    """Omits the incarnations that the poll's registry has."""
+    """Omits the incarnations that the quorum read's registry has."""
     committed_round: RoundNumber = 0
     highest_round: RoundNumber = 0
     intact: tuple[PeerId, ...] = ()
@@ -75,10 +75,10 @@ class PollEcho(Message, frozen=True):
     """Peers that never count. They are listed only to explain a stall."""
 
 
-def merge_echoes(first: PollEcho, second: PollEcho) -> PollEcho:
+def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) -> QuorumReadResponse:
     if (first.id, first.generation) != (second.id, second.generation):
         return second
-    return PollEcho(
+    return QuorumReadResponse(
         first.id,
         first.generation,
         first.nonces + second.nonces,
@@ -107,14 +107,14 @@ class Generation:
     _highest_round: int = 0
     _has_new_nonce: bool = False
 
-    def add_echo(self, echo: PollEcho) -> None:
-        self._known = self._known.merge(echo.known)
-        self._has_new_nonce = self._has_new_nonce or not self.nonces.issuperset(echo.nonces)
-        self._intact |= make_bitmap(echo.intact)
-        self._unused |= make_bitmap(echo.unused)
-        self._moved |= make_bitmap(echo.moved)
-        self._committed_round = max(self._committed_round, echo.committed_round)
-        self._highest_round = max(self._highest_round, echo.highest_round)
+    def add_response(self, response: QuorumReadResponse) -> None:
+        self._known = self._known.merge(response.known)
+        self._has_new_nonce = self._has_new_nonce or not self.nonces.issuperset(response.nonces)
+        self._intact |= make_bitmap(response.intact)
+        self._unused |= make_bitmap(response.unused)
+        self._moved |= make_bitmap(response.moved)
+        self._committed_round = max(self._committed_round, response.committed_round)
+        self._highest_round = max(self._highest_round, response.highest_round)
 
     def is_finished(self, ledger: Ledger) -> bool:
         """Return whether there is a result, or a quorum that the next generation can register."""
@@ -137,14 +137,14 @@ class Generation:
             return known.add_started(self._intact & roster.bitmap)
         return known
 
-    def build_result(self, ledger: Ledger) -> PollResult | None:
+    def build_result(self, ledger: Ledger) -> QuorumReadResult | None:
         registered = self._get_registered(ledger)
         # A store that was re-imaged during this generation may have passed its entries to an earlier answerer.
         is_unanimous = self._has_all_answers(ledger) and not self._has_new_nonce
         if ledger.round < self._committed_round or not (registered or is_unanimous):
             return None
         # The ledger that the answers were counted against is an answer too (see spec/).
-        return PollResult(
+        return QuorumReadResult(
             ledger.round,
             max(self._highest_round, ledger.round),
             b"".join(nonce.to_bytes(NONCE_BYTES) for nonce in self.nonces),

@@ -16,7 +16,7 @@ from hubfleet.integrity.model_check import find_model_error
 from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest
 from hubfleet.overlay.links import Links
-from hubfleet.overlay.plan import PlanBoard
+from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Debouncer, Signal, get_time
 from hubfleet.transport.channel import Channel, RefusedError
@@ -31,12 +31,12 @@ PARTIAL_ADVERT_DELAY = 0.02
 LAGGING_COMMIT_COUNT = 4
 
 
-class ModelSpread:
+class ModelDisseminator:
     def __init__(
         self,
         context: PeerContext,
         links: Links,
-        board: PlanBoard,
+        current_plan: CurrentPlan,
         store: RoundStore,
         projector: Projector,
         report_error: Callable[[OSError], None],
@@ -49,11 +49,11 @@ class ModelSpread:
         self.catch_up_served_bytes = 0
         self.remote_served_bytes = 0
         """To peers of other sites."""
-        self.get_unfit_sources: Callable[[], set[int]] = set
+        self.get_excluded_sources: Callable[[], set[int]] = set
         """The neighbours that report a slow link or a fault. From another site, they serve only after a stall."""
         self._context = context
         self._links = links
-        self._board = board
+        self._current_plan = current_plan
         self._store = store
         self._projector = projector
         self._next_check_time = -math.inf
@@ -148,8 +148,8 @@ class ModelSpread:
                 await self._changed.wait(self._context.heartbeat_interval / 4)
 
     def _request_chunks(self, download: Download) -> None:
-        context, plan, buffer, now = self._context, self._board.plan, download.buffer, get_time()
-        avoided = self.get_unfit_sources().union(plan.hubs if plan and download.is_catch_up else ())
+        context, plan, buffer, now = self._context, self._current_plan.plan, download.buffer, get_time()
+        avoided = self.get_excluded_sources().union(plan.hubs if plan and download.is_catch_up else ())
         if download.policy.lacks_fast_source:
             avoided = set()
         sources, missing = self._list_sources(download.record), buffer.all_chunks & ~buffer.chunks
@@ -158,7 +158,7 @@ class ModelSpread:
             peer_id = download.policy.find_new_source(sources, missing, excluded, now, context.rng)
             if peer_id is not None:
                 self._links.add_link(peer_id)
-        download.was_cut_off |= not self._links.hears_quorum()
+        download.was_cut_off |= not self._links.has_quorum_contact()
         download.policy.has_only_path = self._links.may_have_only_path()
         local, remote = download.policy.split_sources(sources, missing, avoided, now)
         download.request_chunks(local, self._lan_pacer)

@@ -1,6 +1,6 @@
 """Probes the whole roster while no quorum is heard, since only one member may be reachable (promise P4).
 
-Each generation of the component is one sweep. Its peers first learn of each other, and then divide the other
+Each generation of the partition is one scan. Its peers first learn of each other, and then divide the other
 members among themselves. So no probe succeeds until there is a path to the rest of the fleet, and the cost
 is bounded for each site. See journal/catch-up.md.
 """
@@ -11,22 +11,24 @@ from collections.abc import Callable
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.overlay.component import Component
+from hubfleet.overlay.partition import PartitionMembership
 from hubfleet.runtime.tasks import run_concurrently
 
-SWEEP_HEARTBEATS = 8
+SCAN_HEARTBEATS = 8
 BATCH_COUNT = 64
 SITE_PROBES_PER_SECOND = 250
-"""Each probe takes an entry in the router's connection table. 4,000 members need this rate for one sweep."""
+"""Each probe takes an entry in the router's connection table. 4,000 members need this rate for one scan."""
 MAX_PENDING_PROBE_COUNT = 250
 DIALS_PER_HEARTBEAT = 4
 MAX_QUEUED_DIAL_COUNT = 32
 
 
-class RosterSweep:
-    def __init__(self, context: PeerContext, component: Component, dial: Callable[[int], None]) -> None:
+class ReachabilityScan:
+    def __init__(
+        self, context: PeerContext, partition: PartitionMembership, dial: Callable[[int], None]
+    ) -> None:
         self._context = context
-        self._component = component
+        self._partition = partition
         self._dial = dial
         self._task: asyncio.Task[None] | None = None
         self._reachable: list[int] = []
@@ -45,8 +47,8 @@ class RosterSweep:
     def set_running(self, is_running: bool) -> None:
         if is_running and self._task is None:
             self._reachable.clear()
-            # A higher generation would restart the sweeps of the peers that were cut off earlier.
-            self._component.start_generation(0)
+            # A higher generation would restart the scans of the peers that were cut off earlier.
+            self._partition.start_generation(0)
             self._task = self._context.tasks.spawn(self._run())
         elif self._task and not is_running:
             self._task.cancel()
@@ -61,27 +63,27 @@ class RosterSweep:
                 context.tasks.spawn(self._probe_member(peer_id, context.settings.request_timeout))
 
     async def _run(self) -> None:
-        await run_concurrently([self._repeat_sweeps(), self._dial_reachable()])
+        await run_concurrently([self._repeat_scans(), self._dial_reachable()])
 
-    async def _repeat_sweeps(self) -> None:
-        component, sweep = self._component, None
+    async def _repeat_scans(self) -> None:
+        partition, scan = self._partition, None
         try:
             while True:
-                # Meanwhile the gossip converges, and a peer that lags behind the others finishes its sweep.
+                # Meanwhile the gossip converges, and a peer that lags behind the others finishes its scan.
                 await asyncio.sleep(self._heartbeat_interval)
-                if sweep:
-                    sweep.cancel()
-                generation, peer_ids = component.generation, list(self._context.roster.by_id)
+                if scan:
+                    scan.cancel()
+                generation, peer_ids = partition.generation, list(self._context.roster.by_id)
                 seconds = max(
-                    SWEEP_HEARTBEATS * self._heartbeat_interval, len(peer_ids) / SITE_PROBES_PER_SECOND
+                    SCAN_HEARTBEATS * self._heartbeat_interval, len(peer_ids) / SITE_PROBES_PER_SECOND
                 )
-                sweep = self._context.tasks.spawn(self._probe_members(peer_ids, generation, seconds))
-                await component.generation_changed.wait(seconds)
-                if component.generation == generation:
-                    component.start_generation(generation + 1)
+                scan = self._context.tasks.spawn(self._probe_members(peer_ids, generation, seconds))
+                await partition.generation_changed.wait(seconds)
+                if partition.generation == generation:
+                    partition.start_generation(generation + 1)
         finally:
-            if sweep:
-                sweep.cancel()
+            if scan:
+                scan.cancel()
 
     async def _probe_members(self, peer_ids: list[int], generation: int, seconds: float) -> None:
         """Spread the probes of this peer's share of peer_ids evenly over seconds."""
@@ -93,11 +95,11 @@ class RosterSweep:
             await asyncio.sleep(seconds * batch_size / len(peer_ids))
 
     def _select_share(self, peer_ids: list[int], generation: int, seconds: float) -> list[int]:
-        """Every peer probes every member if the whole component can do so at the rate of one site.
+        """Every peer probes every member if the whole partition can do so at the rate of one site.
 
         Otherwise the peers of each site take shares, which rotate, so that each pair is tried eventually.
         """
-        context, members = self._context, self._component.members
+        context, members = self._context, self._partition.members
         site = [peer_id for peer_id in context.site_peer_ids if has_bit(members, peer_id)]
         pair_count = members.bit_count() * (context.roster.bitmap & ~members).bit_count()
         share_count = max(1, min(len(site), math.ceil(pair_count / SITE_PROBES_PER_SECOND / seconds)))
@@ -113,6 +115,6 @@ class RosterSweep:
         """When a partition heals, every probe succeeds, so the rate of handshakes needs a limit of its own."""
         while True:
             await asyncio.sleep(self._heartbeat_interval / DIALS_PER_HEARTBEAT)
-            self._reachable = [item for item in self._reachable if not has_bit(self._component.members, item)]
+            self._reachable = [item for item in self._reachable if not has_bit(self._partition.members, item)]
             if self._reachable:
                 self._dial(self._reachable.pop(0))

@@ -1,6 +1,6 @@
-"""A survivor's part in a recovery: it reports its store, freezes, and adopts only the recovery's lineage.
+"""A survivor's part in a recovery: it reports its store, freezes, and adopts only the recovery's timeline.
 
-A frozen peer is fenced and adopts no round of the old lineage, also after a restart. Either the frozen peers are
+A frozen peer is fenced and adopts no round of the old timeline, also after a restart. Either the frozen peers are
 a quorum, or the new roster has only frozen and new peers, so none of its members can follow a lost majority that
 comes back. Such a majority halts too, once a member has shown it the signed recovery. A member whose rounds the
 recovery has abandoned moves them aside, and catches up.
@@ -16,9 +16,9 @@ from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Checkpoint
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber
-from hubfleet.ledger.roster import Lineage
+from hubfleet.ledger.roster import Timeline
 from hubfleet.peer.branch_comparison import BranchComparison
-from hubfleet.peer.parts import Parts
+from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_plan import FreezeOrder, StoreReport, build_recovered_ledger
 from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.runtime.buffers import Buffer
@@ -28,8 +28,8 @@ from hubfleet.transport.messenger import Reply
 logger = logging.getLogger(__name__)
 
 FROZEN_REASON = "frozen by `hubfleet recover`; if this lasts, run the command again"
-NO_LINEAGE_ID = b"none"
-"""No lineage has this id, so a peer that awaits it never adopts another round."""
+NO_TIMELINE_ID = b"none"
+"""No timeline has this id, so a peer that awaits it never adopts another round."""
 SAVE_TIMEOUT_FACTOR = 4  # In request timeouts.
 
 
@@ -59,20 +59,20 @@ class InstallRecovery(Message, frozen=True):
     unarchived_rounds: tuple[RoundNumber, ...]
 
 
-def _get_first_round(lineage: Lineage | None) -> int:
-    return lineage.first_round if lineage else 0
+def _get_first_round(timeline: Timeline | None) -> int:
+    return timeline.first_round if timeline else 0
 
 
-class Freezer:
-    def __init__(self, parts: Parts, comparison: BranchComparison) -> None:
-        self._parts = parts
+class RecoveryParticipant:
+    def __init__(self, components: PeerComponents, comparison: BranchComparison) -> None:
+        self._components = components
         self._comparison = comparison
-        self._provisioned_round = parts.context.ledger.round
-        self._context = context = parts.context
-        self._state = parts.state
+        self._provisioned_round = components.context.ledger.round
+        self._context = context = components.context
+        self._state = components.state
         self._permitted: Ledger | None = None
         context.may_adopt = self._may_adopt
-        context.is_halted = lambda: self._state.awaited_lineage_id == NO_LINEAGE_ID
+        context.is_halted = lambda: self._state.awaited_timeline_id == NO_TIMELINE_ID
         context.roster_changed.subscribe(self._end_freeze)
         context.messenger.serve(ReportStore, self._serve_report, slot_count=2)
         context.messenger.serve(GetParent, self._serve_parent, slot_count=2)
@@ -81,23 +81,25 @@ class Freezer:
         context.messenger.admission.on_removal_proof = self._on_removal_proof
 
     def _may_adopt(self, ledger: Ledger) -> bool:
-        current, lineage = self._context.ledger, ledger.roster.lineage
-        if (held := self._parts.spread.held) and ledger.is_conflicting(held.round, held.record.hash):
+        current, timeline = self._context.ledger, ledger.roster.timeline
+        if (held := self._components.disseminator.held) and ledger.is_conflicting(
+            held.round, held.record.hash
+        ):
             return False  # After damage to the state file, only the stored rounds show this peer's branch.
-        if (awaited_id := self._state.awaited_lineage_id) is not None:
+        if (awaited_id := self._state.awaited_timeline_id) is not None:
             return ledger is self._permitted or awaited_id in ledger.recoveries
-        # Into another lineage, only from a round that the two have in common.
-        return lineage == current.roster.lineage or current.round < _get_first_round(lineage)
+        # Into another timeline, only from a round that the two have in common.
+        return timeline == current.roster.timeline or current.round < _get_first_round(timeline)
 
-    def _freeze(self, lineage_id: bytes, reason: str) -> None:
-        if self._state.awaited_lineage_id != lineage_id:
-            self._state.awaited_lineage_id = lineage_id
-            self._parts.recovery.set_fence(reason)
+    def _freeze(self, timeline_id: bytes, reason: str) -> None:
+        if self._state.awaited_timeline_id != timeline_id:
+            self._state.awaited_timeline_id = timeline_id
+            self._components.catch_up.set_fence(reason)
 
-    async def abandon_rounds(self, first_round: int, lineage_id: bytes) -> None:
-        """Leave the branch from first_round on for the signed recovery lineage_id. Raises RestartRequiredError.
+    async def abandon_rounds(self, first_round: int, timeline_id: bytes) -> None:
+        """Leave the branch from first_round on for the signed recovery timeline_id. Raises RestartRequiredError.
 
-        A peer that this recovery did not freeze gets an ordinary fence: it may have voted in the new lineage
+        A peer that this recovery did not freeze gets an ordinary fence: it may have voted in the new timeline
         before it lost its disk and followed the old one.
         """
         state, context = self._state, self._context
@@ -107,27 +109,27 @@ class Freezer:
             )
             return
         logger.warning("a recovery has abandoned this peer's rounds from %d on", first_round)
-        self._freeze(lineage_id, f"a recovery has abandoned this peer's rounds from {first_round} on")
+        self._freeze(timeline_id, f"a recovery has abandoned this peer's rounds from {first_round} on")
         if state.first_abandoned_round is None or first_round < state.first_abandoned_round:
             state.first_abandoned_round = first_round
         await state.save()
         raise RestartRequiredError(f"the ledger of round {context.ledger.round} is abandoned")
 
     def _halt(self, cause: str) -> None:
-        self._freeze(NO_LINEAGE_ID, f"{cause}; enrol the box again with `hubfleet members add`")
+        self._freeze(NO_TIMELINE_ID, f"{cause}; enrol the box again with `hubfleet members add`")
         self._context.messenger.admission.close_unauthorized()
 
     def _end_freeze(self) -> None:
-        """The peer has not acted in the new lineage, so no vote that it may have forgotten matters."""
-        state, lineage, recovery = self._state, self._context.roster.lineage, self._parts.recovery
-        if lineage and state.awaited_lineage_id in self._context.ledger.recoveries:
-            logger.warning("the fleet was recovered with round %d", lineage.first_round)
-            state.awaited_lineage_id = None
+        """The peer has not acted in the new timeline, so no vote that it may have forgotten matters."""
+        state, timeline, catch_up = self._state, self._context.roster.timeline, self._components.catch_up
+        if timeline and state.awaited_timeline_id in self._context.ledger.recoveries:
+            logger.warning("the fleet was recovered with round %d", timeline.first_round)
+            state.awaited_timeline_id = None
             # Any other reason arose later: this may be a restored copy of the frozen store.
             if state.fence and state.fence.reason == FROZEN_REASON:
                 state.fence = None
-            recovery.is_polled = False
-            recovery.poller.ask_again()
+            catch_up.has_read_quorum = False
+            catch_up.quorum_read.ask_again()
             state.request_save()
 
     async def _save_state(self) -> None:
@@ -137,20 +139,20 @@ class Freezer:
             raise RefusedError(f"the state cannot be saved: {self._state.storage_error}")
 
     async def _serve_report(self, sender: int, request: ReportStore, payload: Buffer) -> Reply:
-        context, state, store = self._context, self._state, self._parts.store
+        context, state, store = self._context, self._state, self._components.store
         if order := request.order:
             if not order.is_signed(context.keyring):
                 raise RefusedError("the freeze order is not signed with this fleet's admin key")
             if (
                 order.is_current(context.ledger, context.branches)
-                and state.awaited_lineage_id != NO_LINEAGE_ID
+                and state.awaited_timeline_id != NO_TIMELINE_ID
             ):
-                self._freeze(order.lineage_id, FROZEN_REASON)
+                self._freeze(order.timeline_id, FROZEN_REASON)
                 await self._save_state()
-        if state.awaited_lineage_id == NO_LINEAGE_ID:
+        if state.awaited_timeline_id == NO_TIMELINE_ID:
             raise RefusedError("an earlier recovery has removed this peer")
         own_hash = await self._comparison.fetch_own_hash(request.round)
-        ledger, held = context.ledger, self._parts.spread.held
+        ledger, held = context.ledger, self._components.disseminator.held
         vote = await self._verify_vote()
         is_held = held and await store.verify_model(held.round, held.record.body.model.sha256)
         stored_rounds = store.list_complete_rounds()
@@ -159,9 +161,9 @@ class Freezer:
             round=ledger.round,
             record_hash=ledger.record.hash,
             roster_version=ledger.roster.version,
-            lineage=ledger.roster.lineage,
+            timeline=ledger.roster.timeline,
             is_intact=state.fence is None and state.storage_error is None and not state.is_unclaimed,
-            awaited_lineage_id=state.awaited_lineage_id,
+            awaited_timeline_id=state.awaited_timeline_id,
             is_on_other_branch=own_hash not in (None, request.record_hash),
             vote=vote,
             held_round=held.round if held and is_held else None,
@@ -176,7 +178,11 @@ class Freezer:
         if acceptor.voted_record is None:
             return None
         body = EncodedRecord.decode(acceptor.voted_record).body
-        return acceptor.vote if await self._parts.store.verify_model(body.round, body.model.sha256) else None
+        return (
+            acceptor.vote
+            if await self._components.store.verify_model(body.round, body.model.sha256)
+            else None
+        )
 
     def _get_parent(self, record_hash: bytes | None) -> Ledger:
         ledger, acceptor = self._context.ledger, self._state.acceptor
@@ -199,8 +205,11 @@ class Freezer:
             ledger = build_recovered_ledger(parent, request.change, request.model, request.unarchived_rounds)
         except ValueError as error:
             raise RefusedError(str(error)) from error
-        lineage = ledger.roster.lineage
-        if not lineage or (lineage.id, lineage.first_round) != (self._state.awaited_lineage_id, ledger.round):
+        timeline = ledger.roster.timeline
+        if not timeline or (timeline.id, timeline.first_round) != (
+            self._state.awaited_timeline_id,
+            ledger.round,
+        ):
             raise RefusedError("this peer is not frozen for this recovery")
         if parent is not context.ledger:
             self._permitted = parent
@@ -213,18 +222,18 @@ class Freezer:
     def _get_removal_proof(self, peer_id: int) -> bytes:
         """Return the recovery that removed peer_id, if one did."""
         roster = self._context.roster
-        if roster.lineage:
+        if roster.timeline:
             last_round = next(
                 (item.last_round for item in roster.former_members if item.member.id == peer_id), None
             )
             for entry in self._context.ledger.changes:
-                if entry.round == last_round and entry.signed.decode().lineage:
+                if entry.round == last_round and entry.signed.decode().timeline:
                     return msgspec.msgpack.encode(entry.signed)
         return b""
 
     def _on_removal_proof(self, proof: bytes) -> None:
         context = self._context
-        if self._state.awaited_lineage_id == NO_LINEAGE_ID:
+        if self._state.awaited_timeline_id == NO_TIMELINE_ID:
             return
         try:
             signed = msgspec.msgpack.decode(proof, type=SignedChange)
@@ -234,6 +243,6 @@ class Freezer:
             logger.debug("ignoring an invalid proof of removal: %s", error)
             return
         # A later recovery may have started from a side that an earlier, abandoned one had removed.
-        is_later = _get_first_round(change.lineage) > _get_first_round(context.roster.lineage)
-        if change.lineage and is_later and context.peer_id in change.removed:
-            self._halt(f"the fleet was recovered without this peer in round {change.lineage.first_round}")
+        is_later = _get_first_round(change.timeline) > _get_first_round(context.roster.timeline)
+        if change.timeline and is_later and context.peer_id in change.removed:
+            self._halt(f"the fleet was recovered without this peer in round {change.timeline.first_round}")

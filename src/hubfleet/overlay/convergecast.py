@@ -6,30 +6,32 @@ from typing import Generic, TypeVar
 from hubfleet.runtime.tasks import Debouncer
 from hubfleet.transport.channel import Channel, Message
 
-EchoT = TypeVar("EchoT", bound=Message)
+ResponseT = TypeVar("ResponseT", bound=Message)
 
 
-class EchoPath(Generic[EchoT]):
+class Convergecast(Generic[ResponseT]):
     """Merges answers on their way to the origin of a flood, so that no peer hears from more than its links.
 
     The parent is the link on which the latest flood arrived first. An answer that is lost with a link
     is not sent again: the origin floods again, and every peer answers again.
     """
 
-    def __init__(self, merge: Callable[[EchoT, EchoT], EchoT], deliver: Callable[[EchoT], None]) -> None:
+    def __init__(
+        self, merge: Callable[[ResponseT, ResponseT], ResponseT], deliver: Callable[[ResponseT], None]
+    ) -> None:
         """deliver receives the answers at the origin, where parent is None."""
         self.parent: Channel | None = None
         self._merge = merge
         self._deliver = deliver
-        self._pending: EchoT | None = None
+        self._pending: ResponseT | None = None
         self._timer = Debouncer(self._flush)
 
-    def add(self, echo: EchoT, delay: float) -> None:
-        """Pass echo on within delay seconds."""
+    def add(self, response: ResponseT, delay: float) -> None:
+        """Pass response on within delay seconds."""
         if self.parent is None:
-            self._deliver(echo)
+            self._deliver(response)
             return
-        self._pending = self._merge(self._pending, echo) if self._pending else echo
+        self._pending = self._merge(self._pending, response) if self._pending else response
         self._timer.schedule(delay)
 
     def clear(self) -> None:

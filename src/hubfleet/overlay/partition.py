@@ -13,15 +13,15 @@ from hubfleet.transport.channel import Message
 GOSSIP_DELAY_SECONDS = 0.2
 
 
-class ComponentGossip(Message, frozen=True):
+class PartitionGossip(Message, frozen=True):
     generation: Annotated[int, msgspec.Meta(ge=0, le=2**48)]
     members: bytes
 
 
-class Component:
+class PartitionMembership:
     """The set of members only grows within a generation, so each generation begins with an empty one."""
 
-    def __init__(self, context: PeerContext, broadcast: Callable[[ComponentGossip], None]) -> None:
+    def __init__(self, context: PeerContext, broadcast: Callable[[PartitionGossip], None]) -> None:
         self.generation = 0
         self.members = 0
         """Bitmap of the peers that are known to have joined this generation."""
@@ -29,15 +29,15 @@ class Component:
         self._context = context
         self._timer = Debouncer(lambda: broadcast(self.build_gossip()))
 
-    def build_gossip(self) -> ComponentGossip:
-        return ComponentGossip(self.generation, encode_bitmap(self.members))
+    def build_gossip(self) -> PartitionGossip:
+        return PartitionGossip(self.generation, encode_bitmap(self.members))
 
     def start_generation(self, generation: int, members: int = 0) -> None:
         self.generation, self.members = generation, members | 1 << self._context.peer_id
         self._timer.schedule(0.0)
         self.generation_changed.notify()
 
-    def merge_gossip(self, gossip: ComponentGossip) -> None:
+    def merge_gossip(self, gossip: PartitionGossip) -> None:
         members = decode_bitmap(gossip.members) & self._context.roster.bitmap
         if gossip.generation > self.generation:
             self.start_generation(gossip.generation, members)

@@ -12,9 +12,9 @@ from hubfleet.distribution.archive_holders import (
     CopyState,
     list_confirmed_holders,
 )
+from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import Branch, History
 from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
-from hubfleet.distribution.spread import ModelSpread
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import Roster
 from hubfleet.runtime.tasks import get_time, run_concurrently
@@ -35,7 +35,7 @@ class ListRounds(Message, frozen=True):
 
 
 @dataclass(frozen=True)
-class HandOverReport:
+class DrainReport:
     """The removal loses nothing if all fields are empty. The lists are complete once pending_count is 0."""
 
     pending_count: int
@@ -46,7 +46,7 @@ class HandOverReport:
     """Fewer than MIN_COPY_COUNT staying peers are reachable and can store them."""
 
 
-class RoundHandOver:
+class ArchiveDrain:
     """One attempt to remove one set of peers. It ends with the next roster change, which releases the pins."""
 
     def __init__(
@@ -55,17 +55,17 @@ class RoundHandOver:
         history: History,
         holders: ArchiveHolders,
         placement: Placement,
-        spread: ModelSpread,
+        disseminator: ModelDisseminator,
         is_left_to_holders: Callable[[int], bool],
         skipped: frozenset[int],
-        previous: "RoundHandOver | None",
+        previous: "ArchiveDrain | None",
     ) -> None:
         """previous is this peer's latest attempt, for any change."""
         self._context = context
         self._history = history
         self._holders = holders
         self._placement = placement
-        self._spread = spread
+        self._disseminator = disseminator
         self._last_round = 0
         self._is_left_to_holders = is_left_to_holders
         self._start_time = self._advance_time = get_time()
@@ -88,12 +88,12 @@ class RoundHandOver:
         self._unavailable: list[int] = []
         self._unplaced: list[int] = []
 
-    async def advance(self, next_roster: Roster) -> HandOverReport:
+    async def advance(self, next_roster: Roster) -> DrainReport:
         """Work on the next MAX_ROUNDS_PER_REQUEST rounds for about one heartbeat. Call it until none is pending."""
         roster = self._context.roster
         if self._next_placement is None:
             # The record and the model of the latest round may not have reached the disks yet.
-            self._last_round = max(0, self._spread.held_round, self._context.ledger.round - 1)
+            self._last_round = max(0, self._disseminator.held_round, self._context.ledger.round - 1)
             self._leaving = roster.by_id.keys() - next_roster.by_id.keys()
             await self._list_rounds(sorted(roster.by_id.keys() - self._unreachable))
             self._next_placement = Placement(next_roster)
@@ -108,7 +108,7 @@ class RoundHandOver:
         await self._request_copies([number for number in rounds if number in self._pending])
         self._work_seconds += get_time() - self._advance_time
         self._advance_time = get_time()
-        return HandOverReport(len(self._pending), sorted(self._unavailable), sorted(self._unplaced))
+        return DrainReport(len(self._pending), sorted(self._unavailable), sorted(self._unplaced))
 
     def _add_rounds(self, rounds: Iterable[int]) -> None:
         for number in rounds:

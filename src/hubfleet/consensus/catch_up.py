@@ -3,12 +3,12 @@
 import logging
 import math
 
-from hubfleet.consensus.poll import Poller
-from hubfleet.consensus.poll_tally import Answer, PollResult, StoreKind
+from hubfleet.consensus.quorum_read import QuorumRead
+from hubfleet.consensus.quorum_read_tally import Answer, QuorumReadResult, StoreKind
 from hubfleet.consensus.registry import Incarnation, Registry, get_listed_peers, is_unfounded
 from hubfleet.consensus.state import DurableState, Fence
 from hubfleet.context import PeerContext
-from hubfleet.distribution.spread import ModelSpread
+from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import PeerId
@@ -22,28 +22,30 @@ VOTE_DELAY_HEARTBEATS = 0.5
 
 
 class Incarnations(Message, frozen=True):
-    """Sent over each new link, so that a superseded store stops voting even if it missed the poll."""
+    """Sent over each new link, so that a superseded store stops voting even if it missed the quorum read."""
 
     incarnations: dict[PeerId, Incarnation]
 
 
-class Recovery:
-    def __init__(self, context: PeerContext, links: Links, state: DurableState, spread: ModelSpread) -> None:
-        self.poller = Poller(context, links, self._get_answer)
-        self.is_polled = False
-        """The poll has a result, and this peer has the ledger that it showed and has acted on it."""
-        self.changed = Signal(state.changed, spread.held_changed)
+class StartupCatchUp:
+    def __init__(
+        self, context: PeerContext, links: Links, state: DurableState, disseminator: ModelDisseminator
+    ) -> None:
+        self.quorum_read = QuorumRead(context, links, self._get_answer)
+        self.has_read_quorum = False
+        """The quorum read has a result, and this peer has the ledger that it showed and has acted on it."""
+        self.changed = Signal(state.changed, disseminator.held_changed)
         self._context = context
-        self._polled_time = -math.inf
+        self._quorum_read_time = -math.inf
         self._state = state
-        self._spread = spread
+        self._disseminator = disseminator
         self._links = links
         self._superseded_round: int | None = None
         """The ledger's round when another copy of the peer directory displaced this process."""
-        self.poller.changed.subscribe(self._on_result)
-        for source in (context.ledger_changed, spread.held_changed, state.changed):
-            source.subscribe(self._advance)
-        state.changed.subscribe(self.poller.send_due_answer)
+        self.quorum_read.changed.subscribe(self._on_result)
+        for source in (context.ledger_changed, disseminator.held_changed, state.changed):
+            source.subscribe(self._update_state)
+        state.changed.subscribe(self.quorum_read.send_due_answer)
         context.messenger.subscribe(Incarnations, self._on_incarnations)
         links.up_callbacks.append(self._on_link_up)
 
@@ -51,7 +53,7 @@ class Recovery:
     def is_voter(self) -> bool:
         state = self._state
         return (
-            self.is_polled
+            self.has_read_quorum
             and state.fence is None
             and state.storage_error is None
             and self._context.is_enrolled
@@ -61,16 +63,18 @@ class Recovery:
     @property
     def is_caught_up(self) -> bool:
         """Whether the peer holds the round that it must hold before it reports any."""
-        result, fence = self.poller.result, self._state.fence
-        if result is None or not self.is_polled:
+        result, fence = self.quorum_read.result, self._state.fence
+        if result is None or not self.has_read_quorum:
             return False
-        return self._spread.held_round >= max(result.committed_round, (fence and fence.highest_round) or 0)
+        return self._disseminator.held_round >= max(
+            result.committed_round, (fence and fence.highest_round) or 0
+        )
 
     @property
     def vote_delay(self) -> float:
         """Rule S8: let the others form the quorum in any round that a traceless rollback may have hidden."""
-        result = self.poller.result
-        if result and self._spread.held_round > result.highest_round:
+        result = self.quorum_read.result
+        if result and self._disseminator.held_round > result.highest_round:
             return 0.0
         return VOTE_DELAY_HEARTBEATS * self._context.heartbeat_interval
 
@@ -95,27 +99,27 @@ class Recovery:
     @property
     def is_unfounded(self) -> bool:
         """Whether this peer waits for all enrolled peers, or for `hubfleet start`."""
-        return not self.is_polled and is_unfounded(
+        return not self.has_read_quorum and is_unfounded(
             self._context.ledger, self.known_started, self.highest_round
         )
 
-    def is_poll_recent(self) -> bool:
-        return get_time() - self._polled_time < 2 * self._context.settings.failure_timeout
+    def is_quorum_read_recent(self) -> bool:
+        return get_time() - self._quorum_read_time < 2 * self._context.settings.failure_timeout
 
     async def refresh_ledger(self) -> None:
         """Return once the ledger has every round that was committed before this call. Needs a quorum."""
         context = self._context
         while True:
-            result = await self.poller.read_quorum()
-            # A peer outside the poll's quorum may have announced a round that the quorum has only voted for.
+            result = await self.quorum_read.read_quorum()
+            # A peer outside the quorum read's quorum may have announced a round that the quorum has only voted for.
             while context.ledger.round < result.highest_round:
                 await context.ledger_changed.wait()
             if not self._is_outdated(result):
                 return
 
     def set_fence(self, reason: str) -> None:
-        self.is_polled = False
-        self.poller.ask_again()
+        self.has_read_quorum = False
+        self.quorum_read.ask_again()
         self._state.set_fence(reason)
 
     def claim_as_founder(self) -> None:
@@ -161,7 +165,7 @@ class Recovery:
             return StoreKind.INTACT
         if state.storage_error:
             return StoreKind.FENCED
-        if self.poller.result is None and state.is_unclaimed:
+        if self.quorum_read.result is None and state.is_unclaimed:
             return StoreKind.UNUSED if state.is_unused else StoreKind.MOVED
         return None
 
@@ -175,9 +179,9 @@ class Recovery:
             self._links.broadcast(Incarnations(newer), skipped=channel)
 
     def _on_result(self) -> None:
-        if result := self.poller.result:
+        if result := self.quorum_read.result:
             self.merge_registry(result.known)
-        self._advance()
+        self._update_state()
 
     def _check_store(self) -> None:
         """Fence a store if another store of this peer is known to have started after it."""
@@ -189,21 +193,21 @@ class Recovery:
             and state.registry.get_incarnation(context.peer_id) > state.incarnation
         ):
             reason = "the store is an old copy, since this peer has run from another directory"
-            if self.is_polled:
+            if self.has_read_quorum:
                 reason = "another copy of this peer directory has started; stop one of them"
                 self._superseded_round = context.ledger.round
             state.incarnation = None
             self.set_fence(reason)
 
-    def _may_claim_store(self, result: PollResult) -> bool:
+    def _may_claim_store(self, result: QuorumReadResult) -> bool:
         ledger = self._context.ledger
         if self._superseded_round is not None:
             # Two running copies would displace each other without end, so this one waits until the other is absent.
-            is_absent = not has_bit(ledger.record.present, self._context.peer_id)
+            is_absent = not has_bit(ledger.record.live_peers, self._context.peer_id)
             return is_absent and ledger.round > self._superseded_round + 1
-        return not self._state.is_unused or self._spread.held_round >= result.committed_round
+        return not self._state.is_unused or self._disseminator.held_round >= result.committed_round
 
-    def _is_registered(self, result: PollResult) -> bool:
+    def _is_registered(self, result: QuorumReadResult) -> bool:
         """Rule S10: a quorum has saved this store's entry. A peer outside the roster gives no vote."""
         context = self._context
         return not context.is_enrolled or (
@@ -211,11 +215,11 @@ class Recovery:
             and result.known.get_incarnation(context.peer_id) == self._state.incarnation
         )
 
-    def _is_outdated(self, result: PollResult) -> bool:
+    def _is_outdated(self, result: QuorumReadResult) -> bool:
         """Rule S6: a newer roster may have gone on without any of the peers that answered.
 
-        A fenced peer must poll every newer roster (see spec/), and so must one that no record lists as started.
-        Any other need not poll a roster that was installed after the rounds which its poll showed.
+        A fenced peer must quorum read every newer roster (see spec/), and so must one that no record lists as started.
+        Any other need not quorum read a roster that was installed after the rounds which its quorum read showed.
         """
         ledger = self._context.ledger
         newer = ledger.changes[result.roster_version :]
@@ -225,10 +229,10 @@ class Recovery:
             or not has_bit(get_listed_peers(ledger), self._context.peer_id)
         )
 
-    def _advance(self) -> None:
+    def _update_state(self) -> None:
         self._check_store()
-        state, ledger, result = self._state, self._context.ledger, self.poller.result
-        state.set_held_round(self._spread.held_round)
+        state, ledger, result = self._state, self._context.ledger, self.quorum_read.result
+        state.set_held_round(self._disseminator.held_round)
         if (
             state.fence
             and state.fence.highest_round is not None
@@ -240,8 +244,8 @@ class Recovery:
             return
         # A result without a quorum serves only to claim an unused or moved store.
         if self._is_outdated(result) or (state.is_claim_saved and not result.registered):
-            self.is_polled = False
-            self.poller.ask_again()
+            self.has_read_quorum = False
+            self.quorum_read.ask_again()
             self.changed.notify()
             return
         if state.is_unclaimed or state.incarnation is None:
@@ -250,17 +254,17 @@ class Recovery:
                     state.incarnation = state.registry.draw_incarnation(
                         self._context.peer_id, self._context.rng
                     )
-                state.is_unused = state.is_moved = self.is_polled = False
+                state.is_unused = state.is_moved = self.has_read_quorum = False
                 self._superseded_round = None
                 state.request_save()
             return
-        if not self.is_polled:
+        if not self.has_read_quorum:
             if not state.is_claim_saved:
                 return
             if not self._is_registered(result):
-                self.poller.ask_again()
+                self.quorum_read.ask_again()
                 return
-            self.is_polled, self._polled_time = True, get_time()
+            self.has_read_quorum, self._quorum_read_time = True, get_time()
             # A stored H stands: the peer has not acted since, and a new H at each restart could keep it fenced.
             if state.fence and state.fence.highest_round is None:
                 state.fence = Fence(state.fence.reason, result.highest_round, result.roster_version)
@@ -269,9 +273,9 @@ class Recovery:
         if (
             state.fence
             and state.fence.highest_round is not None
-            and self._spread.held_round > state.fence.highest_round
+            and self._disseminator.held_round > state.fence.highest_round
         ):
-            logger.info("the fence ends with round %d", self._spread.held_round)
+            logger.info("the fence ends with round %d", self._disseminator.held_round)
             state.fence = None
             state.request_save()
             self.changed.notify()

@@ -8,44 +8,44 @@ from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
 from hubfleet.storage.durable import (
     STORE_VERSION,
     CorruptionError,
+    decode_with_checksum,
+    encode_with_checksum,
     replace_file,
-    seal_value,
     stage_replacement,
-    unseal_value,
 )
 from simulator.disk import VirtualDisk
 
 OLD_VALUE, NEW_VALUE = Acceptor(round=1), Acceptor(round=1, promised=(2, 0, 3, 4))
-SEALED = seal_value(NEW_VALUE)
+ENCODED = encode_with_checksum(NEW_VALUE)
 
 
 def write_value(disk, value):
-    disk.run_now(lambda: replace_file(disk, "state", seal_value(value)))
+    disk.run_now(lambda: replace_file(disk, "state", encode_with_checksum(value)))
 
 
 def read_value(disk):
-    return unseal_value(disk.run_now(lambda: disk.read("state")), Acceptor)
+    return decode_with_checksum(disk.run_now(lambda: disk.read("state")), Acceptor)
 
 
 def test_every_bit_flip_truncation_and_extension_is_detected():
-    assert unseal_value(SEALED, Acceptor) == NEW_VALUE
-    number = int.from_bytes(SEALED)
-    flipped = [(number ^ 1 << bit).to_bytes(len(SEALED)) for bit in range(8 * len(SEALED))]
-    truncated = [SEALED[:size] for size in range(len(SEALED))]
-    for data in (*flipped, *truncated, SEALED + b"\0", compute_digest(b"")):
+    assert decode_with_checksum(ENCODED, Acceptor) == NEW_VALUE
+    number = int.from_bytes(ENCODED)
+    flipped = [(number ^ 1 << bit).to_bytes(len(ENCODED)) for bit in range(8 * len(ENCODED))]
+    truncated = [ENCODED[:size] for size in range(len(ENCODED))]
+    for data in (*flipped, *truncated, ENCODED + b"\0", compute_digest(b"")):
         with pytest.raises(CorruptionError, match="checksum mismatch"):
-            unseal_value(data, Acceptor)
+            decode_with_checksum(data, Acceptor)
 
 
 def test_value_of_another_type_is_corrupt():
     with pytest.raises(CorruptionError, match="Expected"):
-        unseal_value(seal_value("text"), Acceptor)
+        decode_with_checksum(encode_with_checksum("text"), Acceptor)
 
 
 def test_other_store_version_is_a_configuration_error():
-    body = bytes([STORE_VERSION + 1]) + SEALED[DIGEST_SIZE + 1 :]
+    body = bytes([STORE_VERSION + 1]) + ENCODED[DIGEST_SIZE + 1 :]
     with pytest.raises(ConfigurationError, match=f"has version {STORE_VERSION + 1}"):
-        unseal_value(compute_digest(body) + body, Acceptor)
+        decode_with_checksum(compute_digest(body) + body, Acceptor)
 
 
 def test_replaced_file_survives_a_power_loss():
@@ -82,7 +82,7 @@ def test_full_disk_keeps_the_old_value_and_leaves_no_temporary_file():
         with stage_replacement(disk, "state") as temporary_path:
             disk.create(temporary_path)
             disk.is_full = True
-            disk.write(temporary_path, 0, [SEALED])
+            disk.write(temporary_path, 0, [ENCODED])
 
     with pytest.raises(OSError, match="No space left"):
         disk.run_now(write_to_full_disk)

@@ -10,15 +10,15 @@ from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Uploader
 from hubfleet.context import PeerContext
-from hubfleet.overlay.plan import PlanBoard
+from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal, get_time
 
 
-class Courier:
+class UpdateReplicator:
     def __init__(
         self,
         context: PeerContext,
-        board: PlanBoard,
+        current_plan: CurrentPlan,
         routes: Routes,
         inbox: Inbox,
         transfers: Transfers,
@@ -29,7 +29,7 @@ class Courier:
         self._confirmed_times: dict[Entry, float] = {}
         self.changed = Signal(inbox.changed)
         self._context = context
-        self._board = board
+        self._current_plan = current_plan
         self._routes = routes
         self._inbox = inbox
         self._transfers = transfers
@@ -72,7 +72,9 @@ class Courier:
         entry.manifest = msgspec.structs.replace(entry.manifest, signatures=(signature,))
         if len(context.site_peer_ids) == 1:
             # The copy leaves the site, and a hub can take it without a further hop.
-            await self._board.changed.wait_until(lambda: self._board.plan, context.heartbeat_interval)
+            await self._current_plan.changed.wait_until(
+                lambda: self._current_plan.plan, context.heartbeat_interval
+            )
         while True:
             holders = self._routes.list_holders(entry.manifest.base_round, entry in self.replicas)
             if not holders or not await self._keep_copy_on(entry, holders[0]):

@@ -1,0 +1,202 @@
+"""Fetches the coordinator's liveness check on demand, so that an idle fleet sends nothing for monitoring.
+
+A request climbs the tree that the heartbeat, or else the start-up quorum read, already forms over the overlay links.
+Each peer on the way keeps the answer for half a heartbeat. However many peers ask, the coordinator therefore
+answers only its own links.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from contextlib import suppress
+
+from hubfleet.api.monitoring.round_log import RoundLog
+from hubfleet.consensus.messages import Condition, Notice
+from hubfleet.ledger.bitmap import encode_bitmap, list_bits, make_bitmap
+from hubfleet.ledger.record import RoundNumber
+from hubfleet.peer.coordinator import Coordinator
+from hubfleet.peer.peer import Peer
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.tasks import get_time
+from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.transport.messenger import Reply
+
+CACHE_HEARTBEATS = 0.5
+RETRY_HEARTBEATS = 0.25
+ANSWER_HEARTBEATS = 0.5  # The time that the peers get to answer a new liveness check.
+MAX_DEFERRED_NOTICE_COUNT = 4  # Per peer, the oldest first.
+
+
+class FleetStatus(Message, frozen=True):
+    """The state of the peers that one coordinator or quorum read reaches. The bytes are bitmaps of peer ids."""
+
+    round: RoundNumber
+    live_peers: bytes
+    eligible: bytes
+    """Heard, and able to vote."""
+    notices: tuple[Notice, ...] = ()
+    contributors: bytes = b""
+    awaited: bytes = b""
+    voters: bytes = b""
+    is_closed: bool = False
+    is_quorum_read: bool = False
+
+
+class GetFleetStatus(Message, frozen=True):
+    """Answered with a fleet status and its age in seconds."""
+
+
+class FleetStatusExchange:
+    def __init__(self, peer: Peer, round_log: RoundLog, get_trainer_error: Callable[[], str | None]) -> None:
+        self._peer = peer
+        self._components = components = peer.components
+        self._context = components.context
+        self._round_log = round_log
+        self._get_trainer_error = get_trainer_error
+        self._fleet_status: FleetStatus | None = None
+        self._fleet_status_time = -math.inf
+        self._lock = asyncio.Lock()
+        components.voter.list_notices = self._list_own_notices
+        components.context.messenger.serve(GetFleetStatus, self._serve_fleet_status)
+
+    async def fetch_fleet_status(self) -> FleetStatus | None:
+        """Return a finished liveness check, or None if nobody provides one within the request timeout."""
+        context = self._context
+        with suppress(TimeoutError):
+            async with asyncio.timeout(context.settings.request_timeout):
+                while self._components.links.channels:
+                    with suppress(OSError):
+                        return await self._refresh_fleet_status()
+                    await asyncio.sleep(RETRY_HEARTBEATS * context.heartbeat_interval)
+        if self._components.links.channels:
+            return None
+        own_bitmap = encode_bitmap(1 << context.peer_id)
+        return FleetStatus(context.ledger.round + 1, own_bitmap, own_bitmap, is_quorum_read=True)
+
+    async def _serve_fleet_status(self, sender: int, request: GetFleetStatus, payload: Buffer) -> Reply:
+        # While two ballots compete, the parents can form a cycle, which only this timeout ends.
+        async with asyncio.timeout(self._context.settings.request_timeout):
+            return (await self._refresh_fleet_status(), get_time() - self._fleet_status_time), b""
+
+    async def _refresh_fleet_status(self) -> FleetStatus:
+        """Raises OSError."""
+        async with self._lock:
+            max_age = CACHE_HEARTBEATS * self._context.heartbeat_interval
+            if self._fleet_status is None or get_time() - self._fleet_status_time > max_age:
+                self._fleet_status, age = await self._ask_parent()
+                self._fleet_status_time = get_time() - (age if 0 <= age < max_age else max_age)
+            return self._fleet_status
+
+    async def _ask_parent(self) -> tuple[FleetStatus, float]:
+        follower, quorum_read = self._components.follower, self._components.catch_up.quorum_read
+        if self._is_liveness_check_starting():
+            raise RefusedError("the liveness check has just begun")
+        if follower.is_live:
+            parent = follower.parent
+            if parent is None and (coordinator := self._peer.driver.coordinator):
+                return self._read_ballot(coordinator), 0.0
+        elif self._has_just_committed():
+            live_peers = self._context.ledger.record.body.live_peers
+            notices = (
+                self._fleet_status.notices if self._fleet_status and self._is_fleet_status_recent() else ()
+            )
+            return FleetStatus(self._context.ledger.round + 1, live_peers, live_peers, notices), 0.0
+        elif quorum_read.get_running_request():
+            parent = quorum_read.parent
+            if parent is None:
+                return self._read_quorum_read_state(), 0.0
+        else:
+            parent = None
+        if parent is None:
+            raise RefusedError("this peer follows no coordinator")
+        timeout = self._context.settings.request_timeout
+        return (await parent.call(GetFleetStatus(), tuple[FleetStatus, float], timeout))[0]
+
+    def _is_liveness_check_starting(self) -> bool:
+        """Return whether answers are about to arrive.
+
+        The latest record is no substitute for them: it has no notices, and omits the peers with a disk error.
+        """
+        follower = self._components.follower
+        if follower.is_live and (heartbeat := follower.heartbeat):
+            if (
+                heartbeat.plan_id
+                or heartbeat.candidate
+                or (heartbeat.sequence > 1 and not heartbeat.has_quorum)
+            ):
+                return False
+            age: float | None = get_time() - follower.heartbeat_time
+        else:
+            age = self._round_log.get_commit_age()
+        return age is not None and age < ANSWER_HEARTBEATS * self._context.heartbeat_interval
+
+    def _is_fleet_status_recent(self) -> bool:
+        return get_time() - self._fleet_status_time < self._context.settings.failure_timeout
+
+    def _has_just_committed(self) -> bool:
+        """Return whether the peers of the latest record's liveness check still count as heard."""
+        age = self._round_log.get_commit_age()
+        return age is not None and age < self._context.settings.failure_timeout
+
+    def _read_ballot(self, coordinator: Coordinator) -> FleetStatus:
+        context, follower, now = self._context, self._components.follower, get_time()
+        liveness, collection, voters = coordinator.get_tallies()
+        live_peers, healthy = liveness.get_live_peers(now), liveness.get_healthy(now)
+        if self._has_just_committed():
+            silent_peers = context.ledger.record.live_peers & ~liveness.ever_live_peers
+            live_peers, healthy = live_peers | silent_peers, healthy | silent_peers
+        elif live_peers.bit_count() < max(1, follower.heard_peer_count):
+            raise RefusedError("the liveness check is in progress")
+        oldest_time = now - 1.5 * context.heartbeat_interval
+        notices = tuple(notice for notice, time in coordinator.notice_times.items() if time > oldest_time)
+        fenced = make_bitmap(peer_id for peer_id, condition, _ in notices if condition == Condition.FENCED)
+        contributors, awaited, is_closed = collection.get_progress()
+        return FleetStatus(
+            context.ledger.round + 1,
+            encode_bitmap(live_peers),
+            encode_bitmap(healthy & ~fenced),
+            notices,
+            encode_bitmap(contributors),
+            encode_bitmap(awaited),
+            encode_bitmap(voters),
+            is_closed,
+        )
+
+    def _read_quorum_read_state(self) -> FleetStatus:
+        quorum_read, now = self._components.catch_up.quorum_read, get_time()
+        live_peers, fenced = quorum_read.live_peers.get_bitmap(now), quorum_read.fenced.get_bitmap(now)
+        if not live_peers:
+            raise RefusedError("the quorum read has just begun")
+        # An unused store can found a fleet, but is part of no later quorum (rule S10).
+        eligible = (
+            live_peers if self._components.catch_up.is_unfounded else quorum_read.intact.get_bitmap(now)
+        )
+        return FleetStatus(
+            self._context.ledger.round + 1,
+            encode_bitmap(live_peers),
+            encode_bitmap(eligible & ~fenced),
+            tuple((peer_id, Condition.FENCED, 0) for peer_id in list_bits(fenced)),
+            is_quorum_read=True,
+        )
+
+    def _list_own_notices(self) -> tuple[Notice, ...]:
+        context, state, space = self._context, self._components.state, self._components.archive.space
+        notices: list[Notice] = [
+            (context.peer_id, condition, 0)
+            for condition, cause in (
+                (Condition.FENCED, state.fence),
+                (Condition.STORAGE_ERROR, state.storage_error),
+                (Condition.EXPIRED_UPDATE, self._components.expiry_log.count_recent()),
+                (Condition.LOW_DISK, space.state.is_low and not space.is_full),
+                (Condition.FULL_DISK, space.is_full),
+                (Condition.TRAINER_ERROR, self._get_trainer_error()),
+            )
+            if cause
+        ]
+        base_rounds = sorted(entry.manifest.base_round for entry in self._components.replicator.list_own())
+        notices += [
+            (context.peer_id, Condition.DEFERRED_UPDATE, base_round)
+            for base_round in base_rounds[:MAX_DEFERRED_NOTICE_COUNT]
+            if base_round < context.ledger.round
+        ]
+        return tuple(notices)

@@ -1,0 +1,99 @@
+"""The tree on which heartbeats travel from the coordinator, and reports merge on the way back.
+
+The first heartbeat of a ballot floods every link, and its paths form a tree. Later heartbeats follow that tree at
+once and the other links after a delay, which repairs the tree wherever it has failed or become slow.
+"""
+
+from collections.abc import Callable
+
+from hubfleet.consensus.messages import (
+    FLAG_BIT_COUNT,
+    Heartbeat,
+    HeartbeatResponse,
+    merge_heartbeat_responses,
+)
+from hubfleet.context import PeerContext
+from hubfleet.overlay.convergecast import Convergecast
+from hubfleet.overlay.lazy_broadcast import LazyBroadcast
+from hubfleet.overlay.links import Links
+from hubfleet.transport.channel import Channel
+
+URGENT_RESPONSE_DELAY = 0.004
+ROUTINE_RESPONSE_HEARTBEATS = 0.03
+CHILD_WAIT_HEARTBEATS = 0.25
+LAZY_BROADCAST_HEARTBEATS = 0.3
+
+
+class BroadcastTree:
+    """This peer's node of the tree. The caller passes only messages of the ballot that the peer follows."""
+
+    def __init__(
+        self, context: PeerContext, links: Links, deliver_response: Callable[[HeartbeatResponse], None]
+    ) -> None:
+        """deliver_response receives the reports at the root."""
+        self._context = context
+        self._links = links
+        self._routes: dict[int, int] = {}
+        """For each peer below this one, the neighbour that forwarded its report."""
+        self._heartbeats = LazyBroadcast(context, links, LAZY_BROADCAST_HEARTBEATS)
+        self._lazy_links: set[Channel] = set()
+        """The links whose other end has another parent: it sent a heartbeat of this ballot after its last report."""
+        self._children: set[Channel] = set()
+        """The links on which a report has arrived since the latest heartbeat."""
+        self._awaited_children: set[Channel] = set()
+        """Those of the heartbeat before that have not reported again. One routine report can then carry all."""
+        self._convergecast = Convergecast(merge_heartbeat_responses, deliver_response)
+        links.down_callbacks.append(self._lazy_links.discard)
+
+    @property
+    def parent(self) -> Channel | None:
+        """The link towards the coordinator, or None at the coordinator."""
+        return self._convergecast.parent
+
+    def start_ballot(self) -> None:
+        """Discard the previous ballot's tree and its unsent report."""
+        self._convergecast.clear()
+        self._routes.clear()
+        self._lazy_links.clear()
+
+    def drop_unsent_messages(self) -> None:
+        self._convergecast.clear()
+        self._heartbeats.clear()
+
+    def forward_heartbeat(self, parent: Channel | None, heartbeat: Heartbeat, is_routine: bool) -> None:
+        """Send on a new heartbeat that arrived on parent. If is_routine, the next report waits for the children."""
+        is_flood = heartbeat.is_stepping_down or parent is not self.parent
+        self._awaited_children = self._children if is_routine else set()
+        self._children = set()
+        self._convergecast.parent = parent
+        self._heartbeats.send(
+            heartbeat, lambda link: link is not parent and (is_flood or link not in self._lazy_links)
+        )
+
+    def record_heartbeat_sender(self, channel: Channel, has_latest_heartbeat: bool) -> None:
+        self._lazy_links.add(channel)
+        if has_latest_heartbeat:
+            self._heartbeats.skip_link(channel)
+
+    def record_child(self, channel: Channel, response: HeartbeatResponse) -> None:
+        self._lazy_links.discard(channel)
+        self._awaited_children.discard(channel)
+        self._children.add(channel)
+        for entry in response.entries:
+            self._routes[entry >> FLAG_BIT_COUNT] = channel.peer_id
+
+    def forward_response(self, response: HeartbeatResponse, is_urgent: bool) -> None:
+        heartbeat_count = CHILD_WAIT_HEARTBEATS if self._awaited_children else ROUTINE_RESPONSE_HEARTBEATS
+        delay = URGENT_RESPONSE_DELAY if is_urgent else heartbeat_count * self._context.heartbeat_interval
+        self._convergecast.add(response, delay)
+
+    def find_next_hop(self, target: int) -> int | None:
+        """Route down the branch from which target reported, or else up towards the coordinator."""
+        parent = self.parent
+        neighbours = [peer_id for peer_id in self._links.get_peer_ids() if peer_id != target]
+        for next_hop in (self._routes.get(target), parent.peer_id if parent else None):
+            if next_hop in neighbours:
+                return next_hop
+        # If the route ended in a link to target that is now cut, any other neighbour may still have one.
+        is_cut = target in self._routes or (parent is not None and parent.peer_id == target)
+        return self._context.rng.choice(neighbours) if is_cut and neighbours else None

@@ -1,0 +1,252 @@
+"""The quorum read that every start begins with (rule S6).
+
+A waiting peer that hears no quorum read starts one, and the quorum read with the highest id displaces the others.
+Answers merge on the way back and carry the nonces of other waiting peers. The origin serves those in
+its next generation, which begins after it has heard them, so one quorum read serves all who asked before it began.
+
+A generation also writes a registry to the peers that answer it (rule S10). One that reveals new entries is
+followed by another, which writes those.
+
+A running peer reads a quorum too, with a second nonce, before it tells a client that something does not exist.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from hubfleet.consensus.liveness import FreshSet
+from hubfleet.consensus.quorum_read_tally import (
+    Answer,
+    Generation,
+    QuorumReadRequest,
+    QuorumReadResponse,
+    QuorumReadResult,
+    StoreKind,
+    merge_read_responses,
+)
+from hubfleet.consensus.registry import Registry
+from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.overlay.convergecast import Convergecast
+from hubfleet.overlay.links import Links
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import Channel
+
+RESPONSE_DELAY = 0.01
+MAX_KNOWN_READ_COUNT = 1024
+
+
+@dataclass
+class _Read:
+    """The latest request of read_quorum."""
+
+    nonce: int
+    start_time: float
+    result: QuorumReadResult | None = None
+
+
+class QuorumRead:
+    def __init__(self, context: PeerContext, links: Links, get_answer: Callable[[Registry], Answer]) -> None:
+        """get_answer receives the quorum read's registry, and starts saving it."""
+        self.result: QuorumReadResult | None = None
+        self.changed = Signal()
+        self._context = context
+        self._reset_live_peers()
+        self._links = links
+        self._get_answer = get_answer
+        self._nonce = context.rng.getrandbits(63)
+        self._read: _Read | None = None
+        self._read_lock = asyncio.Lock()
+        self._request: QuorumReadRequest | None = None
+        self._request_time = -math.inf
+        self._sequences: dict[
+            int, int
+        ] = {}  # The latest message of each quorum read, so that none floods twice.
+        self._own_id: int | None = None
+        self._generation = Generation(0, frozenset(), Registry())
+        self._is_answer_due = False
+        self._next_nonces: set[int] = set()
+        self._progress = Signal(context.ledger_changed)
+        self._convergecast = Convergecast(merge_read_responses, self._count_response)
+        context.messenger.subscribe(QuorumReadRequest, self._on_request)
+        context.messenger.subscribe(QuorumReadResponse, self._on_response)
+        context.roster_changed.subscribe(
+            self._reset_live_peers
+        )  # A change may set another heartbeat_interval.
+
+    def _reset_live_peers(self) -> None:
+        self.live_peers = FreshSet(self._context.settings.failure_timeout)
+        """At the origin, the peers that response the quorum read. It is shown to operators, and never counted."""
+        self.fenced = FreshSet(self._context.settings.failure_timeout)
+        self.intact = FreshSet(self._context.settings.failure_timeout)
+
+    def ask_again(self) -> None:
+        """Discard the result, and wait for a quorum read that begins after this call."""
+        self.result, self._nonce = None, self._context.rng.getrandbits(63)
+        self._progress.notify()
+
+    async def read_quorum(self) -> QuorumReadResult:
+        """Return the result of a quorum read that begins after this call. The attribute result does not change.
+
+        A quorum read floods the fleet, so concurrent calls share one, which is requested a heartbeat after the last.
+        """
+        context, earlier_read = self._context, self._read
+        async with self._read_lock:
+            read = self._read
+            if read is None or read is earlier_read:
+                latest_time = max(self._request_time, read.start_time if read else -math.inf)
+                await asyncio.sleep(max(0.0, latest_time + context.heartbeat_interval - get_time()))
+                read = self._read = _Read(context.rng.getrandbits(63), get_time())
+                self._progress.notify()
+            while read.result is None:
+                await self._progress.wait()
+            return read.result
+
+    def _list_waiting_nonces(self) -> tuple[int, ...]:
+        nonces = () if self.result else (self._nonce,)
+        return (*nonces, self._read.nonce) if self._read and self._read.result is None else nonces
+
+    @property
+    def parent(self) -> Channel | None:
+        """The link towards the origin of the running quorum read, or None at the origin."""
+        return self._convergecast.parent
+
+    def get_running_request(self) -> QuorumReadRequest | None:
+        return self._request if self._is_read_running() else None
+
+    def _is_read_running(self) -> bool:
+        is_recent = get_time() - self._request_time < 1.5 * self._context.heartbeat_interval
+        return self._request is not None and self._request.generation > 0 and is_recent
+
+    async def run(self) -> None:
+        context = self._context
+        while True:
+            await self._progress.wait_until(self._list_waiting_nonces)
+            await self.changed.wait(context.heartbeat_interval * context.rng.uniform(0.02, 0.15))
+            if self._list_waiting_nonces() and not self._is_read_running() and not context.is_stopped_by_fork:
+                await self._run_as_origin()
+
+    async def _run_as_origin(self) -> None:
+        context = self._context
+        read_id = self._own_id = context.rng.getrandbits(63)
+        registry = self._get_answer(Registry()).known
+        self._generation = Generation(1, frozenset(self._list_waiting_nonces()), registry)
+        self._next_nonces = set()
+        sequence, result = 0, None
+        # The endless quorum read of a stopped branch would cross each new link, and displace the other branch's.
+        while self._own_id == read_id and not context.is_stopped_by_fork:
+            sequence += 1
+            generation = self._generation
+            heard_peer_count = self.live_peers.get_bitmap(get_time()).bit_count()
+            self._accept_request(
+                None,
+                QuorumReadRequest(
+                    read_id, sequence, generation.number, result, heard_peer_count, generation.registry
+                ),
+            )
+            if generation.number == 0:
+                self._own_id = None
+                return
+            # The first floods come quickly, while the links of a starting fleet are still forming.
+            interval = context.heartbeat_interval * min(1.0, 0.1 * sequence)
+            if await self._progress.wait_until(
+                lambda: self._own_id != read_id or self._generation.is_finished(context.ledger), interval
+            ):
+                if self._own_id != read_id:
+                    return
+                await self.changed.wait(2 * RESPONSE_DELAY)  # Lets the nonces of the slower peers arrive.
+            result = generation.build_result(context.ledger)
+            self._advance_generation(is_served=result is not None)
+
+    def _advance_generation(self, is_served: bool) -> None:
+        """Begin a generation for the new nonces and registry entries. Without either, a served quorum read ends."""
+        generation, ledger = self._generation, self._context.ledger
+        new_nonces = frozenset(self._next_nonces - generation.nonces)
+        if new_nonces or generation.has_new_entries(ledger):
+            nonces = new_nonces if is_served else generation.nonces | new_nonces
+            self._generation = Generation(
+                generation.number + 1, nonces, generation.build_next_registry(ledger)
+            )
+            self._next_nonces = set()
+        elif is_served:
+            self._generation = Generation(0, frozenset(), Registry())
+
+    def _on_request(self, channel: Channel, request: QuorumReadRequest) -> None:
+        if channel not in self._links.channels or request.sequence <= self._sequences.get(request.id, 0):
+            return
+        self._sequences[request.id] = request.sequence
+        if len(self._sequences) > MAX_KNOWN_READ_COUNT:
+            del self._sequences[next(iter(self._sequences))]
+        known = self._request
+        if (
+            known
+            and request.id != known.id
+            and self._is_read_running()
+            and (request.id < known.id or request.generation == 0)
+        ):
+            self._take_result(request)
+            return
+        self._own_id = None
+        self._progress.notify()
+        self._accept_request(channel, request)
+
+    def _take_result(self, request: QuorumReadRequest) -> None:
+        if request.result and self.result is None and request.result.has_nonce(self._nonce):
+            self.result = request.result
+            self.changed.notify()
+        read = self._read
+        if request.result and read and read.result is None and request.result.has_nonce(read.nonce):
+            read.result = request.result
+            self._progress.notify()
+
+    def _accept_request(self, parent: Channel | None, request: QuorumReadRequest) -> None:
+        self._request, self._request_time, self._convergecast.parent = request, get_time(), parent
+        self._sequences[request.id] = request.sequence
+        self._links.broadcast(request, skipped=parent)
+        self._take_result(request)
+        self._is_answer_due = False
+        if request.generation:
+            self._send_answer(request, self._get_answer(request.registry))
+
+    def send_due_answer(self) -> None:
+        """Answer the running quorum read, if that was waiting for a write that has now finished."""
+        if self._is_answer_due and (request := self._request):
+            self._is_answer_due = False  # get_answer may call this method.
+            if (answer := self._get_answer(request.registry)).kind:
+                self._send_answer(request, answer)
+            else:
+                self._is_answer_due = True
+
+    def _send_answer(self, request: QuorumReadRequest, answer: Answer) -> None:
+        self._is_answer_due = answer.kind is None
+        known = Registry(answer.known.started, request.registry.select_newer(answer.known))
+        fields: dict[str, Any] = {answer.kind.value: (self._context.peer_id,)} if answer.kind else {}
+        if answer.kind not in (None, StoreKind.FENCED):
+            fields |= {"committed_round": self._context.ledger.round, "highest_round": answer.highest_round}
+        response = QuorumReadResponse(
+            request.id, request.generation, self._list_waiting_nonces(), known, **fields
+        )
+        self._convergecast.add(response, RESPONSE_DELAY)
+
+    def _on_response(self, channel: Channel, response: QuorumReadResponse) -> None:
+        if channel not in self._links.channels:
+            return  # The link may have been retired because its peer is on another branch (rule S11).
+        if self._request and (response.id, response.generation) == (
+            self._request.id,
+            self._request.generation,
+        ):
+            self._convergecast.add(response, RESPONSE_DELAY)
+
+    def _count_response(self, response: QuorumReadResponse) -> None:
+        generation = self._generation
+        if (response.id, response.generation) == (self._own_id, generation.number):
+            self.live_peers.add(
+                make_bitmap(response.intact + response.unused + response.moved + response.fenced), get_time()
+            )
+            self.fenced.add(make_bitmap(response.fenced), get_time())
+            self.intact.add(make_bitmap(response.intact), get_time())
+            self._next_nonces.update(response.nonces)
+            generation.add_response(response)
+            self._progress.notify()

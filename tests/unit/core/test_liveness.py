@@ -1,0 +1,61 @@
+from hubfleet.consensus.liveness import LivenessTracker, split_entries
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
+from hubfleet.ledger.bitmap import list_bits
+
+TIMEOUT = 8.0
+
+
+def create_entry(peer_id, *flags):
+    return peer_id << FLAG_BIT_COUNT | sum(flags)
+
+
+def test_each_flag_has_its_own_bitmap():
+    """The liveness check tracks STAGED and FULL elsewhere, so peers 4 and 5 only count as heard."""
+    bitmaps = split_entries(tuple(create_entry(peer_id, flag) for peer_id, flag in enumerate(Flag)))
+    assert [list_bits(bitmap) for bitmap in bitmaps] == [[0, 1, 2, 3, 4, 5], [0], [1], [2], [3]]
+
+
+def test_later_entry_of_a_merged_report_clears_health_but_not_a_promise_or_vote():
+    assert split_entries((create_entry(0, *Flag), create_entry(0))) == (1, 0, 0, 1, 1)
+
+
+def test_report_changes_only_the_peers_that_it_lists():
+    liveness = LivenessTracker(TIMEOUT)
+    assert liveness.add((create_entry(0, *Flag), create_entry(1, *Flag)), now=0.0) == 0b11
+    assert liveness.add((create_entry(1, Flag.HEALTHY),), now=1.0) == 0
+    assert (liveness.get_healthy(1.0), liveness.get_contributing(1.0)) == (0b11, 0b01)
+    liveness.add((create_entry(0),), now=2.0)
+    assert (liveness.get_live_peers(2.0), liveness.get_healthy(2.0)) == (0b11, 0b10)
+
+
+def test_silent_peer_expires_after_the_timeout_while_another_reports_often():
+    liveness = LivenessTracker(TIMEOUT)
+    liveness.add((create_entry(0, *Flag),), now=0.0)
+    for step in range(80):
+        liveness.add((create_entry(1, *Flag),), now=step / 10)
+    getters = (
+        liveness.get_live_peers,
+        liveness.get_healthy,
+        liveness.get_contributing,
+        liveness.get_promised,
+    )
+    assert [get_bitmap(TIMEOUT) for get_bitmap in getters] == [0b11] * 4
+    assert [get_bitmap(TIMEOUT + 0.1) for get_bitmap in getters] == [0b10] * 4
+    assert liveness.ever_live_peers == 0b11
+
+
+def test_report_without_a_promise_does_not_renew_the_promise():
+    liveness = LivenessTracker(TIMEOUT)
+    liveness.add((create_entry(0, Flag.PROMISED),), now=0.0)
+    liveness.add((create_entry(0, Flag.HEALTHY),), now=5.0)
+    assert (liveness.get_live_peers(9.0), liveness.get_promised(9.0)) == (1, 0)
+
+
+def test_promise_age_is_that_of_the_oldest_promise_that_the_quorum_needs():
+    def is_quorum(bitmap):
+        return bitmap.bit_count() >= 2
+
+    liveness = LivenessTracker(TIMEOUT)
+    for peer_id, now in [(0, 0.0), (1, 2.0), (2, 4.0), (2, 6.0)]:
+        liveness.add((create_entry(peer_id, Flag.PROMISED), create_entry(3, Flag.HEALTHY)), now)
+    assert [liveness.get_promise_age(is_quorum, now) for now in (7.0, 10.0, 10.1)] == [5.0, 8.0, None]
