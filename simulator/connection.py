@@ -36,7 +36,6 @@ class VirtualConnection:
 
     remote: "VirtualConnection"
     key_generation = 0
-    answers_probes = True
     has_small_packets = False
 
     def __init__(self, interface: "NetworkInterface", peer_id: int) -> None:

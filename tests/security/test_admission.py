@@ -1,6 +1,7 @@
 """Whom a messenger serves, directly and through detours, on real TLS connections."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from hubfleet.runtime.tasks import TaskOwner
 from hubfleet.transport import admission
 from hubfleet.transport.admission import MAX_CONNECTIONS_PER_PEER, Access
-from hubfleet.transport.channel import BusyError, Message, RefusedError
+from hubfleet.transport.channel import BusyError, Channel, Message, RefusedError
 from hubfleet.transport.credentials import CertificateKeyring
 from hubfleet.transport.forwarding import Forward, ForwardReply, ForwardSigner
 from hubfleet.transport.messenger import Messenger
@@ -169,6 +170,42 @@ async def test_forwarding_names_the_true_origin_until_it_is_locked_out(fleet):
     with pytest.raises(RefusedError, match="does not accept the certificate of peer 0"):
         await origin.call(2, may_forward=True)
     assert target.senders == [0]
+
+
+@run_on_uvloop
+async def test_every_hop_of_a_forwarded_request_applies_its_extra_timeout(fleet):
+    origin, first_hop, _, target = nodes = await start_nodes(fleet, (0, 0, 0, 0))
+    for node in nodes:
+        node.accepted_generations[3], node.id_count = 0, 4
+    cut_direct_path(origin, 3, next_hop=1)
+    cut_direct_path(first_hop, 3, next_hop=2)
+    with mock.patch.object(Channel, "call", autospec=True, side_effect=Channel.call) as call:
+        await origin.call(3, may_forward=True, extra_timeout=7.0)
+    timeouts = [item.args[3] for item in call.call_args_list]
+    assert timeouts == [origin.messenger.request_timeout + 7.0] * 3
+    assert target.senders == [0]
+
+
+@run_on_uvloop
+async def test_forwarded_request_takes_a_slot_of_its_service(fleet):
+    origin, direct_client, target = await start_nodes(fleet)
+    cut_direct_path(origin, 2, next_hop=1)
+    is_started, may_finish = asyncio.Event(), asyncio.Event()
+
+    async def serve_after_event(sender, request, payload):
+        if sender == 0 and not is_started.is_set():
+            is_started.set()
+            await may_finish.wait()
+        return "done", b""
+
+    target.messenger.serve(Echo, serve_after_event, slot_count=1)
+    first_call = asyncio.create_task(origin.call(2, may_forward=True))
+    await is_started.wait()
+    for client in (origin, direct_client):
+        with pytest.raises(BusyError):
+            await client.call(2, may_forward=True)
+    may_finish.set()
+    assert await first_call == await direct_client.call(2) == ("done", b"")
 
 
 @pytest.mark.parametrize("forgery", ["origin", "request", "payload", "target"])

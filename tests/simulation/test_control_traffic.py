@@ -132,4 +132,5 @@ def test_slow_promises_do_not_start_a_search_for_links():
 
         counts = count_messages(simulation, 40)
 
-        assert counts["Link"] < 2 * len(simulation.hosts)  # A search dials 20 times per peer.
+        # A search dials 20 times per peer.
+        assert counts["Link"] + counts["PartitionGossip"] < 2 * len(simulation.hosts)

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import re
 from functools import partial
+from itertools import pairwise
 
 import msgspec
 import pytest
@@ -11,6 +12,8 @@ import pytest
 from hubfleet.aggregation.inbox import Purpose
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.aggregation.transfer import Offer
+from hubfleet.consensus.messages import Votes
+from hubfleet.consensus.paxos import Vote
 from hubfleet.context import PeerContext
 from hubfleet.distribution import ledger_transfer
 from hubfleet.ledger.change import Change, SignedChange, count_valid_rounds
@@ -19,6 +22,7 @@ from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.round_ranges import contains_round, parse_ranges
 from hubfleet.peer.member_drain import PreparationState, PrepareChange, Step
 from hubfleet.peer.staging import ProposeChange, Staging
+from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import RefusedError
 from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store
 from simulator.traffic import record_frames
@@ -245,6 +249,25 @@ def test_new_heartbeat_interval_reaches_every_timeout():
             simulation.run_until(lambda: simulation.find_hosts_with_role("coordinator"), 60, "a successor")
             < 3
         )
+
+
+def test_vote_gossip_follows_a_new_heartbeat_interval():
+    with run_fleet(3, 3) as simulation:
+        survivor, *others = simulation.hosts
+        commit_change(
+            simulation, survivor, settings=msgspec.structs.replace(SETTINGS, heartbeat_interval=0.5)
+        )
+        run_rounds(simulation, 2)
+        for host in others:
+            host.lose_power()
+        simulation.run_for(5)
+        components = survivor.peer.components
+        components.follower._votes.add(Vote((99, 0, 1, 0), bytes(16)), 1)
+        broadcasts = []
+        components.links.broadcast = lambda message, **_: broadcasts.append((get_time(), type(message)))
+        simulation.run_for(10)
+        times = [time for time, message_type in broadcasts if message_type is Votes]
+        assert min(later - earlier for earlier, later in pairwise(times)) == pytest.approx(0.5, abs=0.05)
 
 
 @pytest.mark.parametrize("skips_drain", [False, True])

@@ -56,7 +56,6 @@ async def test_small_packets_apply_to_both_ends_of_one_connection(fleet):
         for connection in (outbound, inbound):
             segment_size = connection._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
             assert (segment_size <= 536) == has_small_packets
-            assert connection.answers_probes
 
 
 @run_on_uvloop
@@ -158,8 +157,8 @@ async def test_client_without_mutual_tls_13_reads_nothing(fleet, defect):
     ("stream", "expected_log"),
     [
         (
-            encode_preamble(99) + encode_prefix(0, 0),
-            f"version 99 and this peer uses wire version {WIRE_VERSION}",
+            encode_preamble(2) + encode_prefix(0, 0),  # Release 0.2.4.
+            f"version 2 and this peer uses wire version {WIRE_VERSION}",
         ),
         (encode_preamble() + struct.pack("<II", 0, 2**31), "exceeds the limit"),
         (encode_preamble() + encode_prefix(5, 0) + b"raise" + encode_prefix(0, 0), "handler bug"),

@@ -4,10 +4,8 @@ import asyncio
 import math
 from collections.abc import Callable
 
-import msgspec
-
 from hubfleet.consensus.broadcast_tree import BroadcastTree
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Votes
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Suspicion, Votes
 from hubfleet.consensus.paxos import Vote, VoteTally
 from hubfleet.context import PeerContext
 from hubfleet.distribution.records import RecordExchange
@@ -56,11 +54,12 @@ class Follower:
         self._liveness_check_end_time = -math.inf
         self._sequences: dict[object, int] = {}
         self._early_heartbeat: tuple[Channel, Heartbeat] | None = None
-        self._suspected_heartbeat: Heartbeat | None = None
+        self._suspicion: Suspicion | None = None
         self._votes = VoteTally()
         self._tree = BroadcastTree(context, links, lambda response: self.deliver_response(response))
         context.messenger.subscribe(Heartbeat, self._on_heartbeat)
         context.messenger.subscribe(HeartbeatResponse, self._on_response)
+        context.messenger.subscribe(Suspicion, self._on_suspicion)
         context.messenger.subscribe(Votes, self._on_votes)
         context.messenger.find_next_hop = self._tree.find_next_hop
         context.ledger_changed.subscribe(self._on_ledger_changed)
@@ -76,13 +75,13 @@ class Follower:
     @property
     def expiry_time(self) -> float:
         """When the coordinator is presumed dead, unless another heartbeat arrives."""
-        heartbeat, suspected = self.heartbeat, self._suspected_heartbeat
+        heartbeat, suspicion = self.heartbeat, self._suspicion
         # One later heartbeat may have been in flight when the coordinator ended.
         if (
             heartbeat
-            and suspected
-            and heartbeat.ballot == suspected.ballot
-            and heartbeat.sequence <= suspected.sequence + 1
+            and suspicion
+            and heartbeat.ballot == suspicion.ballot
+            and heartbeat.sequence <= suspicion.sequence + 1
         ):
             return self.heartbeat_time + SUSPECTED_TIMEOUT_SHARE * self.timeout
         return self.heartbeat_time + self.timeout
@@ -113,13 +112,13 @@ class Follower:
         """Flood a heartbeat of this peer's own ballot, unless it follows a stronger coordinator."""
         self._process_heartbeat(None, heartbeat)
 
-    def suspect_coordinator(self, heartbeat: Heartbeat) -> None:
+    def suspect_coordinator(self, heartbeat: Heartbeat | Suspicion) -> None:
         """Shorten the fleet's timeout after heartbeat, once per ballot so that a flapping peer cannot repeat it."""
-        followed, known = self.heartbeat, self._suspected_heartbeat
+        followed, known = self.heartbeat, self._suspicion
         is_followed = followed and followed.ballot == heartbeat.ballot and self.parent is not None
         if is_followed and not (known and known.ballot == heartbeat.ballot):
-            self._suspected_heartbeat = msgspec.structs.replace(heartbeat, is_suspected=True)
-            self._links.broadcast(self._suspected_heartbeat)
+            self._suspicion = Suspicion(heartbeat.ballot, heartbeat.sequence)
+            self._links.broadcast(self._suspicion)
             self.suspected.notify()
 
     def send_response(self, response: HeartbeatResponse, is_urgent: bool) -> None:
@@ -133,8 +132,8 @@ class Follower:
 
     async def run(self) -> None:
         """Gossip the votes while the coordinator is silent. Otherwise they reach it in heartbeat responses."""
-        interval = self._context.heartbeat_interval
         while True:
+            interval = self._context.heartbeat_interval
             await asyncio.sleep(interval)
             if self._votes.voters and not (
                 self.is_live and get_time() - self.heartbeat_time < 1.5 * interval
@@ -146,12 +145,14 @@ class Follower:
         if self.heartbeat and get_time() - self.heartbeat_time < self._context.heartbeat_interval:
             channel.send(self.heartbeat)
 
+    def _on_suspicion(self, channel: Channel, suspicion: Suspicion) -> None:
+        if channel in self._links.channels:
+            self.suspect_coordinator(suspicion)
+
     def _on_heartbeat(self, channel: Channel, heartbeat: Heartbeat) -> None:
         if channel not in self._links.channels:
             return
-        if heartbeat.is_suspected:
-            self.suspect_coordinator(heartbeat)
-        elif heartbeat.round == self._round:
+        if heartbeat.round == self._round:
             self._process_heartbeat(channel, heartbeat)
             if self.heartbeat and self.heartbeat.ballot == heartbeat.ballot:
                 self._tree.record_heartbeat_sender(channel, heartbeat.sequence == self.heartbeat.sequence)

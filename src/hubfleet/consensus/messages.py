@@ -63,10 +63,8 @@ class Heartbeat(Message, frozen=True):
     is_stepping_down: bool = False
     staged: Digest | None = None
     """A record that changes the membership. Peers store its model, but do not vote yet (rule S1)."""
-    is_suspected: bool = False
-    """Set by a peer whose connections the coordinator refuses. Release 0.2.0 sees a repeated heartbeat."""
     quorum_age_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
-    """With has_quorum, the age of the oldest promise that the quorum needs. Releases up to 0.2.1 omit it."""
+    """With has_quorum, the age of the oldest promise that the quorum needs."""
     separated_peers: bytes = b""
     """See Plan.separated_peers."""
 
@@ -87,6 +85,13 @@ class Heartbeat(Message, frozen=True):
     @property
     def coordinator(self) -> int:
         return self.ballot[2]
+
+
+class Suspicion(Message, frozen=True):
+    """The coordinator of ballot refused a connection after its heartbeat with this sequence number."""
+
+    ballot: Ballot
+    sequence: int
 
 
 class HeartbeatResponse(Message, frozen=True):

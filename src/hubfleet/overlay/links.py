@@ -32,8 +32,6 @@ SEARCH_WIDTH = 3
 class Link(Message, frozen=True):
     """The sender dialled this connection as an overlay link."""
 
-    gossip: PartitionGossip | None = None
-    """Either end repeats the message to carry this, since release 0.2.1 closes a link at an unknown type."""
     is_throttled: bool | None = None
     """The new value of Channel.is_throttled at the receiver. Releases up to 0.2.2 ignore it."""
 
@@ -50,13 +48,13 @@ class Links:
         self.down_callbacks: list[Callable[[Channel], None]] = []
         self.has_quorum_contact: Callable[[], bool] = lambda: True
         self.throttle = LinkThrottle(
-            context, self.channels, lambda channel, is_throttled: channel.send(Link(None, is_throttled))
+            context, self.channels, lambda channel, is_throttled: channel.send(Link(is_throttled))
         )
         self._context = context
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self._search = PeerSearch(context)
-        self._partition = PartitionMembership(context, lambda gossip: self.broadcast(Link(gossip)))
+        self._partition = PartitionMembership(context, self.broadcast)
         self._scan = ReachabilityScan(
             context, self._partition, lambda peer_id: self._dial_in_turn([peer_id], 1)
         )
@@ -69,6 +67,7 @@ class Links:
         self._request_time = -math.inf
         """When a link to a certain peer was last needed. Even a peer that is no gateway keeps that for a while."""
         context.messenger.subscribe(Link, self._on_link)
+        context.messenger.subscribe(PartitionGossip, self._on_gossip)
         context.messenger.subscribe(Unlink, lambda channel, _: self._remove(channel))
         context.messenger.close_callbacks.append(self._remove)
 
@@ -249,7 +248,9 @@ class Links:
             await asyncio.sleep(context.heartbeat_interval / 10)  # Bounds the rate of refused dials.
         else:
             if channel.is_open:
-                channel.send(Link(self._partition.build_gossip() if self._scan.is_running else None))
+                channel.send(Link())
+                if self._scan.is_running:
+                    channel.send(self._partition.build_gossip())
                 self._add(channel, is_dialled=True)
         self._retry_times[peer_id] = get_time() + context.heartbeat_interval
         if self._dialling.pop(peer_id) and not context.is_in_site(peer_id):
@@ -265,8 +266,10 @@ class Links:
         if message.is_throttled is not None:
             channel.is_throttled = message.is_throttled
             channel.flush_notifications()
-        if message.gossip and self._scan.is_running:
-            self._partition.merge_gossip(message.gossip)
+
+    def _on_gossip(self, channel: Channel, gossip: PartitionGossip) -> None:
+        if self._scan.is_running:
+            self._partition.merge_gossip(gossip)
 
     def _add(self, channel: Channel, is_dialled: bool) -> None:
         channel.is_link = True

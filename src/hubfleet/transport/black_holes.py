@@ -87,11 +87,7 @@ class BlackHoleDetector:
 
     def is_trusted(self, channel: Channel) -> bool:
         """Return whether channel may be used without a padded probe."""
-        return (
-            channel.verified_time >= self._verification_time
-            or not self._is_verifying()
-            or not channel.connection.answers_probes
-        )
+        return channel.verified_time >= self._verification_time or not self._is_verifying()
 
     async def open_channel(self, peer_id: int) -> Channel:
         """Return a trusted connection within the request timeout. Raises OSError."""
@@ -147,16 +143,14 @@ class BlackHoleDetector:
             return
         self._verification_time = get_time()
         for channel in self._channels if message.is_for_site else ():
-            is_site_link = channel.is_link and self.is_in_site(channel.peer_id)
-            if is_site_link and channel is not source and channel.connection.answers_probes:
+            if channel.is_link and channel is not source and self.is_in_site(channel.peer_id):
                 channel.send(message)
 
     # Diagnosis
 
     def check_progress(self, channel: Channel) -> None:
         """Start a diagnosis if channel has stalled. Keepalives do not count: one direction may still work."""
-        is_stalled = get_time() - channel.unanswered_time > STALL_TIMEOUT_SHARE * self._get_timeout()
-        if is_stalled and channel.connection.answers_probes:
+        if get_time() - channel.unanswered_time > STALL_TIMEOUT_SHARE * self._get_timeout():
             self._start_diagnosis(channel.peer_id, channel)
 
     def _start_diagnosis(self, peer_id: int, stalled: Channel | None) -> None:
@@ -171,7 +165,7 @@ class BlackHoleDetector:
                 async with asyncio.timeout(CONTROL_TIMEOUT_SHARE * timeout):
                     control = await self._dial_peer(peer_id, True)
                 with closing(control):
-                    if control.connection.answers_probes and await self._drops_large_packets(control):
+                    if await self._drops_large_packets(control):
                         self._report_black_hole(control)
                     await asyncio.sleep(timeout)  # For the report to arrive.
             await asyncio.sleep(timeout / 2)  # Limits the rate of handshakes on a congested link.

@@ -23,6 +23,8 @@ class Forward(Message, frozen=True):
     type_name: str
     request: bytes
     signature: Signature
+    extra_timeout: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """The argument of Messenger.call, which every hop applies. Like hops_left, it is not signed."""
 
 
 class ForwardReply(Message, frozen=True):

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, TypeAlias, TypeVar
 
 import msgspec
@@ -15,7 +16,6 @@ from hubfleet.transport.black_holes import BlackHoleDetector, Probe, VerifyConne
 from hubfleet.transport.channel import (
     BUSY_REASON,
     HARD_TIMEOUT_FACTOR,
-    BusyError,
     Channel,
     Envelope,
     Kind,
@@ -161,6 +161,11 @@ class Messenger:
             elif envelope.kind == Kind.REQUEST:
                 service = self._services[envelope.type_name]
                 message = service.decoder.decode(envelope.body)
+                serve_request = service.handler
+                if isinstance(message, Forward) and message.target == self._peer_id:
+                    service = self._services.get(
+                        message.type_name, service
+                    )  # Takes a slot of the inner type.
             elif envelope.kind != Kind.KEEPALIVE:
                 channel.resolve(envelope, payload)
         except (*_DECODE_ERRORS, KeyError) as error:
@@ -183,7 +188,14 @@ class Messenger:
                 return
             service.free_slot_count -= 1
             channel.served_request_count += 1
-            self._tasks.spawn(self._answer(channel, envelope.request_id, service, message, payload))
+            self._tasks.spawn(
+                self._send_reply(
+                    channel,
+                    envelope.request_id,
+                    service,
+                    partial(serve_request, channel.peer_id, message, payload),
+                )
+            )
 
     def on_close(self, connection: Connection) -> None:
         if channel := self._channels.pop(connection, None):
@@ -201,11 +213,12 @@ class Messenger:
             self.admission.add_channel(channel)
         return channel
 
-    async def _answer(
-        self, channel: Channel, request_id: int, service: _Service, request: Message, payload: Buffer
+    async def _send_reply(
+        self, channel: Channel, request_id: int, service: _Service, get_reply: Callable[[], Awaitable[Reply]]
     ) -> None:
+        """Release the slot of service once the reply has left the send queue."""
         try:
-            response, payload = await service.handler(channel.peer_id, request, payload)
+            response, payload = await get_reply()
             channel.send_frame(encode_header(Kind.RESPONSE, request_id, response), payload)
             if len(payload):
                 service.draining_replies.append(reply := (channel.peer_id, get_time()))
@@ -279,7 +292,8 @@ class Messenger:
         if self._get_address(peer_id) is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
         forward = self._signer.sign_request(peer_id, request, payload)
-        forward_reply, payload = await self._call_next_hop(forward, payload, extra_timeout)
+        forward = msgspec.structs.replace(forward, extra_timeout=extra_timeout)
+        forward_reply, payload = await self._call_next_hop(forward, payload)
         self._signer.verify_reply(forward, forward_reply, payload)
         return decode_response(forward_reply.response, response_type), payload
 
@@ -335,20 +349,20 @@ class Messenger:
                 await asyncio.wait([dial], timeout=remaining)
         return self._find_pooled(peer_id) is not None
 
-    async def _call_next_hop(
-        self, forward: Forward, payload: Buffer, extra_timeout: float
-    ) -> tuple[ForwardReply, Buffer]:
+    async def _call_next_hop(self, forward: Forward, payload: Buffer) -> tuple[ForwardReply, Buffer]:
         next_hop = self.find_next_hop(forward.target)
         if next_hop is None or forward.hops_left <= 0:
             raise ConnectionError(f"no route to peer {forward.target}")
         forward = msgspec.structs.replace(forward, hops_left=forward.hops_left - 1)
-        return await self._call_directly(next_hop, forward, ForwardReply, payload, extra_timeout)
+        return await self._call_directly(next_hop, forward, ForwardReply, payload, forward.extra_timeout)
 
     async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
         if forward.target != self._peer_id:
             if await self._is_reachable(forward.target):
-                return await self._call_directly(forward.target, forward, ForwardReply, payload, 0.0)
-            return await self._call_next_hop(forward, payload, 0.0)
+                return await self._call_directly(
+                    forward.target, forward, ForwardReply, payload, forward.extra_timeout
+                )
+            return await self._call_next_hop(forward, payload)
         origin = self._signer.verify_request(forward, payload)
         try:
             service = self._services[forward.type_name]
@@ -357,8 +371,6 @@ class Messenger:
             raise RefusedError(f"malformed forwarded request: {error!r}") from error
         if isinstance(request, Forward):
             raise RefusedError("a forwarded request cannot be nested")
-        if service.is_busy(sender):
-            raise BusyError(BUSY_REASON)
         response, payload = await service.handler(forward.origin, request, payload)
         self._signer.verify_access(origin)  # The roster may have changed while the handler ran.
         return self._signer.sign_reply(forward, response, payload), payload

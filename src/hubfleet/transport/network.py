@@ -20,10 +20,6 @@ class Connection(Protocol):
     def key_generation(self) -> int:
         """The generation in the certificate of the other end."""
 
-    @property
-    def answers_probes(self) -> bool:
-        """Whether the other end knows the messages of black_holes.py. Releases before 0.2.2 do not."""
-
     def send(self, header: bytes, payload: Buffer = b"") -> None:
         """Queue one frame. Never raises: a closed or overflowing connection reports on_close.
 

@@ -17,7 +17,6 @@ from hubfleet.transport.congestion import has_long_queue, select_loss_based_algo
 from hubfleet.transport.framing import FrameDecoder, FramingError, encode_preamble, encode_prefix
 from hubfleet.transport.keyring import Identity
 from hubfleet.transport.network import FrameHandler
-from hubfleet.transport.tls_identity import PROBE_PROTOCOL
 
 TLS_RECORD_BYTES = 16 * 2**10
 MAX_SEND_QUEUE_BYTES = 64 * 2**20
@@ -41,7 +40,6 @@ class TlsConnection:
         on_release: Callable[["TlsConnection"], None],
     ) -> None:
         self.peer_id, self.key_generation = identity
-        self.answers_probes = tls_socket.selected_alpn_protocol() == PROBE_PROTOCOL
         self._socket = tls_socket
         self._uses_bbr = uses_bbr(tls_socket)
         self._descriptor = tls_socket.fileno()

@@ -10,8 +10,6 @@ from hubfleet.transport.keyring import Identity
 
 HAS_POST_QUANTUM_GROUPS = ssl.OPENSSL_VERSION_INFO >= (3, 5)
 """From this version on, naming a key exchange group would turn the post-quantum default off."""
-PROBE_PROTOCOL = "probe"
-"""Offered by ALPN, so that both ends know Connection.answers_probes before the first frame."""
 _COMMON_NAME_PATTERN = re.compile(r"peer-(0|[1-9][0-9]{0,4})")
 
 
@@ -20,7 +18,7 @@ def format_common_name(peer_id: int) -> str:
 
 
 def parse_identity(common_name: str, generation_qualifier: str | None) -> Identity:
-    """Raises ValueError. A certificate of release 0.1.0 has no generation qualifier."""
+    """Raises ValueError. generation_qualifier is None in a certificate provisioned with store version 1."""
     match = _COMMON_NAME_PATTERN.fullmatch(common_name)
     if not match:
         raise ValueError(f"the certificate's common name {common_name!r} is not a peer id")
@@ -43,7 +41,6 @@ def create_context(ca_path: Path, certificate_path: Path, key_path: Path, is_ser
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False  # The peer id is checked instead, so an address can change.
     context.verify_mode = ssl.CERT_REQUIRED
-    context.set_alpn_protocols([PROBE_PROTOCOL])
     if is_server:
         context.num_tickets = 0
     elif not HAS_POST_QUANTUM_GROUPS:
