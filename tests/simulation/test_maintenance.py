@@ -1,6 +1,7 @@
 """Pruning and key renewal as random faults, and the checks that cover them."""
 
 import asyncio
+import errno
 
 import pytest
 
@@ -94,3 +95,34 @@ def test_update_of_a_retained_round_that_is_reported_as_pruned_is_a_violation():
             submission = checker.acknowledgements[update.update_id].submission
             checker.check_refusal(host, submission, PrunedError("pruned"), host.reported_round)
             simulation.run_for(1.0)
+
+
+@pytest.mark.parametrize("suffix", [".record", ".safetensors"])
+def test_prune_deletes_a_file_whose_directory_fsync_failed(suffix, monkeypatch):
+    with run_fleet(3, 3, 3, settings=SETTINGS) as simulation:
+        simulation.wait_for_round(8, simulation.hosts)
+        host, *_ = simulation.list_other_hosts(simulation.list_round_holders(1))
+
+        def fail_sync(path):
+            raise OSError(errno.ENOSPC, "No space left on device", path)
+
+        async def store_file(peer):
+            commit = await peer.parts.history.fetch_commit(1)
+            model = await peer.parts.history.fetch_model(commit)
+            with monkeypatch.context() as patches, pytest.raises(OSError, match="'rounds'"):
+                patches.setattr(host.disk, "sync_directory", fail_sync)
+                if suffix == ".record":
+                    await peer.parts.store.save_commit(commit)
+                else:
+                    await peer.parts.store.save_model(1, commit.record.body.model.sha256, model)
+            return list_paths()
+
+        def list_paths():
+            return [path for path in host.disk.files.get_files() if "/0000000001" in path]
+
+        (path,) = simulation.call_peer(host, store_file)
+        assert path.endswith(suffix)
+
+        commit_change(simulation, host, pruned_round_count=4)
+
+        simulation.run_until(lambda: not list_paths(), 30, f"the deletion of {path}")

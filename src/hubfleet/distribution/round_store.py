@@ -10,7 +10,8 @@ import itertools
 import logging
 import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
@@ -49,7 +50,7 @@ class RoundStore:
     def __init__(self, disk: Disk) -> None:
         self.changed = Signal()
         self.recent_rounds: dict[int, None] = {}
-        """The rounds with any file in rounds/."""
+        """The rounds with any file in rounds/, or with a failed write that may have left one."""
         self.archived_rounds: dict[int, None] = {}
         self.verification_times: dict[int, float] = {}
         """For each round, when the latest verification that found it intact began. A loss ends it."""
@@ -65,7 +66,8 @@ class RoundStore:
         self._spare_files = SpareFiles(disk, RECENT_DIRECTORY, max_count=1)
         self._records: set[int] = set()
         self._models: dict[int, list[bytes]] = {}
-        self._damaged_models: dict[int, list[bytes]] = {}  # Files that leave the disk with their round.
+        self._unusable_models: dict[int, dict[bytes, None]] = {}
+        """Damaged files, and those that a failed write may have left. They are deleted with their round."""
         self._commits: dict[int, Commit] = {}
         self._record_lock = asyncio.Lock()
         self._model_lock = asyncio.Lock()
@@ -211,7 +213,7 @@ class RoundStore:
                 logger.warning("the model of round %d is damaged: %s", round_number, error)
                 self._models[round_number].remove(sha256)
                 self.verification_times.pop(round_number, None)
-                self._damaged_models.setdefault(round_number, []).append(sha256)
+                self._unusable_models.setdefault(round_number, {})[sha256] = None
                 self.on_model_lost(round_number, sha256)
                 self.changed.notify()
             return None
@@ -225,6 +227,17 @@ class RoundStore:
             on_success()
         self.changed.notify()
 
+    @contextmanager
+    def _index_failed_write(self, round_number: int, sha256: bytes | None = None) -> Iterator[None]:
+        """If the fsync of the directory fails, the file already has its final name, and remove_round must find it."""
+        try:
+            yield
+        except OSError:
+            self.recent_rounds[round_number] = None
+            if sha256:
+                self._unusable_models.setdefault(round_number, {})[sha256] = None
+            raise
+
     async def save_commit(self, commit: Commit) -> None:
         if commit.round in self._records:
             return
@@ -235,7 +248,10 @@ class RoundStore:
             self._records.add(commit.round)
             self.recent_rounds[commit.round] = None
 
-        await self._write(self._record_lock, lambda: replace_file(self._disk, path, content), add_to_index)
+        with self._index_failed_write(commit.round):
+            await self._write(
+                self._record_lock, lambda: replace_file(self._disk, path, content), add_to_index
+            )
 
     async def save_model(self, round_number: int, sha256: bytes, model: Buffer) -> None:
         """Store a verified model durably."""
@@ -255,13 +271,14 @@ class RoundStore:
                 self._models.setdefault(round_number, []).append(sha256)
             self.recent_rounds[round_number] = None
 
-        await self._write(self._model_lock, write_file, add_to_index)
+        with self._index_failed_write(round_number, sha256):
+            await self._write(self._model_lock, write_file, add_to_index)
 
     async def move_to_archive(self, commit: Commit) -> None:
         """Make the record and, if it is here, the model an archive copy, and remove the candidates that lost."""
         sha256 = commit.record.body.model.sha256
         hashes = [sha256] if self.has_model(commit.round, sha256) else []
-        others = self.list_models(commit.round) + self._damaged_models.pop(commit.round, [])
+        others = [*self.list_models(commit.round), *self._unusable_models.get(commit.round, ())]
         losers = [other for other in others if other not in hashes]
 
         def move_files() -> None:
@@ -277,6 +294,7 @@ class RoundStore:
             self._disk.sync_directory(RECENT_DIRECTORY)
 
         def update_index() -> None:
+            self._unusable_models.pop(commit.round, None)
             self.recent_rounds.pop(commit.round, None)
             self.archived_rounds[commit.round] = None
             self._models[commit.round] = [item for item in hashes if self.has_model(commit.round, item)]
@@ -284,7 +302,7 @@ class RoundStore:
         await self._write(self._model_lock, move_files, update_index)
 
     async def remove_round(self, round_number: int, keeps_record: bool = False) -> None:
-        hashes = self._models.pop(round_number, []) + self._damaged_models.pop(round_number, [])
+        hashes = [*self._models.pop(round_number, ()), *self._unusable_models.pop(round_number, ())]
         names = [_name_model(round_number, sha256) for sha256 in hashes]
         self.verification_times.pop(round_number, None)
         if not keeps_record:
