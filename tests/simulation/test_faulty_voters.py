@@ -5,13 +5,17 @@ import pytest
 from tests.simulation.test_membership import run_fleet
 
 
-def test_two_peers_with_a_wrong_hash_depose_no_healthy_coordinator():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_two_peers_with_a_wrong_hash_depose_no_healthy_coordinator(is_restarted):
     """The blame checker fails if a coordinator steps down for their objections, since it then names itself."""
     with run_fleet(3, 3, 3) as simulation:
         faulty, healthy = simulation.hosts[:2], simulation.hosts[2:]
         for host in faulty:
             host.corrupt_arithmetic("sha256")
             simulation.wait_for_round(simulation.history.latest_round + 2, healthy)
+        for host in faulty if is_restarted else ():
+            host.kill()
+            host.start()
         for host in healthy:
             host.set_extra_disk_latency(0.2)  # The objections arrive before the first vote.
         simulation.wait_for_round(simulation.history.latest_round + 6, healthy)

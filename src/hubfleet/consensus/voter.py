@@ -211,9 +211,11 @@ class Voter:
             | Flag.FULL * self._archive.space.is_full
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
-        # Two faulty peers would otherwise depose every coordinator.
+        # Two faulty peers would otherwise depose every coordinator. A restart erases the fault table, but a wrong
+        # SHA-256 then fails the check of the store, and the fence lasts until a proposal has exposed the fault again.
         is_faulty = self._context.peer_id in self._context.faults.list_faulty_peers()
-        is_objecting = not is_faulty and self._disseminator.has_objection(
+        may_object = self._catch_up.is_voter and not is_faulty
+        is_objecting = may_object and self._disseminator.has_objection(
             heartbeat.candidate, heartbeat.coordinator
         )
         return HeartbeatResponse(
