@@ -37,6 +37,23 @@ Two things failed first:
 - An order stayed valid as long as its change, which is 12,000 back-to-back rounds. In simulator seed 44 the operator gave up, and a round stayed at 4 copies. An order now
   ends 10 failure timeouts after the operator's last request.
 
+## Updates that take the space for voting
+
+The working space assumes the site's tree, in which a relay holds 8 updates. When a partition cuts off the top of the tree, all other peers of the site fall
+back to the same peer. In simulator seeds 10400065 and 10403924 (one site of 40 and of 46 peers), such a peer held 19 to 33 updates and 11 to 28 sums, and could
+write neither its state file nor a candidate. Its side was exactly a quorum. Only a commit removes updates, so the stall lasted as long as the partition.
+
+| option | why not |
+| --- | --- |
+| Count such a peer as unhealthy in the checker | Its disk had the documented working space, and nothing but the peer itself had filled it. |
+| Add twice the largest site to the working space | No size is a bound: a peer may hold updates of every round of the staleness window. |
+| Limit the number of updates that a peer holds | It would also refuse them on a disk with space. |
+| **Refuse a write of an update or a sum that would leave less than 3 rounds free** | Chosen. A sender already tries the next holder after `ENOSPC`. It costs one `statvfs` per piece. |
+
+In the scripted case (11 live peers of 20, a disk of 12 models), no round committed in 90 s before. Now the next round has all 11 updates.
+The first version had one limit for all vectors. The holder then voted, but could write neither its own update nor the sum of those that it held. Received vectors
+now leave space for both.
+
 ## The staleness window
 
 An update is a delta, so including it needs no base model, and its state needs only records. A prune therefore keeps the records of the window, on the same

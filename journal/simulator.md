@@ -80,10 +80,12 @@ to that release's interfaces, and its operator pruned only outside the staleness
 | 1 of 1,000 | Ten rounds closed early for a change and left it out. Each postponed the next opening by a period, so a healthy fleet with the default settings stalled for 50 minutes. |
 | 2 of 5,000 | A peer wrote no state file after a late download, so a hard-link backup from before it came back unfenced. It now saves. A restore within that one write is still unseen; only delaying every report by the write would close it. |
 | 1 of 1,000 | The working space of 16 rounds ignored a hub's slices: 45 models with 45 sites and one hub, and 15 with 300 sites and 20 hubs. |
-| 1 of 1,000, not fixed | Two peers with a wrong SHA-256 restart together and forget their faults. Their objections depose one healthy coordinator, which names itself as faulty for 10 rounds. No model is wrong and no update is lost. Waiting until the objections rule out a quorum would fix it, but only neighbours can object to a wrong chunk digest. |
+| seed 700693 | Two peers with a wrong SHA-256 restarted together and forgot their faults. Their objections deposed a healthy coordinator, which named itself as faulty. Both were fenced, since their stores failed the check at the start, and a fenced peer no longer objects. Two faults that begin in the same round, or an intermittent one that passes that check, can still do this: no model is wrong and no update is lost, but one healthy peer is named for 10 rounds. Waiting until the objections rule out a quorum would cover those, but only neighbours can object to a wrong chunk digest. |
 | seed 7101662 | A `cp -al` backup was moved back, and a `cp -r` backup of the same state file was written over it. That erased the mark of the replaced inode, and the peer voted with an old state. An extended attribute now marks the inode too. See [restores.md](restores.md). |
 | seed 7101307 | Two wiped boxes forgot that they were being removed, and acknowledged an update with each other. See [removal-checks.md](removal-checks.md). |
 | seeds 8204582, 9304300 | A coordinator's promises were a quorum only with a peer that could verify no model, since two others had promised a higher ballot. It waited for the stall timeout, which was 127 s there. It now takes a higher ballot when the peers that can vote are no quorum. |
+| seeds 10400065, 10403924 | In a partition, held updates and sums filled the disk of a peer that a bare quorum needed. See [archive-space.md](archive-space.md#updates-that-take-the-space-for-voting). |
+| seed 10401926 | The fsync of `rounds/` failed after the rename of a fetched record. The file was in no index, so no prune removed it until a restart. The same held for a model. |
 | a profile | A holder with corrupt reads fetched and wrote one record 151 times in 6 rounds. |
 
 Seeds 0 to 69, run at the same time on a loaded machine, took 4.45 s of CPU each (median 3.32 s) with release 0.2.4 and its
@@ -100,13 +102,6 @@ No run of 5,000 seeds has been free of violations yet.
 | 3c65141 | 8200000 | 5,000 | 1 |
 | b205961 | 9300000 | 5,000 | 2 |
 | 7f962f3 | 10400000 | 5,000 | 3 |
-
-The last three are **not fixed**, and fail in the same way on 3c65141. None forks, loses data or gives a wrong model before it ends.
-
-| seed | what is known |
-| --- | --- |
-| 10400065, 10403924 | A prune waits for 90 s during a partition. The larger side is exactly a quorum, and 1 or 2 of its peers cannot write their state file (`ENOSPC`), each with about 30 held updates. Either the working space is too small for those updates, or the checker wrongly counts such peers as a majority. |
-| 10401926 | After failed fsyncs, one peer keeps `rounds/0000000003.record` although that round is pruned. |
 
 ### Wrong guesses
 - An overwriting restore did not sync its directory. In seed 9304476 a power loss undid it, and the peer rightly voted with its last durable state, while the checker expected a fence.

@@ -21,6 +21,7 @@ import numpy as np
 from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
+from hubfleet.distribution.archive_space import check_voting_space
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.integrity.checksum import Projector
 from hubfleet.ledger.record import UpdateKey
@@ -250,6 +251,9 @@ class Inbox:
     ) -> OSError | None:
         disk, geometry = self._context.disk, self.geometry
         is_original = entry.purpose == Purpose.ORIGINAL
+        is_own_original = is_original and entry.manifest.updates[0].peer == self._context.peer_id
+        # Received vectors leave space for this peer's own update, and for the sum in which they are sent on.
+        own_bytes = 0 if is_own_original or entry.purpose == Purpose.SUM else 2 * geometry.vector_size
 
         def sync_original() -> None:
             disk.sync_file(entry.path)
@@ -262,6 +266,7 @@ class Inbox:
             if not entry.is_created:
                 (self._spare_files if is_original else disk).create(entry.path)
                 entry.is_created = True
+            check_voting_space(self._context, len(data) + own_bytes)  # A refusal frees the spare file.
             disk.write(entry.path, geometry.get_offset(blocks) - geometry.get_offset(entry.blocks), [data])
             entry.digests.update(
                 zip(blocks, digests or compute_block_digests(data, geometry.block_size), strict=True)
@@ -273,7 +278,7 @@ class Inbox:
                 _check_original(entry.manifest, [entry.digests[index] for index in entry.blocks])
                 trailer = encode_with_checksum(entry.manifest)
                 disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
-                if entry.manifest.updates[0].peer == self._context.peer_id:
+                if is_own_original:
                     sync_original()
 
         async with entry.lock:

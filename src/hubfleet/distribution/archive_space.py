@@ -4,6 +4,7 @@ A low disk moves archive copies to peers with more space. A full disk takes no f
 the files of a round. If too few disks are not full, the coordinator opens no round except for an operator's change.
 """
 
+import errno
 import logging
 import math
 from typing import NamedTuple
@@ -19,6 +20,8 @@ logger = logging.getLogger(__name__)
 
 WORKING_ROUND_COUNT = 16
 """The least working space, in saved rounds. A round needs about a dozen model-sized files on a relay."""
+VOTING_ROUND_COUNT = 3
+"""The part of the working space that no update or sum may take: two candidates of a round, and the state file."""
 HUB_OWN_ROUND_COUNT = 8
 """What a hub needs besides the vectors of other sites."""
 BLOCK_OVERHEAD_BYTES = 2 * 4096
@@ -56,6 +59,18 @@ def count_working_rounds(roster: Roster) -> int:
     """
     vector_count = sum(1 + (len(peer_ids) == 1) for peer_ids in roster.by_site.values())
     return max(WORKING_ROUND_COUNT, HUB_OWN_ROUND_COUNT + math.ceil(vector_count / roster.hub_count))
+
+
+def check_voting_space(context: PeerContext, byte_count: int) -> None:
+    """Raise OSError if byte_count more bytes of updates or sums would take the space that voting needs. Blocks.
+
+    Held updates have no bound while rounds stall, and only a commit removes them.
+    """
+    voting_bytes = VOTING_ROUND_COUNT * compute_round_bytes(context.ledger.record)
+    if context.disk.get_free_bytes() < voting_bytes + byte_count:
+        raise OSError(
+            errno.ENOSPC, f"No space left for updates: {voting_bytes} bytes are reserved for voting"
+        )
 
 
 def compute_reserve(round_bytes: int, working_count: int = WORKING_ROUND_COUNT) -> int:
