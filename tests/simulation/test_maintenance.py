@@ -107,14 +107,14 @@ def test_prune_deletes_a_file_whose_directory_fsync_failed(suffix, monkeypatch):
             raise OSError(errno.ENOSPC, "No space left on device", path)
 
         async def store_file(peer):
-            commit = await peer.parts.history.fetch_commit(1)
-            model = await peer.parts.history.fetch_model(commit)
+            commit = await peer.components.history.fetch_commit(1)
+            model = await peer.components.history.fetch_model(commit)
             with monkeypatch.context() as patches, pytest.raises(OSError, match="'rounds'"):
                 patches.setattr(host.disk, "sync_directory", fail_sync)
                 if suffix == ".record":
-                    await peer.parts.store.save_commit(commit)
+                    await peer.components.store.save_commit(commit)
                 else:
-                    await peer.parts.store.save_model(1, commit.record.body.model.sha256, model)
+                    await peer.components.store.save_model(1, commit.record.body.model.sha256, model)
             return list_paths()
 
         def list_paths():
