@@ -6,7 +6,7 @@ Times are CLOCK_MONOTONIC, which all processes and network namespaces of one mac
 
 import time
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -23,6 +23,7 @@ from hubfleet.service.process import run_peer
 class SubmitEvent(msgspec.Struct, tag="submit"):
     time: float
     base_round: int
+    training_seconds: float | None = None
 
 
 class RoundEvent(msgspec.Struct, tag="round"):
@@ -43,8 +44,8 @@ class EventRecorder:
     def __init__(self, path: Path) -> None:
         self._file = path.open("ab", buffering=0)
 
-    def on_submit(self, base_round: int) -> None:
-        self._write_event(SubmitEvent(time.monotonic(), base_round))
+    def on_submit(self, base_round: int, training_seconds: float | None = None) -> None:
+        self._write_event(SubmitEvent(time.monotonic(), base_round, training_seconds))
 
     async def run(self, peer: Peer) -> None:
         round_number = -1
@@ -81,6 +82,8 @@ class PeerTimeline:
     submit_times: dict[int, float]
     """When the update for each base round was first handed in."""
     round_events: list[RoundEvent]
+    training_seconds: dict[int, float | None] = field(default_factory=dict)
+    """By base round, if the trainer recorded it."""
 
     def get_arrival(self, round_number: int) -> RoundEvent:
         """Return the first event at round_number or later, since a peer that catches up skips rounds."""
@@ -99,6 +102,7 @@ def read_timelines(event_directory: Path) -> dict[str, PeerTimeline]:
         for event in decoder.decode_lines(path.read_bytes()):
             if isinstance(event, SubmitEvent):
                 timeline.submit_times.setdefault(event.base_round, event.time)
+                timeline.training_seconds.setdefault(event.base_round, event.training_seconds)
             else:
                 timeline.round_events.append(event)
     return timelines

@@ -3,25 +3,37 @@
 import hashlib
 import itertools
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
 from benchmarks.recording import PeerTimeline
-from benchmarks.workload import NOISE_AMPLITUDE, compute_sample_count, get_delta
+from benchmarks.workload import add_delta, compute_sample_count, get_noise
 from hubfleet.peer.views import RoundView
 
-_FLOAT32_EPSILON = float(np.finfo(np.float32).eps)
+EXACT_RMS_ERROR = 2**-23
+"""Of a tensor's RMS. The trainer's own rounding of weights + delta counts against it, with up to a quarter."""
+EXACT_MAX_ERROR = 2**-19
+"""Of a tensor's largest magnitude."""
+COMPACT_RMS_ERROR = 1 / 3
+"""Of the RMS of the tensor's change in the round."""
+MAX_BIAS_STANDARD_ERRORS = 6
 
 
 class VerificationError(Exception):
     """The fleet gave a wrong answer."""
 
 
-def verify_rounds(views: Sequence[RoundView], read_model: Callable[[int], bytes], seed: int) -> float:
-    """Check consecutive rounds, each against the one before it, and return the largest weight error."""
+def verify_rounds(
+    views: Sequence[RoundView], read_model: Callable[[int], bytes], seed: int, precision: str = "exact"
+) -> float:
+    """Check consecutive rounds, each against the one before it, and return the largest weight error.
+
+    With the precision "compact", only the vectors must be exact.
+    """
     settled_keys: set[tuple[str, int]] = set()
     max_error = 0.0
     previous_weights = _read_weights(views[0], read_model)
@@ -33,15 +45,7 @@ def verify_rounds(views: Sequence[RoundView], read_model: Callable[[int], bytes]
                 raise VerificationError(f"round {view.round} repeats update {update.update_id}")
             settled_keys.add((update.peer, update.base_round))
         weights = _read_weights(view, read_model)
-        errors = np.abs(weights - previous_weights - _compute_step(view, seed, len(weights)))
-        # A peer rounds weights + delta to float32, and a hub rounds the new weights again. The bound is per
-        # element, so that among thousands of updates a missing one still shows in the weights near zero.
-        tolerances = 2 * _FLOAT32_EPSILON * (np.abs(previous_weights) + 8 * NOISE_AMPLITUDE)
-        if wrong_count := np.count_nonzero(~(errors <= tolerances)):
-            raise VerificationError(
-                f"{wrong_count} weights of round {view.round} are wrong, by up to {errors.max():.3g}"
-            )
-        max_error = max(max_error, float(errors.max()))
+        max_error = max(max_error, _verify_round(view, previous_weights, weights, seed, precision))
         previous_weights = weights
     return max_error
 
@@ -59,17 +63,79 @@ def verify_agreement(views: Sequence[RoundView], timelines: Mapping[str, PeerTim
             previous_round = event.round
 
 
-def _read_weights(view: RoundView, read_model: Callable[[int], bytes]) -> NDArray[np.float64]:
+def _read_weights(view: RoundView, read_model: Callable[[int], bytes]) -> dict[str, NDArray[Any]]:
     model = read_model(view.round)
     if hashlib.sha256(model).hexdigest() != view.model_hash:
         raise VerificationError(f"the model of round {view.round} does not match its hash")
-    tensors = safetensors.numpy.load(model)
-    return np.concatenate([tensors[name].ravel() for name in sorted(tensors)], dtype=np.float64)
+    return safetensors.numpy.load(model)
 
 
-def _compute_step(view: RoundView, seed: int, parameter_count: int) -> NDArray[np.float64]:
-    total = np.zeros(parameter_count)
-    term = np.empty(parameter_count)
+def _verify_round(
+    view: RoundView,
+    previous_weights: Mapping[str, NDArray[Any]],
+    weights: Mapping[str, NDArray[Any]],
+    seed: int,
+    precision: str,
+) -> float:
+    shapes = {name: tensor.shape for name, tensor in previous_weights.items()}
+    if {name: tensor.shape for name, tensor in weights.items()} != shapes:
+        raise VerificationError(f"the tensors of round {view.round} differ from those of its parent")
+    parameter_count = sum(map(math.prod, shapes.values()))
+    noises = [get_noise(seed, u.peer, u.base_round, parameter_count) for u in view.updates]
+    total_noise = np.zeros_like(get_noise(seed, "", 0, parameter_count), np.float64)
+    for coefficient, noise in zip(_compute_coefficients(view, seed), noises, strict=True):
+        for total, row in zip(total_noise, noise, strict=True):
+            total += np.multiply(row, coefficient, dtype=np.float64)
+
+    def compute_delta(name: str, noise: Sequence[NDArray[Any]]) -> NDArray[np.float64]:
+        delta = np.zeros(shapes[name])
+        add_delta(delta, name, seed, noise)
+        return delta
+
+    max_error = 0.0
+    for name, actual in weights.items():
+        change = compute_delta(name, total_noise)
+        expected = previous_weights[name] + change
+        errors = actual - expected
+        is_compact = precision == "compact" and actual.ndim > 1
+        is_correct = (
+            _is_exact(errors, [expected])
+            or (is_compact and _is_compact(errors, change))
+            or _is_exact(errors, itertools.chain([expected], (compute_delta(name, n) for n in noises)))
+        )
+        if not is_correct:
+            raise VerificationError(
+                f"the weights of round {view.round} are wrong: tensor {name} has an RMS error of "
+                f"{_compute_rms(errors):.3g} and a largest error of {np.abs(errors).max():.3g}, for an RMS of "
+                f"{_compute_rms(expected):.3g} and a change of {_compute_rms(change):.3g}"
+            )
+        max_error = max(max_error, float(np.abs(errors).max()))
+    return max_error
+
+
+def _compute_rms(values: NDArray[np.float64]) -> float:
+    return math.sqrt(np.square(values).mean())
+
+
+def _is_exact(errors: NDArray[np.float64], references: Iterable[NDArray[np.float64]]) -> bool:
+    """The largest of references sets the scale: the tensor, or an included delta."""
+    rms, magnitude = np.max([(_compute_rms(values), np.abs(values).max()) for values in references], axis=0)
+    return (
+        _compute_rms(errors) <= EXACT_RMS_ERROR * rms and np.abs(errors).max() <= EXACT_MAX_ERROR * magnitude
+    )
+
+
+def _is_compact(errors: NDArray[np.float64], change: NDArray[np.float64]) -> bool:
+    """The errors of unbiased rounding are uncorrelated with change, and have a mean of 0."""
+    return _compute_rms(errors) <= COMPACT_RMS_ERROR * _compute_rms(change) and all(
+        abs(terms.sum()) <= MAX_BIAS_STANDARD_ERRORS * math.sqrt(np.square(terms).sum())
+        for terms in (errors * change, errors)
+    )
+
+
+def _compute_coefficients(view: RoundView, seed: int) -> list[float]:
+    """Return the factor of each update's delta. The workload gives no reason to cap or clip an update."""
+    total_sample_count, coefficients = sum(update.sample_count for update in view.updates), []
     for update in view.updates:
         sample_count = compute_sample_count(seed, update.peer, update.base_round)
         staleness = view.round - 1 - update.base_round
@@ -79,6 +145,5 @@ def _compute_step(view: RoundView, seed: int, parameter_count: int) -> NDArray[n
                 f"update {update.update_id} has sample_count {update.sample_count} and weight "
                 f"{update.weight}, expected {sample_count} and {weight}"
             )
-        delta = get_delta(seed, update.peer, update.base_round, parameter_count)
-        total += np.multiply(delta, weight, out=term, dtype=np.float64)
-    return total / max(1, sum(update.sample_count for update in view.updates))
+        coefficients.append(weight / total_sample_count)
+    return coefficients

@@ -1,32 +1,148 @@
-"""A trainer as cheap as noop, whose deltas follow from a seed, the peer's name and the base round."""
+"""A model and deltas with the statistics of real training, which follow from a seed and cost three passes.
+
+A delta is the sum of the peer's own noise and noise that all peers share in a round, as they share the mean
+gradient. Each segment of a tensor reads both from a small table, at offsets and with a scale of its own. A
+weighted sum of deltas is therefore the same function of the weighted sum of their tables, which lets
+verification.py recompute every weight of a large fleet. journal/main-benchmark.md derives the constants.
+"""
 
 import functools
+import math
 import random
-from collections.abc import Mapping
-from typing import Any
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
+import safetensors.numpy
 from numpy.typing import NDArray
 
 from hubfleet.training.loader import BUILT_IN_FACTORIES
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 
 TRAINER_SPEC = "seeded"
-NOISE_AMPLITUDE = 1e-3
-_OFFSET_COUNT = 2**16
+RELATIVE_DELTA_RMS = 0.02
+"""A peer's delta of a matrix, divided by the matrix's initial RMS. The median over the tensors."""
+VECTOR_DELTA_RMS = 6e-4
+SHARED_NOISE_RMS = 0.25
+"""Relative to a peer's own noise. It is what remains in the mean of a large fleet."""
+DELTA_DEGREES_OF_FREEDOM = 5.5
+WEIGHT_DEGREES_OF_FREEDOM = 8
+"""Of Student's t distribution. Fewer give heavier tails."""
+TRAINING_TIME_VARIATION = 0.1
+_SEGMENT_LENGTH = 2**15
+_MAX_TABLE_PERIOD = 2**19
+_RESNET_STAGES = ((1, 3), (2, 4), (4, 6), (8, 3))
+"""ResNet-34: the width of each stage as a multiple of the first, and its number of blocks."""
+_CLASS_COUNT = 10
+
+
+class _Segment(NamedTuple):
+    start: int
+    length: int
+    own_offset: int
+    shared_offset: int
+    scale: np.float32
+
+
+def _draw_heavy_tailed(
+    rng: np.random.Generator, degrees_of_freedom: float, count: int
+) -> NDArray[np.float32]:
+    """Return count values with a variance of 1."""
+    values = rng.standard_t(degrees_of_freedom, count)
+    return (values * math.sqrt(1 - 2 / degrees_of_freedom)).astype(np.float32)
+
+
+def _compute_initial_rms(shape: Sequence[int]) -> float:
+    return 1 / math.sqrt(max(1, math.prod(shape[1:])))
+
+
+def _iterate_resnet_shapes(width: int) -> Iterator[tuple[str, tuple[int, ...]]]:
+    """The names are those of parameters. A fleet would leave stale updates out of a statistic."""
+    layers, channel_count = [("stem", (width, 3, 7, 7))], width
+    for stage, (multiple, block_count) in enumerate(_RESNET_STAGES):
+        if multiple > 1:
+            layers.append((f"stage{stage}.shortcut", (multiple * width, channel_count, 1, 1)))
+        for index in range(2 * block_count):
+            layers.append((f"stage{stage}.{index}", (multiple * width, channel_count, 3, 3)))
+            channel_count = multiple * width
+    for name, shape in layers:
+        yield f"{name}.conv.weight", shape
+        yield f"{name}.norm.weight", shape[:1]
+        yield f"{name}.norm.bias", shape[:1]
+    yield "classifier.weight", (_CLASS_COUNT, channel_count)
+
+
+def build_shapes(parameter_count: int) -> dict[str, tuple[int, ...]]:
+    """Return the widest ResNet-34 that fits, and a matrix and a vector that complete parameter_count."""
+    shapes: dict[str, tuple[int, ...]] = {}
+    width, remaining_count = 1, parameter_count
+    while True:
+        candidate = dict(_iterate_resnet_shapes(width))
+        if (count := sum(map(math.prod, candidate.values()))) > parameter_count:
+            break
+        shapes, width, remaining_count = candidate, width + 1, parameter_count - count
+    row_count, bias_count = divmod(remaining_count, 8 * width)
+    shapes |= {"head.weight": (row_count, 8 * width), "head.bias": (bias_count,)}
+    return {name: shape for name, shape in shapes.items() if math.prod(shape)}
+
+
+def create_seeded_model(seed: int, parameter_count: int) -> bytes:
+    """Return a safetensors file with exactly parameter_count float32 values."""
+    rng, tensors = np.random.default_rng([seed, 0]), {}
+    for name, shape in build_shapes(parameter_count).items():
+        values = _draw_heavy_tailed(rng, WEIGHT_DEGREES_OF_FREEDOM, math.prod(shape)).reshape(shape)
+        rms = _compute_initial_rms(shape) if len(shape) > 1 else 0.05
+        tensors[name] = values * np.float32(rms) + np.float32(name.endswith(".norm.weight"))
+    return safetensors.numpy.save(tensors)
+
+
+def _compute_table_period(parameter_count: int) -> int:
+    return min(_MAX_TABLE_PERIOD, max(_SEGMENT_LENGTH, parameter_count))
 
 
 @functools.cache
 def create_noise_table(seed: int, parameter_count: int) -> NDArray[np.float32]:
-    """Every delta is a slice of this table. Peers share its pages if it is created before they are forked."""
-    values = np.random.default_rng(seed).random(parameter_count + _OFFSET_COUNT, np.float32)
-    return (2 * values - 1) * np.float32(NOISE_AMPLITUDE)
+    """Return a row of own and a row of shared noise, both periodic. Forked peers share its pages."""
+    period = _compute_table_period(parameter_count)
+    rows = _draw_heavy_tailed(np.random.default_rng([seed, 1]), DELTA_DEGREES_OF_FREEDOM, 2 * period)
+    rows = rows.reshape(2, period) * np.array([[1], [SHARED_NOISE_RMS]], np.float32)
+    return np.concatenate([rows, rows, rows[:, :_SEGMENT_LENGTH]], axis=1)
 
 
-def get_delta(seed: int, peer: str, base_round: int, parameter_count: int) -> NDArray[np.float32]:
-    """Return the delta of all tensors, flattened and in the order of their names."""
-    offset = random.Random(f"{seed} {peer} {base_round}").randrange(_OFFSET_COUNT)
-    return create_noise_table(seed, parameter_count)[offset : offset + parameter_count]
+def get_noise(seed: int, peer: str, base_round: int, parameter_count: int) -> list[NDArray[np.float32]]:
+    """Return the own and the shared noise of one update, as views of the table."""
+    period, keys = _compute_table_period(parameter_count), (f"{peer} {base_round}", f"{base_round}")
+    offsets = (random.Random(f"{seed} {key}").randrange(period) for key in keys)
+    rows = create_noise_table(seed, parameter_count)
+    return [row[start : start + period + _SEGMENT_LENGTH] for row, start in zip(rows, offsets, strict=True)]
+
+
+@functools.cache
+def _list_segments(seed: int, name: str, shape: tuple[int, ...], period: int) -> list[_Segment]:
+    rng, size = random.Random(f"{seed} {name}"), math.prod(shape)
+    rms = RELATIVE_DELTA_RMS * _compute_initial_rms(shape) if len(shape) > 1 else VECTOR_DELTA_RMS
+    rms *= rng.lognormvariate(0, 0.6)
+    return [
+        _Segment(
+            start,
+            min(_SEGMENT_LENGTH, size - start),
+            rng.randrange(period),
+            rng.randrange(period),
+            np.float32(rms * rng.choice((-1, 1)) * rng.lognormvariate(0, 0.2)),
+        )
+        for start in range(0, size, _SEGMENT_LENGTH)
+    ]
+
+
+def add_delta(tensor: NDArray[Any], name: str, seed: int, noise: Sequence[NDArray[Any]]) -> None:
+    """Add a delta to the contiguous tensor. noise is a result of get_noise, or a weighted sum of them."""
+    values, (own, shared) = tensor.reshape(-1), noise
+    segments = _list_segments(seed, name, tensor.shape, len(own) - _SEGMENT_LENGTH)
+    for start, length, own_offset, shared_offset, scale in segments:
+        delta = own[own_offset : own_offset + length] + shared[shared_offset : shared_offset + length]
+        delta *= scale
+        values[start : start + length] += delta
 
 
 def compute_sample_count(seed: int, peer: str, base_round: int) -> int:
@@ -34,22 +150,41 @@ def compute_sample_count(seed: int, peer: str, base_round: int) -> int:
     return round(20 * 100 ** random.Random(f"{seed} {peer} {base_round} count").random())
 
 
-class SeededTrainer:
-    """For float32 models. settings["seed"] selects the deltas."""
+def compute_training_seconds(seed: int, peer: str, base_round: int, range_seconds: Sequence[float]) -> float:
+    """Return the peer's mean, drawn once from range_seconds, varied by up to TRAINING_TIME_VARIATION."""
+    mean_seconds = random.Random(f"{seed} {peer} time").uniform(*range_seconds)
+    variation = random.Random(f"{seed} {peer} {base_round} time").uniform(-1, 1)
+    return mean_seconds * (1 + TRAINING_TIME_VARIATION * variation)
 
-    def __init__(self, name: str, site: str, settings: Mapping[str, Any]) -> None:
-        self._seed = settings["seed"]
+
+class SeededTrainer:
+    """For float32 models. settings has "seed", and optionally "training_range_seconds".
+
+    on_fit receives the base round and the seconds of each fit, as it returns.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        site: str,
+        settings: Mapping[str, Any],
+        on_fit: Callable[[int, float], None] | None = None,
+    ) -> None:
+        self._seed, self._on_fit = settings["seed"], on_fit
+        self._range_seconds = settings.get("training_range_seconds", (0, 0))
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult:
-        parameter_count = sum(tensor.size for tensor in weights.values())
-        delta = get_delta(self._seed, context.peer, context.base_round, parameter_count)
-        offset = 0
-        for _, tensor in sorted(weights.items()):
-            tensor += delta[offset : offset + tensor.size].reshape(tensor.shape)
-            offset += tensor.size
-        return FitResult(weights, compute_sample_count(self._seed, context.peer, context.base_round))
+        start_time, key = time.monotonic(), (self._seed, context.peer, context.base_round)
+        noise = get_noise(*key, sum(tensor.size for tensor in weights.values()))
+        for name, tensor in weights.items():
+            add_delta(tensor, name, self._seed, noise)
+        end_time = start_time + compute_training_seconds(*key, self._range_seconds)
+        time.sleep(max(0, end_time - time.monotonic()))
+        if self._on_fit:
+            self._on_fit(context.base_round, time.monotonic() - start_time)
+        return FitResult(weights, compute_sample_count(*key))
 
 
-def register_trainer() -> None:
+def register_trainer(on_fit: Callable[[int, float], None] | None = None) -> None:
     """Make TRAINER_SPEC a built-in trainer, so that it runs in a thread as noop does, not in a subprocess."""
-    BUILT_IN_FACTORIES[TRAINER_SPEC] = SeededTrainer
+    BUILT_IN_FACTORIES[TRAINER_SPEC] = functools.partial(SeededTrainer, on_fit=on_fit)

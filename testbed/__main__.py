@@ -11,7 +11,7 @@ import typer
 
 from hubfleet.errors import ConfigurationError, HubfleetError
 from hubfleet.service.signals import raise_interrupt_on_signal
-from testbed.cli_common import OverridesOption, ScenarioArgument, print_json
+from testbed.cli_common import OverridesOption, ScenarioArgument, SourceOption, print_json
 from testbed.machines.cli import app as machines_app
 from testbed.network.calibration import measure_link
 from testbed.network.netns import find_unavailable_reason
@@ -26,9 +26,7 @@ app.add_typer(machines_app, name="machines")
 def run_command(
     scenario_path: ScenarioArgument,
     overrides: OverridesOption = None,
-    source_directory: Annotated[
-        Path | None, typer.Option(help="Run the peers from this src directory of another checkout.")
-    ] = None,
+    source_directory: SourceOption = None,
     directory: Annotated[
         Path | None, typer.Option(help="Keep the stores, logs and history.json in this new directory.")
     ] = None,

@@ -4,14 +4,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from prometheus_client.parser import text_string_to_metric_families
-
 from hubfleet.errors import UnavailableError
 from testbed.history import CatchUp
 from testbed.run_state import RunState
 from testbed.targets import STATUS_TIMEOUT_SECONDS, RoleFinder
-
-_METRIC_NAME = "hubfleet_catch_up_served_bytes"
 
 
 class CatchUpMeter:
@@ -63,10 +59,8 @@ class CatchUpMeter:
 
         def read_counter(name: str) -> None:
             with suppress(UnavailableError):
-                text = self._state.fleet.create_client(name, 5 * STATUS_TIMEOUT_SECONDS).get_metrics()
-                lines = "\n".join(line for line in text.splitlines() if line.startswith(_METRIC_NAME))
-                (family,) = text_string_to_metric_families(lines)
-                counts[name] = int(family.samples[0].value)
+                client = self._state.fleet.create_client(name, 5 * STATUS_TIMEOUT_SECONDS)
+                counts[name] = client.get_catch_up_served_bytes()
 
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(read_counter, self._state.list_responsive()))

@@ -11,6 +11,9 @@ ScenarioArgument = Annotated[Path, typer.Argument(metavar="SCENARIO")]
 OverridesOption = Annotated[
     list[str] | None, typer.Option("--set", help="KEY=VALUE, such as faults.0.action=pause. Repeatable.")
 ]
+SourceOption = Annotated[
+    Path | None, typer.Option(help="Run the peers from this src directory of another checkout.")
+]
 
 
 def print_json(value: object) -> None:

@@ -39,6 +39,16 @@ class Submission(msgspec.Struct):
     update_id: str | None = None
     """Set once the update is acknowledged."""
     final_state: UpdateView | None = None
+    training_seconds: float | None = None
+
+
+class Usage(msgspec.Struct, frozen=True, array_like=True):
+    """The kernel's counters of one peer process, from its start."""
+
+    pid: int
+    cpu_seconds: float
+    written_bytes: int
+    peak_rss_bytes: int
 
 
 class CatchUp(msgspec.Struct):
@@ -81,6 +91,14 @@ class History(msgspec.Struct):
     byte_counts: dict[str, dict[int, ByteCount]] = {}
     """For each site and round, the link's counters when the site first reported the round."""
     peak_rss_bytes: dict[str, int] = {}
+    usages: dict[str, dict[int, Usage]] = {}
+    """For each peer and round, its counters when it first reported the round."""
+    first_copy_times: dict[int, float] = {}
+    """When the first file with each round's model was written."""
+    upload_intervals: list[tuple[float, float]] = []
+    """When one of the slowest uplinks was busy."""
+    planned_hubs: dict[int, set[str]] = {}
+    """For each round, the peers that the fleet named as its hubs at any time before its commit."""
     submissions: list[Submission] = []
     destroyed_copy_counts: dict[str, int] = {}
     """For each update id, the copies that were in a store when a fault damaged it."""

@@ -12,9 +12,9 @@ from typing import Any, Protocol
 import numpy as np
 import safetensors.numpy
 
-from benchmarks.recording import PeerTimeline, RoundEvent, read_timelines
+from benchmarks.recording import read_timelines
 from benchmarks.verification import VerificationError, verify_rounds
-from benchmarks.workload import compute_sample_count
+from benchmarks.workload import compute_sample_count, create_seeded_model
 from hubfleet.audit.checks import Violation, compute_expected_weight
 from hubfleet.errors import ConflictError, InvalidUpdateError, UnavailableError
 from hubfleet.peer.views import RoundView
@@ -31,21 +31,20 @@ def create_model(parameter_count: int) -> bytes:
     return safetensors.numpy.save({TENSOR_NAME: np.zeros(parameter_count, np.float32)})
 
 
-def build_timelines(history: History) -> dict[str, PeerTimeline]:
-    timelines = {
-        name: PeerTimeline({}, [RoundEvent(s.time, s.round, "", 0, 0, 0, 0) for s in samples if s.round])
-        for name, samples in history.samples.items()
+def build_workload(scenario: Scenario) -> dict[str, Any]:
+    """Return the settings of the seeded trainer."""
+    return {
+        "seed": scenario.seed,
+        "parameter_count": scenario.fleet.parameter_count,
+        "training_range_seconds": scenario.load.training_range_seconds,
     }
-    for submission in history.submissions:
-        timelines[submission.peer].submit_times[submission.base_round] = submission.time
-    return timelines
 
 
 def check_seeded_weights(
-    views: Sequence[RoundView], read_model: Callable[[int], bytes], seed: int
+    views: Sequence[RoundView], read_model: Callable[[int], bytes], scenario: Scenario
 ) -> Iterator[Violation]:
     try:
-        verify_rounds(views, read_model, seed)
+        verify_rounds(views, read_model, scenario.seed, scenario.precision)
     except VerificationError as error:
         yield Violation("P3", "weights", str(error))
 
@@ -59,8 +58,6 @@ class Load(Protocol):
 
     def update_submissions(self, state: RunState) -> None:
         """Complete history.submissions. Called after the load has stopped, and after each new round."""
-
-    def read_timelines(self, history: History) -> dict[str, PeerTimeline]: ...
 
     def check_weights(
         self, history: History, views: Sequence[RoundView], read_model: Callable[[int], bytes]
@@ -120,9 +117,6 @@ class ApiLoad:
         for thread in self._threads:  # A request in flight may still be acknowledged.
             thread.join()
 
-    def read_timelines(self, history: History) -> dict[str, PeerTimeline]:
-        return build_timelines(history)
-
     def check_weights(
         self, history: History, views: Sequence[RoundView], read_model: Callable[[int], bytes]
     ) -> Iterator[Violation]:
@@ -148,34 +142,31 @@ class ApiLoad:
 
 
 class TrainerLoad:
-    """Each peer trains with the benchmarks' seeded trainer, and writes the times of its events to a file."""
+    """Each peer trains with the benchmarks' seeded trainer, which writes the time of each update to a file."""
 
     def __init__(self, scenario: Scenario, directory: Path) -> None:
-        self.initial_model = create_model(scenario.fleet.parameter_count)
-        self._seed = scenario.seed
+        self.initial_model = create_seeded_model(scenario.seed, scenario.fleet.parameter_count)
+        self._scenario = scenario
         self._event_directory = directory / "events"
         self._event_directory.mkdir()
-        self.workload = {
-            "seed": scenario.seed,
-            "parameter_count": scenario.fleet.parameter_count,
-            "event_directory": str(self._event_directory),
-        }
+        self.workload = {**build_workload(scenario), "event_directory": str(self._event_directory)}
 
     def start(self, state: RunState) -> None:
         pass  # The trainers start with their peers.
 
     def compute_sample_count(self, name: str, base_round: int) -> int:
-        return compute_sample_count(self._seed, name, base_round)
+        return compute_sample_count(self._scenario.seed, name, base_round)
 
     def update_submissions(self, state: RunState) -> None:
         """The trainers cannot be stopped, so only updates for the measured rounds count as acknowledged."""
         history = state.history
         ids = {(u.peer, u.base_round): u.update_id for view in history.rounds.values() for u in view.updates}
         submissions = []
-        for name, timeline in self.read_timelines(history).items():
+        for name, timeline in read_timelines(self._event_directory).items():
             for base_round, submit_time in timeline.submit_times.items():
                 sample_count = self.compute_sample_count(name, base_round)
                 submission = Submission(name, base_round, sample_count, submit_time)
+                submission.training_seconds = timeline.training_seconds[base_round]
                 if history.first_report_times.get(base_round + 1, math.inf) <= history.load_end_time:
                     submission.update_id = ids.get((name, base_round)) or self._find_id(state, submission)
                 submissions.append(submission)
@@ -191,10 +182,7 @@ class TrainerLoad:
         was_stopped = any(submission.peer in condition.stopped for condition in later_conditions)
         return None if was_stopped else f"{prefix}unknown"
 
-    def read_timelines(self, history: History) -> dict[str, PeerTimeline]:
-        return read_timelines(self._event_directory)
-
     def check_weights(
         self, history: History, views: Sequence[RoundView], read_model: Callable[[int], bytes]
     ) -> Iterator[Violation]:
-        return check_seeded_weights(views, read_model, self._seed)
+        return check_seeded_weights(views, read_model, self._scenario)

@@ -1,33 +1,44 @@
 """Derives the figures of a run from its history. Sizes "in M" are multiples of the model's size."""
 
+import itertools
 import statistics
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 import msgspec
 
-from benchmarks.recording import PeerTimeline, compute_latencies, summarize_latencies
+from benchmarks.recording import summarize_latencies
 from hubfleet.audit.checks import Violation
-from hubfleet.ledger.roster import Member, Roster, Settings
-from hubfleet.provisioning.link_bound import compute_link_bound
 from testbed.checker import list_commit_gaps
 from testbed.history import FaultEvent, History
 from testbed.network.provider import Site
+from testbed.phases import compute_phase_seconds, find_arrival_time
+from testbed.scenario import Scenario
 from testbed.timeline import Timeline
 
 MAX_LISTED_ROWS = 50
 _MIB = 2**20
 
 
-def compute_site_link_bound(sites: Sequence[Site], settings: Settings, model_size: int) -> float | None:
-    """Return the link bound of the true rates, or None if a link is unshaped."""
-    if not all(site.uplink_mbit and site.downlink_mbit for site in sites):
+def compute_link_bound(scenario: Scenario, sites: Sequence[Site], model_size: int) -> float | None:
+    """Return the seconds in which model_size bytes leave every site and then reach it. None if one is unshaped.
+
+    It does not depend on the product, so that every checkout is compared with the same bound. Only an explicit
+    settings.hub_count limits the hubs, which are then at the fastest downlinks.
+    """
+    if scenario.network.provider == "loopback" or not all(s.uplink_mbit and s.downlink_mbit for s in sites):
         return None
-    peer_sites = [site for site in sites for _ in range(site.peer_count)]
-    members = tuple(
-        Member(i, "", s.name, "", s.uplink_mbit, s.downlink_mbit) for i, s in enumerate(peer_sites)
-    )
-    return compute_link_bound(Roster(members, settings), model_size)
+    uplinks = [site.uplink_mbit for site in sites]
+    downlinks = sorted((site.downlink_mbit for site in sites), reverse=True)
+    collect_seconds = max(1 / min(uplinks), len(sites) / sum(downlinks[: scenario.settings.hub_count]))
+    spread_seconds = max(1 / min(downlinks), (len(sites) - 1) / sum(uplinks))
+    return model_size / 125_000 * (collect_seconds + spread_seconds)
+
+
+def _summarize_values(values: Sequence[float]) -> dict[str, float] | None:
+    if not values:
+        return None
+    return {"median": statistics.median(values), "mean": statistics.fmean(values), "max": max(values)}
 
 
 def summarize_verdict(history: History, violations: Sequence[Violation]) -> dict[str, Any]:
@@ -49,34 +60,92 @@ class Measurements:
             for number in measured_rounds
         }
 
-    def summarize_updates(self, timelines: Mapping[str, PeerTimeline]) -> dict[str, Any]:
+    def summarize_run(self, sites: Sequence[Site], link_bound_seconds: float | None) -> dict[str, Any]:
+        return {
+            "link_bound_seconds": link_bound_seconds,
+            **self.summarize_updates(),
+            **self.summarize_usage(),
+            "peak_rss_mib": _summarize_values(
+                [size / _MIB for size in self._history.peak_rss_bytes.values()]
+            ),
+            **self.summarize_rounds(link_bound_seconds),
+            "fault_count": len(self._history.faults),
+            "faults": self.summarize_faults(),
+            "bytes_per_round_in_m": self.summarize_site_bytes(sites),
+        }
+
+    def summarize_updates(self) -> dict[str, Any]:
         history = self._history
-        held_rounds = {n: max((e.round for e in t.round_events), default=0) for n, t in timelines.items()}
-        views, included_count, on_time_count = [], 0, 0
+        submissions = {(s.peer, s.base_round): s for s in reversed(history.submissions)}
+        latencies: dict[str, list[float]] = {}
+        training_latencies: dict[str, list[float]] = {}
+        included_count, on_time_count = 0, 0
         for view in history.rounds.values():
-            updates = [update for update in view.updates if update.base_round + 1 in self._rounds]
-            included_count += len(updates)
-            on_time_count += sum(update.base_round + 1 == view.round for update in updates)
-            timed = [
-                update
-                for update in updates
-                if held_rounds[update.peer] >= view.round
-                and update.base_round in timelines[update.peer].submit_times
-            ]
-            views.append(msgspec.structs.replace(view, updates=timed))
-        latencies = compute_latencies(timelines, views)
+            for update in (update for update in view.updates if update.base_round + 1 in self._rounds):
+                included_count += 1
+                on_time_count += update.base_round + 1 == view.round
+                submission = submissions.get((update.peer, update.base_round))
+                if submission and (arrival_time := find_arrival_time(history, update.peer, view.round)):
+                    seconds = arrival_time - submission.time
+                    latencies.setdefault(update.peer, []).append(seconds)
+                    if submission.training_seconds is not None:
+                        training_latencies.setdefault(update.peer, []).append(
+                            seconds + submission.training_seconds
+                        )
         submitted_count = sum(s.base_round + 1 in self._rounds for s in history.submissions)
         slot_count = len(self._rounds) * len(history.site_by_peer)
         return {
-            "update_latency_seconds": summarize_latencies(latencies, history.site_by_peer)
-            if latencies
-            else None,
+            "update_latency_seconds": self._summarize_latencies(latencies),
+            "latency_with_training_seconds": self._summarize_latencies(training_latencies),
             "submitted_update_count": submitted_count,
             "included_share": included_count / submitted_count if submitted_count else None,
             "on_time_share": on_time_count / slot_count if slot_count else None,
+            "updates_per_hour": self._compute_updates_per_hour(),
         }
 
-    def summarize_rounds(self) -> dict[str, Any]:
+    def _summarize_latencies(self, latencies: Mapping[str, list[float]]) -> dict[str, float | str] | None:
+        return summarize_latencies(latencies, self._history.site_by_peer) if latencies else None
+
+    def _compute_updates_per_hour(self) -> float | None:
+        """Count the updates that the measured rounds include, whatever their base round."""
+        views, seconds = (
+            filter(None, map(self._history.rounds.get, self._rounds)),
+            sum(self._durations.values()),
+        )
+        return 3600 * sum(len(view.updates) for view in views) / seconds if seconds else None
+
+    def summarize_usage(self) -> dict[str, Any]:
+        """Summarize the peers' means per round. An interval with a restart is left out."""
+        cpu_seconds, written_in_m = [], []
+        for usages in self._history.usages.values():
+            numbers = [n for n in sorted(usages) if self._rounds.start - 1 <= n < self._rounds.stop]
+            pairs = [(a, b) for a, b in itertools.pairwise(numbers) if usages[a].pid == usages[b].pid]
+            if round_count := sum(b - a for a, b in pairs):
+                seconds = sum(usages[b].cpu_seconds - usages[a].cpu_seconds for a, b in pairs)
+                size = sum(usages[b].written_bytes - usages[a].written_bytes for a, b in pairs)
+                cpu_seconds.append(seconds / round_count)
+                written_in_m.append(size / round_count / self._model_size)
+        return {
+            "cpu_seconds_per_peer_and_round": _summarize_values(cpu_seconds),
+            "written_per_peer_and_round_in_m": _summarize_values(written_in_m),
+        }
+
+    def _list_replaced_hubs(self, round_number: int) -> list[str]:
+        view = self._history.rounds.get(round_number)
+        return (
+            sorted(self._history.planned_hubs.get(round_number, set()).difference(view.hubs)) if view else []
+        )
+
+    def _count_replaced_live_hubs(self) -> int:
+        """A hub is live unless a fault acted on it during its round."""
+        faults = self._history.faults
+        return sum(
+            not any(hub in f.peers and number in self._list_rounds(f.start_time, f) for f in faults)
+            for number in self._rounds
+            for hub in self._list_replaced_hubs(number)
+        )
+
+    def summarize_rounds(self, link_bound_seconds: float | None = None) -> dict[str, Any]:
         history, durations = self._history, self._durations
         rows = []
         for view in filter(None, map(history.rounds.get, self._rounds[:MAX_LISTED_ROWS])):
@@ -85,7 +154,10 @@ class Measurements:
                 {
                     "round": view.round,
                     "seconds": durations[view.round],
+                    "link_bound_ratio": link_bound_seconds and durations[view.round] / link_bound_seconds,
+                    "phase_seconds": compute_phase_seconds(history, view),
                     "hubs": view.hubs,
+                    "replaced_hubs": self._list_replaced_hubs(view.round),
                     "update_count": len(view.updates),
                     "stale_update_count": sum(u.base_round + 1 < view.round for u in view.updates),
                     "missing_peer_count": len(missing),
@@ -98,6 +170,7 @@ class Measurements:
             "median_round_seconds": statistics.median(durations.values()) if durations else None,
             "longest_commit_gap_seconds": max(durations.values(), default=None),
             "longest_majority_commit_gap_seconds": max((end - start for start, end in gaps), default=None),
+            "replaced_live_hub_count": self._count_replaced_live_hubs(),
             "rounds": rows,
         }
 
@@ -108,7 +181,7 @@ class Measurements:
         hub_sites = {history.site_by_peer[hub] for view in views for hub in view.hubs}
         rows = {}
         for site in sites:
-            counts = history.byte_counts[site.name]
+            counts = history.byte_counts.get(site.name, {})
             numbers = [number for number in counts if rounds.start - 1 <= number < rounds.stop]
             if len(numbers) >= 2:
                 first, last = counts[min(numbers)], counts[max(numbers)]
@@ -116,6 +189,7 @@ class Measurements:
                 rows[site.name] = {
                     "peer_count": site.peer_count,
                     "uplink_mbit": site.uplink_mbit,
+                    "downlink_mbit": site.downlink_mbit,
                     "had_hub": site.name in hub_sites,
                     "up": (last.up - first.up) / unit,
                     "down": (last.down - first.down) / unit,
@@ -123,16 +197,21 @@ class Measurements:
         plain = [row for row in rows.values() if not row["had_hub"]]
         slowest_rate = min(site.uplink_mbit or float("inf") for site in sites)
         slowest = [row for row in plain if (row["uplink_mbit"] or float("inf")) == slowest_rate]
+
+        def compute_max_seconds(direction: str) -> float | None:
+            rates = ((row[direction], row[f"{direction}link_mbit"]) for row in rows.values())
+            return max(
+                (size * self._model_size / 125_000 / rate for size, rate in rates if rate), default=None
+            )
+
         return {
+            "max_uplink_seconds": compute_max_seconds("up"),
+            "max_downlink_seconds": compute_max_seconds("down"),
             "max_down_without_hub": max((row["down"] for row in plain), default=None),
             "max_up_without_hub": max((row["up"] for row in plain), default=None),
             "max_up_on_slowest_uplinks": max((row["up"] for row in slowest), default=None),
             "sites": rows,
         }
-
-    def summarize_memory(self) -> dict[str, float] | None:
-        peaks = [size / _MIB for size in self._history.peak_rss_bytes.values()]
-        return {"median": statistics.median(peaks), "max": max(peaks)} if peaks else None
 
     def summarize_faults(self) -> list[dict[str, Any]]:
         faults = self._history.faults

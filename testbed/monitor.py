@@ -1,62 +1,61 @@
-"""Records what each peer reports, with one long poll of its status per round."""
+"""Records what each peer reports and uses, which hubs are planned, and when the slowest uplinks are busy."""
 
-import http.client
 import itertools
 import threading
 import time
+from collections.abc import Sequence
 from contextlib import suppress
-
-import msgspec
 
 from hubfleet.audit.checks import MIN_COPY_COUNT, RoundClaim
 from hubfleet.errors import NotFoundError, UnavailableError
 from testbed.history import Sample
+from testbed.network.provider import Site
 from testbed.run_state import RunState
+from testbed.watchers import (
+    SAMPLE_SECONDS,
+    RoundReport,
+    iterate_busy_seconds,
+    iterate_planned_hubs,
+    iterate_reports,
+    select_slow_sites,
+)
 
-LONG_POLL_SECONDS = 10
-RETRY_SECONDS = 0.1
 MAX_PEERS_FOR_RECORD_CLAIMS = 100
 """In a larger fleet, fetching every record from every peer would distort the measurement."""
 
 
-class _Status(msgspec.Struct):
-    round: int | None
-    model_hash: str | None
-
-
 class Monitor:
-    def __init__(self, state: RunState) -> None:
-        self._state = state
+    def __init__(self, state: RunState, sites: Sequence[Site] = ()) -> None:
+        self._state, self._sites = state, sites
         self._lock = threading.Lock()
         self._site_rounds = dict.fromkeys(state.fleet.site_by_peer.values(), -1)
 
     def start(self) -> None:
         for name in self._state.fleet.names:
             self._state.start_thread(self._watch_peer, name)
+        self._state.start_thread(self._watch_hubs)
+        self._state.start_thread(self._watch_uplinks)
 
     def _watch_peer(self, name: str) -> None:
-        # Client.wait_for_round would hide a restart, and with it a lower round that is reported afterwards.
         state = self._state
-        connection = http.client.HTTPConnection(state.fleet.clients[name].address, timeout=120)
-        previous = unavailable = _Status(None, None)
-        while not state.recording_stopped.is_set():
-            min_round = 0 if previous.round is None else previous.round + 1
-            try:
-                if name in state.condition.stopped:
-                    raise ConnectionRefusedError
-                connection.request("GET", f"/v1/status?min_round={min_round}&wait={LONG_POLL_SECONDS}")
-                status = msgspec.json.decode(connection.getresponse().read(), type=_Status)
-            except (OSError, http.client.HTTPException):
-                connection.close()
-                status = unavailable
-            if status != previous and not state.recording_stopped.is_set():
-                self._record_status(name, status)
-            previous = status
-            if status is unavailable:
-                time.sleep(RETRY_SECONDS)
-        connection.close()
+        address = state.fleet.clients[name].address
+        for status in iterate_reports(
+            address, state.recording_stopped, lambda: name in state.condition.stopped
+        ):
+            self._record_status(name, status)
 
-    def _record_status(self, name: str, status: _Status) -> None:
+    def _watch_hubs(self) -> None:
+        state = self._state
+        clients = [state.fleet.create_client(name, SAMPLE_SECONDS) for name in state.fleet.names]
+        for round_number, hub in iterate_planned_hubs(clients, state.load_stopped):
+            state.history.planned_hubs.setdefault(round_number, set()).add(hub)
+
+    def _watch_uplinks(self) -> None:
+        state, sites = self._state, select_slow_sites(self._sites)
+        for seconds in iterate_busy_seconds(state.fleet.network, sites, state.load_stopped):
+            state.history.upload_intervals.append((time.monotonic() - seconds, time.monotonic()))
+
+    def _record_status(self, name: str, status: RoundReport) -> None:
         state, history, now = self._state, self._state.history, time.monotonic()
         history.samples[name].append(Sample(now, status.round))
         if status.round is None or status.model_hash is None:
@@ -69,8 +68,11 @@ class Monitor:
             is_new_in_site = status.round > self._site_rounds[site]
             self._site_rounds[site] = max(self._site_rounds[site], status.round)
         history.claims.append(RoundClaim(name, status.round, status.model_hash))
+        if usage := state.fleet.read_usages(name).get(name):
+            history.usages.setdefault(name, {}).setdefault(status.round, usage)
         if new_rounds and status.round > 0:
             self._count_copies(status.round, status.model_hash)
+            self._record_first_copy(status.round, status.model_hash)
             state.log(f"round {status.round}")
         if is_new_in_site and (byte_count := state.fleet.network.read_byte_count(site)):
             history.byte_counts[site][status.round] = byte_count
@@ -78,6 +80,13 @@ class Monitor:
             with suppress(UnavailableError, NotFoundError):  # The peer may have restarted meanwhile.
                 view = state.fleet.clients[name].get_round(status.round)
                 history.claims.append(RoundClaim(name, view.round, view.model_hash, view.record_hash))
+
+    def _record_first_copy(self, round_number: int, model_hash: str) -> None:
+        times = (
+            store.get_write_time(round_number, model_hash) for store in self._state.fleet.stores.values()
+        )
+        if unix_time := min(filter(None, times), default=None):
+            self._state.history.first_copy_times[round_number] = unix_time - time.time() + time.monotonic()
 
     def _count_copies(self, round_number: int, model_hash: str) -> None:
         stores = self._state.fleet.stores.values()

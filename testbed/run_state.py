@@ -51,8 +51,8 @@ class RunState:
 
     def record_peak_rss(self, *names: str) -> None:
         peaks = self.history.peak_rss_bytes
-        for name, size in self.fleet.read_peak_rss(*names).items():
-            peaks[name] = max(size, peaks.get(name, 0))
+        for name, usage in self.fleet.read_usages(*names).items():
+            peaks[name] = max(usage.peak_rss_bytes, peaks.get(name, 0))
 
     def wait_during_load(self, predicate: Callable[[], object], interval: float = 0.01) -> bool:
         """Return True once predicate holds, or False once the load has stopped."""

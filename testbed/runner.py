@@ -20,7 +20,7 @@ from testbed.faults import FaultRunner
 from testbed.fleet import Fleet
 from testbed.history import History
 from testbed.load import ApiLoad, Load, TrainerLoad
-from testbed.measurements import Measurements, compute_site_link_bound, summarize_verdict
+from testbed.measurements import Measurements, compute_link_bound, summarize_verdict
 from testbed.monitor import Monitor
 from testbed.network.loopback import LoopbackNetwork
 from testbed.network.namespaces import NamespaceNetwork
@@ -28,6 +28,7 @@ from testbed.network.netns import find_unavailable_reason
 from testbed.network.provider import NetworkProvider, Site
 from testbed.run_state import RunState
 from testbed.scenario import Scenario, build_sites
+from testbed.stalls import run_stalls
 
 _IDLE_LEAD_SECONDS = 5.0
 
@@ -37,7 +38,8 @@ def create_network(scenario: Scenario, sites: Sequence[Site]) -> NetworkProvider
         return LoopbackNetwork(sites)
     if reason := find_unavailable_reason():
         raise ConfigurationError(f'network.provider = "namespaces" is unavailable: {reason}')
-    return NamespaceNetwork(sites, scenario.network.queue_seconds, scenario.network.congestion_control)
+    options = scenario.network
+    return NamespaceNetwork(sites, options.queue_seconds, options.congestion_control, options.mtu)
 
 
 def build_inventory_sites(scenario: Scenario, sites: list[Site]) -> list[Site]:
@@ -78,12 +80,13 @@ def run_scenario(
             scenario.settings,
             load.workload,
             source_directory,
+            scenario.boxes.disk_mb_per_second,
         )
         state = RunState(stack.enter_context(closing(fleet)))
         stack.callback(state.load_stopped.set)
         stack.callback(state.recording_stopped.set)
         history = state.history
-        measured_rounds = _run_load(state, scenario, load)
+        measured_rounds = _run_load(state, scenario, sites, load)
         state.log("the load has stopped")
         wait_until_settled(state, load, 1.0 if history.errors else scenario.deadlines.settle)
         state.record_peak_rss(*fleet.names)
@@ -100,7 +103,6 @@ def run_scenario(
     violations = [*check_history(history, scenario.deadlines), *_check_weights(history, load, directory)]
     (directory / "history.json").write_bytes(msgspec.json.encode(history))
     measurements = Measurements(history, measured_rounds, fleet.model_size)
-    is_shaped = scenario.network.provider == "namespaces"
     return {
         **summarize_verdict(history, violations),
         "package_directory": str(fleet.package_directory),
@@ -109,20 +111,12 @@ def run_scenario(
         "peer_count": len(fleet.names),
         "site_count": len(sites),
         "model_bytes": fleet.model_size,
-        "link_bound_seconds": (
-            compute_site_link_bound(sites, scenario.settings, fleet.model_size) if is_shaped else None
-        ),
-        **measurements.summarize_updates(load.read_timelines(history)),
-        "peak_rss_mib": measurements.summarize_memory(),
         "idle_bytes_per_peer_per_second": idle_bytes,
-        **measurements.summarize_rounds(),
-        "fault_count": len(history.faults),
-        "faults": measurements.summarize_faults(),
-        "bytes_per_round_in_m": measurements.summarize_site_bytes(sites),
+        **measurements.summarize_run(sites, compute_link_bound(scenario, sites, fleet.model_size)),
     }
 
 
-def _run_load(state: RunState, scenario: Scenario, load: Load) -> range:
+def _run_load(state: RunState, scenario: Scenario, sites: list[Site], load: Load) -> range:
     """Return the measured rounds: at least round_count, and one whole round after the last fault."""
     history, warm_up_count = state.history, scenario.load.warm_up_round_count
 
@@ -137,7 +131,9 @@ def _run_load(state: RunState, scenario: Scenario, load: Load) -> range:
 
     state.fleet.start(*state.fleet.names)
     history.load_start_time = time.monotonic()
-    Monitor(state).start()
+    Monitor(state, sites).start()
+    for name in state.fleet.names if scenario.boxes.stall_seconds else ():
+        state.start_thread(run_stalls, state.fleet, name, scenario, state.load_stopped)
     load.start(state)
     faults = FaultRunner(state, scenario)
     wait_for_progress(lambda: state.latest_round >= warm_up_count)

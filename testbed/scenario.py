@@ -51,6 +51,16 @@ class NetworkTable(_Table, frozen=True):
     provider: Literal["namespaces", "loopback"] = "namespaces"
     queue_seconds: Positive = 0.1
     congestion_control: Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9_]+$")] = "cubic"
+    mtu: Annotated[int, msgspec.Meta(ge=1500, le=9000)] = 1500
+    """Larger frames save CPU between machines. Rates and byte counts stay those of an MTU of 1500."""
+
+
+class BoxesTable(_Table, frozen=True):
+    """Impairments of every box, which are no faults: each promise and deadline still applies."""
+
+    stall_seconds: Seconds = 0.0
+    mean_stall_interval: Positive = 30.0
+    disk_mb_per_second: Positive | None = None
 
 
 class LoadTable(_Table, frozen=True):
@@ -59,7 +69,9 @@ class LoadTable(_Table, frozen=True):
     """For the kind "trainer". Only separate machines support "synthetic"."""
     training_seconds: Seconds = 0.5
     """An API client waits a random time of up to this before each update."""
-    warm_up_round_count: Count = 1
+    training_range_seconds: tuple[Seconds, Seconds] = (0.0, 0.0)
+    """The seeded trainer of each peer draws its mean training time from this range."""
+    warm_up_round_count: Annotated[int, msgspec.Meta(ge=0)] = 1
     round_count: Annotated[int, msgspec.Meta(ge=0)] = 3
     idle_seconds: Seconds = 0.0
 
@@ -111,6 +123,7 @@ class Scenario(_Table, frozen=True):
     seed: int = 0
     fleet: FleetTable = FleetTable()
     network: NetworkTable = NetworkTable()
+    boxes: BoxesTable = BoxesTable()
     settings: Settings = msgspec.field(default_factory=Settings)
     load: LoadTable = LoadTable()
     deadlines: Deadlines = Deadlines()
@@ -122,6 +135,11 @@ class Scenario(_Table, frozen=True):
         actions += self.random_faults.actions if self.random_faults else ()
         if "partition" in actions and self.network.provider == "loopback":
             raise ValueError('the action "partition" needs network.provider = "namespaces"')
+
+    @property
+    def precision(self) -> str:
+        """Select the error bounds for the weights. A fleet without that setting is exact."""
+        return msgspec.to_builtins(self.settings).get("precision", "exact")
 
 
 def _apply_override(document: dict[str, Any], override: str) -> None:

@@ -10,11 +10,12 @@ import typer
 
 from hubfleet.cluster.share import find_share, group_by_host
 from hubfleet.provisioning.inventory import read_inventory
-from testbed.cli_common import OverridesOption, ScenarioArgument, print_json
+from testbed.cli_common import OverridesOption, ScenarioArgument, SourceOption, print_json
 from testbed.machines.collection import Collector
 from testbed.machines.conditions import parse_partition
 from testbed.machines.faults import validate_scenario
 from testbed.machines.merge import read_records
+from testbed.machines.network import join_management_network
 from testbed.machines.provisioning import MAX_PORT, build_inventory, provision_shares
 from testbed.machines.report import build_report
 from testbed.machines.runner import run_share
@@ -53,11 +54,14 @@ def provision_fleet(
     scenario_path: ScenarioArgument,
     inventory: InventoryOption,
     output_directory: Annotated[Path, typer.Option(help="Where to write the fleet. Missing or empty.")],
+    source_directory: SourceOption = None,
     overrides: OverridesOption = None,
 ) -> None:
     """Create the fleet, and print the path of each host's archive."""
     scenario = _read_scenario(scenario_path, overrides)
-    print(*provision_shares(scenario, read_inventory(inventory), output_directory), sep="\n")
+    print(
+        *provision_shares(scenario, read_inventory(inventory), output_directory, source_directory), sep="\n"
+    )
 
 
 @app.command("run")
@@ -67,13 +71,15 @@ def run_machine(
     host: HostOption,
     fleet_directory: FleetOption,
     record_directory: RecordOption,
+    source_directory: SourceOption = None,
     overrides: OverridesOption = None,
 ) -> None:
     """Run and record this machine's peers until SIGTERM or SIGINT. Repeat it after an outage."""
     scenario = _read_scenario(scenario_path, overrides)
-    share = find_share(read_inventory(inventory), host, fleet_directory)
     with suppress(KeyboardInterrupt):
-        run_share(scenario, host, share, record_directory)
+        run_share(
+            scenario, read_inventory(inventory), host, fleet_directory, record_directory, source_directory
+        )
 
 
 @app.command("collect")
@@ -92,7 +98,11 @@ def collect_machine(
     """Wait for the last round, and add the final answers of this machine's running peers to its record."""
     scenario, rows = _read_scenario(scenario_path, overrides), read_inventory(inventory)
     last_round = last_round or scenario.load.warm_up_round_count + scenario.load.round_count
-    collector = Collector(scenario, find_share(rows, host, fleet_directory), last_round)
+    share = find_share(rows, host, fleet_directory)
+    rates = {row.name: row.downlink_mbit or 0 for row in rows if row.name in share}
+    readers = [name for name, rate in rates.items() if rate == max(rates.values())]
+    join_management_network(scenario, fleet_directory)
+    collector = Collector(scenario, share, readers, last_round)
     hosts = list(group_by_host(rows))
     collection = collector.collect(record_directory, hosts.index(host), len(hosts))
     print(f"Collected {len(collection.final_states)} update states and {len(collection.rounds)} rounds.")

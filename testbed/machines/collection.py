@@ -1,7 +1,7 @@
 """The end of a run on one machine: reads the state of its updates, and its part of the ledger and models."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -9,11 +9,11 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.workload import TRAINER_SPEC
-from hubfleet import Client
 from hubfleet.audit.checks import Violation
 from hubfleet.audit.live import fetch_claims, fetch_model, fetch_rounds
 from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from testbed.client import CompatibleClient
 from testbed.load import check_seeded_weights
 from testbed.machines.probes import probe_model
 from testbed.machines.record import COLLECTION_FILE_NAME, Acknowledged, Collection, EventReader
@@ -24,11 +24,16 @@ READER_COUNT = 16
 
 
 class Collector:
-    """The peers of every machine must be running, and all faults healed."""
+    """The peers of every machine must be running, and all faults healed.
 
-    def __init__(self, scenario: Scenario, share: Mapping[str, Path], last_round: int) -> None:
-        self._scenario = scenario
-        self._clients = {name: Client.from_peer_directory(path) for name, path in share.items()}
+    The rounds are read through readers, which should be the peers of share with the fastest downlink.
+    """
+
+    def __init__(
+        self, scenario: Scenario, share: Mapping[str, Path], readers: Sequence[str], last_round: int
+    ) -> None:
+        self._scenario, self._readers = scenario, readers
+        self._clients = {name: CompatibleClient.from_peer_directory(path) for name, path in share.items()}
         model_size = len(PeerDirectory(next(iter(share.values()))).read_initial_model())
         self._collection = Collection(last_round, model_size)
 
@@ -59,9 +64,9 @@ class Collector:
         (record_directory / COLLECTION_FILE_NAME).write_bytes(msgspec.json.encode(collection))
         return collection
 
-    def _select_client(self, round_number: int) -> Client:
+    def _select_client(self, round_number: int) -> CompatibleClient:
         """One peer answers for a round, so that it fetches that record from the archive only once."""
-        return list(self._clients.values())[round_number % len(self._clients)]
+        return self._clients[self._readers[round_number % len(self._readers)]]
 
     def _wait_for_last_round(self) -> None:
         round_number, timeout = -1, self._scenario.deadlines.commit_gap
@@ -113,5 +118,5 @@ class Collector:
         if self._scenario.load.trainer != TRAINER_SPEC:
             collection.model_probes.update({number: probe_model(model) for number, model in models.items()})
         elif len(models) == 2:
-            violations += check_seeded_weights(views, models.__getitem__, self._scenario.seed)
+            violations += check_seeded_weights(views, models.__getitem__, self._scenario)
         collection.violations.extend(violations)

@@ -2,13 +2,15 @@
 
 import random
 import time
+from collections.abc import Mapping
 from contextlib import suppress
+from pathlib import Path
 
 from hubfleet import Client
 from hubfleet.api.schema import Status
-from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import ConfigurationError, UnavailableError
 from testbed.machines.record import EventWriter, FaultEnded, FaultStarted
+from testbed.processes import PeerProcesses
 from testbed.scenario import Fault, Scenario
 from testbed.targets import PLAN_TARGETS, STATUS_TIMEOUT_SECONDS, select_plan_peers
 
@@ -29,8 +31,11 @@ def validate_scenario(scenario: Scenario) -> None:
 class LocalFault:
     """Runners do not communicate, so a fault that misses its round does not move to the next."""
 
-    def __init__(self, index: int, fault: Fault, group: ProcessGroup, writer: EventWriter) -> None:
+    def __init__(
+        self, index: int, fault: Fault, share: Mapping[str, Path], group: PeerProcesses, writer: EventWriter
+    ) -> None:
         self._index, self._fault, self._group, self._writer = index, fault, group, writer
+        self._share = share
         self._start_time: float | None = None
         self._targets: list[str] = []
         """From the first plan of the round, or this runner would also kill the successor of a killed hub."""
@@ -54,9 +59,9 @@ class LocalFault:
     def _start_if_due(self) -> None:
         fault, group = self._fault, self._group
         if not self._targets:
-            plan = self._fetch_status(random.choice(list(group.peer_directories)))
+            plan = self._fetch_status(random.choice(list(self._share)))
             self._targets = select_plan_peers(fault.target, plan) if plan else []
-        names = [name for name in self._targets if name in group.peer_directories]
+        names = [name for name in self._targets if name in self._share]
         statuses = [
             status
             for status in map(self._fetch_status, names)
@@ -71,7 +76,7 @@ class LocalFault:
     def _fetch_status(self, name: str) -> Status | None:
         """Return the status of a peer for which the fault's round is open."""
         with suppress(UnavailableError):
-            client = Client.from_peer_directory(self._group.peer_directories[name], STATUS_TIMEOUT_SECONDS)
+            client = Client.from_peer_directory(self._share[name], STATUS_TIMEOUT_SECONDS)
             status = client.get_status()
             if status.round == self._fault.round - 1:
                 return status

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,15 +15,19 @@ from testbed.history import History, Sample, Submission
 from testbed.machines.probes import check_probes
 from testbed.machines.record import (
     Acknowledged,
+    BytesCounted,
     Collection,
     CopiesFound,
     Event,
     EventReader,
+    HubPlanned,
     PeerExited,
     Refused,
     Reported,
     RunnerStarted,
     Submitted,
+    Trained,
+    UplinkBusy,
     read_collection,
 )
 from testbed.scenario import Scenario
@@ -78,6 +83,7 @@ def merge_records(
     _add_reports(history, records, max([last_round, *history.rounds]))
     _add_copy_counts(history, records)
     _add_submissions(history, records)
+    _add_observations(history, records)
     history.load_start_time = min(event.time for event in iterate_events(records, RunnerStarted))
     history.load_end_time = history.first_report_times[last_round]
     history.end_time = min(record.collection.time for record in records)
@@ -92,12 +98,31 @@ def merge_records(
 def _add_reports(history: History, records: Sequence[MachineRecord], final_round: int) -> None:
     history.samples = {name: [] for name in history.site_by_peer}
     times, peaks = history.first_report_times, history.peak_rss_bytes
+    last_round = records[0].collection.last_round
     for event in sorted(iterate_events(records, Reported), key=lambda event: event.time):
         history.samples[event.peer].append(Sample(event.time, event.round))
-        peaks[event.peer] = max(event.peak_rss_bytes, peaks.get(event.peer, 0))
+        if event.round is not None and event.round <= last_round and event.usage:
+            # Later, the collection fetches models through the peers.
+            history.usages.setdefault(event.peer, {}).setdefault(event.round, event.usage)
+            peaks[event.peer] = max(event.usage.peak_rss_bytes, peaks.get(event.peer, 0))
         if event.round is not None:
             history.claims.append(RoundClaim(event.peer, event.round, event.model_hash))
             times.update(dict.fromkeys(range(len(times), min(event.round, final_round) + 1), event.time))
+
+
+def _add_observations(history: History, records: Sequence[MachineRecord]) -> None:
+    """A hub counts as planned if half of the machines saw it, since one machine may run only one site."""
+    for event in iterate_events(records, BytesCounted):
+        history.byte_counts.setdefault(event.site, {}).setdefault(event.round, event.byte_count)
+    history.upload_intervals = [(e.time - e.seconds, e.time) for e in iterate_events(records, UplinkBusy)]
+    for event in iterate_events(records, CopiesFound):
+        earliest_time = history.first_copy_times.get(event.round, math.inf)
+        history.first_copy_times[event.round] = min([earliest_time, *event.write_times])
+    for (number, hub), count in Counter(
+        (e.round, e.hub) for e in iterate_events(records, HubPlanned)
+    ).items():
+        if 2 * count >= len(records):
+            history.planned_hubs.setdefault(number, set()).add(hub)
 
 
 def _add_copy_counts(history: History, records: Sequence[MachineRecord]) -> None:
@@ -117,12 +142,15 @@ def _add_submissions(history: History, records: Sequence[MachineRecord]) -> None
     """The trainers go on during the collection, so only the acknowledgements that it saw are checked."""
     submissions: dict[tuple[str, int, int], Submission] = {}
     for record in records:
-        collection = record.collection
+        collection, last_fits = record.collection, {}
         for event in record.events:
             match event:
+                case Trained(peer, _, seconds):
+                    last_fits[peer] = event.time, seconds
                 case Submitted(peer, base_round, sample_count):
                     key = peer, base_round, sample_count
-                    submissions.setdefault(key, Submission(*key, event.time))
+                    submit_time, seconds = last_fits.get(peer, (event.time, None))
+                    submissions.setdefault(key, Submission(*key, submit_time, training_seconds=seconds))
                 case Acknowledged(peer, base_round, sample_count, update_id):
                     if update_id in collection.final_states:
                         submission = submissions[peer, base_round, sample_count]

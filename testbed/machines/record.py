@@ -13,6 +13,8 @@ import msgspec
 from hubfleet.audit.checks import RoundClaim, Violation
 from hubfleet.errors import ConfigurationError
 from hubfleet.peer.views import RoundView, UpdateView
+from testbed.history import Usage
+from testbed.network.provider import ByteCount
 
 EVENT_FILE_NAME = "events.jsonl"
 COLLECTION_FILE_NAME = "collection.json"
@@ -26,6 +28,7 @@ class _Event(msgspec.Struct, frozen=True, array_like=True, tag=True, kw_only=Tru
 class RunnerStarted(_Event, frozen=True):
     host: str
     core_count: int
+    package_directory: str = ""
 
 
 class Heartbeat(_Event, frozen=True):
@@ -51,6 +54,33 @@ class CopiesFound(_Event, frozen=True):
 
     round: int
     write_times: list[float]
+
+
+class BytesCounted(_Event, frozen=True):
+    """The counters of a site's link, when a peer on the machine with its modem first reported the round."""
+
+    site: str
+    round: int
+    byte_count: ByteCount
+
+
+class UplinkBusy(_Event, frozen=True):
+    """One of the fleet's slowest uplinks was busy for the seconds before time."""
+
+    seconds: float
+
+
+class HubPlanned(_Event, frozen=True):
+    round: int
+    hub: str
+
+
+class Trained(_Event, frozen=True):
+    """The seeded trainer returns."""
+
+    peer: str
+    base_round: int
+    seconds: float
 
 
 class Submitted(_Event, frozen=True):
@@ -80,8 +110,7 @@ class Reported(_Event, frozen=True):
     peer: str
     round: int | None
     model_hash: str | None
-    cpu_seconds: float
-    peak_rss_bytes: int
+    usage: Usage | None
     catch_up_served_bytes: int
 
 
@@ -92,6 +121,10 @@ Event: TypeAlias = (
     | FaultStarted
     | FaultEnded
     | CopiesFound
+    | BytesCounted
+    | UplinkBusy
+    | HubPlanned
+    | Trained
     | Submitted
     | Acknowledged
     | Refused

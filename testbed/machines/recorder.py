@@ -1,20 +1,20 @@
-"""Runs inside each peer process, and records what its trainer sends, what it gets back, and its rounds."""
+"""Runs inside each peer process, and records what its trainer hands in and the answer to it.
+
+This is the only observation from inside a peer: no route tells whether a trainer's update was acknowledged.
+"""
 
 import asyncio
-import resource
-import time
-from contextlib import suppress
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from benchmarks.workload import TRAINER_SPEC
+from benchmarks.workload import TRAINER_SPEC, register_trainer
 from hubfleet.errors import ConflictError, InvalidUpdateError
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.service.process import run_peer
 from testbed.machines.probes import probe_vector
-from testbed.machines.record import Acknowledged, EventWriter, Refused, Reported, Submitted
-from testbed.monitor import LONG_POLL_SECONDS
+from testbed.machines.record import Acknowledged, EventWriter, Refused, Submitted, Trained
 
 
 class PeerRecorder:
@@ -28,21 +28,7 @@ class PeerRecorder:
 
     async def run(self, peer: Peer) -> None:
         self._wrap_submit(peer)
-        round_number, model_hash = None, None
-        while True:
-            # The timeout reveals a peer that goes back to a lower round, or to none.
-            with suppress(TimeoutError):
-                async with asyncio.timeout(LONG_POLL_SECONDS):
-                    await peer.wait_for_round(0 if round_number is None else round_number + 1)
-            status = peer.get_status()
-            if (status.round, status.model_hash) != (round_number, model_hash):
-                round_number, model_hash = status.round, status.model_hash
-                counters = (
-                    round(time.process_time(), 3),
-                    1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss,
-                    peer.get_traffic().catch_up_served_bytes,
-                )
-                self._writer.write(Reported(self._name, round_number, model_hash, *counters))
+        await asyncio.Event().wait()
 
     def _wrap_submit(self, peer: Peer) -> None:
         submit_update, name, write = peer.submit_update, self._name, self._writer.write
@@ -66,8 +52,10 @@ class PeerRecorder:
         peer.submit_update = submit_recorded_update
 
 
-def run_peer_with_recorder(
-    peer_directory: Path, trainer_spec: str | None, *, seed: int, record_directory: Path
-) -> None:
-    recorder = PeerRecorder(peer_directory.name, EventWriter(record_directory), trainer_spec != TRAINER_SPEC)
-    run_peer(peer_directory, trainer_spec, trainer_settings={"seed": seed}, observer=recorder)
+def run_peer_with_recorder(peer_directory: Path, workload: Mapping[str, Any]) -> None:
+    name, writer = peer_directory.name, EventWriter(Path(workload["record_directory"]))
+    register_trainer(lambda base_round, seconds: writer.write(Trained(name, base_round, seconds)))
+    is_seeded = workload["trainer"] == TRAINER_SPEC
+    settings = workload if is_seeded else {"seed": workload["seed"]}
+    recorder = PeerRecorder(name, writer, records_probes=not is_seeded)
+    run_peer(peer_directory, workload["trainer"], trainer_settings=settings, observer=recorder)

@@ -1,84 +1,104 @@
 """Runs one machine's share of a scenario until it is interrupted."""
 
-import functools
-import itertools
 import os
+import threading
 import time
-from collections.abc import Mapping
-from contextlib import closing
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack, closing
 from pathlib import Path
 
-from benchmarks.workload import TRAINER_SPEC, create_noise_table, register_trainer
-from hubfleet.audit.checks import MIN_COPY_COUNT
-from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.cluster.resources import check_resources
+from hubfleet.cluster.share import find_share
+from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.service.limits import raise_file_limit
+from testbed.load import build_workload
 from testbed.machines.faults import LocalFault
+from testbed.machines.monitor import MachineMonitor
+from testbed.machines.network import create_machine_network
 from testbed.machines.record import (
     HEARTBEAT_SECONDS,
-    CopiesFound,
     EventReader,
     EventWriter,
     FaultStarted,
     Heartbeat,
     PeerExited,
-    Reported,
     RunnerStarted,
 )
-from testbed.machines.recorder import run_peer_with_recorder
+from testbed.processes import PeerProcesses
 from testbed.scenario import Scenario
-from testbed.store import Store
 
 POLL_SECONDS = 0.02
 
 
-def run_share(scenario: Scenario, host: str, share: Mapping[str, Path], record_directory: Path) -> None:
-    """share maps the peers of host to their directories. An existing record is continued."""
+def run_share(
+    scenario: Scenario,
+    rows: Sequence[InventoryRow],
+    host: str,
+    fleet_directory: Path,
+    record_directory: Path,
+    source_directory: Path | None,
+) -> None:
+    """An existing record is continued."""
+    share = find_share(rows, host, fleet_directory)
+    site_by_peer = {row.name: row.site for row in rows if row.name in share}
     first_directory = PeerDirectory(next(iter(share.values())))
-    check_resources(len(share), len(first_directory.read_initial_model()), None)
-    if scenario.load.trainer == TRAINER_SPEC:
-        register_trainer()
-        create_noise_table(scenario.seed, scenario.fleet.parameter_count)  # The peers share its pages.
-    target = functools.partial(run_peer_with_recorder, seed=scenario.seed, record_directory=record_directory)
-    stores = [Store(path) for path in share.values()]
-    with (
-        ProcessGroup(share, scenario.load.trainer, record_directory / "logs", target) as group,
-        closing(EventWriter(record_directory)) as writer,
-    ):
-        with first_directory.lock():  # A second runner must fail before it writes to the record.
-            writer.write(RunnerStarted(host, len(os.sched_getaffinity(0))))
-        reader = EventReader(record_directory)
-        applied_indexes = {e.fault_index for e in reader.read_new_events() if isinstance(e, FaultStarted)}
+    check_resources(len(share), first_directory.initial_model_path.stat().st_size, None)
+    raise_file_limit()
+    workload = {
+        **build_workload(scenario),
+        "entry_point": "testbed.machines.recorder:run_peer_with_recorder",
+        "trainer": scenario.load.trainer,
+        "record_directory": record_directory,
+    }
+    with ExitStack() as stack:
+        with first_directory.lock():  # A second runner must fail before it changes the network or the record.
+            network = stack.enter_context(
+                closing(create_machine_network(scenario, rows, host, fleet_directory))
+            )
+        stack.enter_context(network.enter_management_network())
+        processes = stack.enter_context(closing(PeerProcesses(source_directory)))
+        namespace_paths = {name: network.get_namespace_path(site) for name, site in site_by_peer.items()}
+        processes.create_group(
+            share, namespace_paths, record_directory / "logs", workload, scenario.boxes.disk_mb_per_second
+        )
+        writer = stack.enter_context(closing(EventWriter(record_directory)))
+        writer.write(RunnerStarted(host, len(os.sched_getaffinity(0)), str(processes.package_directory)))
+        events = EventReader(record_directory).read_new_events()
+        applied_indexes = {event.fault_index for event in events if isinstance(event, FaultStarted)}
         faults = [
-            LocalFault(index, fault, group, writer)
+            LocalFault(index, fault, share, processes, writer)
             for index, fault in enumerate(scenario.faults)
             if index not in applied_indexes
         ]
-        group.start_all()
-        latest_round, heartbeat_time, exited_names = -1, 0.0, set()
-        while True:
-            for event in reader.read_new_events():
-                if isinstance(event, Reported) and event.round is not None and event.round > latest_round:
-                    latest_round = event.round
-                    writer.write(CopiesFound(event.round, _list_write_times(stores, event)))
-                    print(f"{time.time():.2f} round {latest_round}", flush=True)
-            for fault in faults:
-                fault.advance(latest_round)
-            if time.monotonic() >= heartbeat_time + HEARTBEAT_SECONDS:
-                heartbeat_time = time.monotonic()
-                writer.write(Heartbeat())
-                for name in set(share).difference(
-                    group.list_running(), exited_names, *(f.peers for f in faults)
-                ):
-                    exited_names.add(name)
-                    writer.write(PeerExited(group.describe_exit(name)))
-                    print(f"{time.time():.2f} {group.describe_exit(name)}", flush=True)
-            time.sleep(POLL_SECONDS)
+        stopped = threading.Event()
+        stack.callback(stopped.set)
+        processes.start_all()
+        monitor = MachineMonitor(scenario, share, site_by_peer, network, processes, writer, stopped)
+        monitor.start()
+        _supervise_peers(share, processes, monitor, faults, writer)
 
 
-def _list_write_times(stores: list[Store], report: Reported) -> list[float]:
-    """Return when the earliest files with the reported model were written."""
-    times = {store: store.get_write_time(report.round, report.model_hash) for store in stores}
-    candidates = sorted((store for store in stores if times[store]), key=times.__getitem__)
-    verified = (times[store] for store in candidates if store.has_model(report.round, report.model_hash))
-    return list(itertools.islice(verified, MIN_COPY_COUNT))
+def _supervise_peers(
+    share: Mapping[str, Path],
+    processes: PeerProcesses,
+    monitor: MachineMonitor,
+    faults: Sequence[LocalFault],
+    writer: EventWriter,
+) -> None:
+    heartbeat_time, exited_names = 0.0, set()
+    while monitor.error is None:
+        for fault in faults:
+            fault.advance(monitor.latest_round)
+        if time.monotonic() >= heartbeat_time + HEARTBEAT_SECONDS:
+            heartbeat_time = time.monotonic()
+            writer.write(Heartbeat())
+            for name in set(share).difference(
+                processes.list_running(), exited_names, *(f.peers for f in faults)
+            ):
+                exited_names.add(name)
+                (description,) = processes.describe_exits(name)
+                writer.write(PeerExited(description))
+                print(f"{time.time():.2f} {description}", flush=True)
+        time.sleep(POLL_SECONDS)
+    raise monitor.error

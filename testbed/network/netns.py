@@ -41,6 +41,18 @@ def _restore_namespace() -> Iterator[None]:
             _call_libc("setns", original.fileno(), _CLONE_NEWNET)
 
 
+def _run_command(command: list[str], standard_input: str = "") -> str:
+    result = subprocess.run(command, input=standard_input, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise OSError(f"{command[0]} exited with status {result.returncode}: {result.stderr.strip()}")
+    return result.stdout
+
+
+def run_script(program: str, lines: list[str]) -> None:
+    """Pass lines to one invocation of program, in the calling thread's namespace: ip, bridge, tc or nft."""
+    _run_command([program, "-f" if program == "nft" else "-batch", "-"], "\n".join(lines) + "\n")
+
+
 class Namespace:
     def __init__(self) -> None:
         with _restore_namespace():
@@ -65,23 +77,17 @@ class Namespace:
             Path("/proc/sys", name).write_text(value)
 
     def run_script(self, program: str, lines: list[str]) -> None:
-        """Pass lines to one invocation of program: ip, tc or nft."""
-        self._run_command([program, "-f" if program == "nft" else "-batch", "-"], "\n".join(lines) + "\n")
+        with self.enter():
+            run_script(program, lines)
 
     def read_qdiscs(self) -> dict[str, dict[str, Any]]:
         """Return the options and counters of each device's qdisc.
 
         Unlike a device's counter, "bytes" includes the headers of every frame of an offloaded segment.
         """
-        qdiscs = json.loads(self._run_command(["tc", "-statistics", "-json", "qdisc", "show"]))
-        return {qdisc["dev"]: qdisc for qdisc in qdiscs}
-
-    def _run_command(self, command: list[str], standard_input: str = "") -> str:
         with self.enter():
-            result = subprocess.run(command, input=standard_input, capture_output=True, text=True)
-        if result.returncode != 0:
-            raise OSError(f"{command[0]} exited with status {result.returncode}: {result.stderr.strip()}")
-        return result.stdout
+            qdiscs = json.loads(_run_command(["tc", "-statistics", "-json", "qdisc", "show"]))
+        return {qdisc["dev"]: qdisc for qdisc in qdiscs}
 
     def close(self) -> None:
         os.close(self._descriptor)

@@ -13,7 +13,7 @@ from benchmarks.learning.references import compute_gossip_curve, run_federated_a
 from benchmarks.learning.staleness import measure_lag
 from benchmarks.learning.task import Task
 from benchmarks.soak import Sample, compute_quarter_means, find_growing_measures
-from testbed.fleet import REPOSITORY_ROOT
+from testbed.processes import REPOSITORY_ROOT
 
 
 def run_module(module, arguments, expected_exit_codes=(0,)):

@@ -14,11 +14,12 @@ import safetensors.numpy
 
 from benchmarks.recording import PeerTimeline, RoundEvent, compute_latencies, summarize_latencies
 from benchmarks.verification import VerificationError, verify_agreement, verify_rounds
-from benchmarks.workload import compute_sample_count, get_delta
+from benchmarks.workload import add_delta, compute_sample_count, create_seeded_model, get_noise
 from hubfleet.peer.views import IncludedUpdate, RoundView
 
 SEED = 3
-PARAMETER_COUNT = 1000
+PARAMETER_COUNT = 20_000
+LARGEST_TENSOR = "head.weight"
 
 
 def create_update(peer, base_round, round_number):
@@ -27,15 +28,21 @@ def create_update(peer, base_round, round_number):
     return IncludedUpdate(f"{peer}-{base_round}", peer, base_round, sample_count, sample_count, 1.0, weight)
 
 
-def create_history(listed_updates, summed_updates):
+def create_history(listed_updates, summed_updates, change_weights=lambda name, before, after: after):
     """Return the views and models of a round 2 that lists listed_updates, but sums summed_updates."""
-    weights = np.random.default_rng(0).normal(0, 0.05, PARAMETER_COUNT).astype(np.float32)
-    total = sum(
-        update.weight * get_delta(SEED, update.peer, update.base_round, PARAMETER_COUNT).astype(float)
+    weights = safetensors.numpy.load(create_seeded_model(SEED, PARAMETER_COUNT))
+    total_sample_count = sum(update.sample_count for update in listed_updates)
+    noise = sum(
+        update.weight
+        / total_sample_count
+        * np.array(get_noise(SEED, update.peer, update.base_round, PARAMETER_COUNT), float)
         for update in summed_updates
     )
-    new_weights = (weights + total / sum(update.sample_count for update in listed_updates)).astype(np.float32)
-    models = {1: safetensors.numpy.save({"w": weights}), 2: safetensors.numpy.save({"w": new_weights})}
+    new_weights = {}
+    for name, before in weights.items():
+        add_delta(after := before.astype(float), name, SEED, noise)
+        new_weights[name] = change_weights(name, before, after).astype(np.float32)
+    models = {1: safetensors.numpy.save(weights), 2: safetensors.numpy.save(new_weights)}
     views = [
         RoundView(
             number,
@@ -65,6 +72,52 @@ def test_verification_finds_the_smallest_of_4000_updates_missing_or_doubled():
     for summed_updates in (updates[1:], updates + updates[:1]):
         with pytest.raises(VerificationError, match="weights of round 2 are wrong"):
             verify_rounds(*create_history(updates, summed_updates), SEED)
+
+
+@pytest.mark.parametrize("bound", ["largest", "rms"])
+def test_verification_enforces_each_exact_bound(bound):
+    def add_error(name, before, after):
+        if name == LARGEST_TENSOR and bound == "rms":
+            after += 1.1 * 2**-23 * np.sqrt(np.mean(after**2))
+        elif name == LARGEST_TENSOR:
+            after[0, 0] += 1.1 * 2**-19 * np.abs(after).max()
+        return after
+
+    updates = [create_update("a", 1, 2)]
+    with pytest.raises(VerificationError, match=LARGEST_TENSOR):
+        verify_rounds(*create_history(updates, updates, add_error), SEED)
+
+
+def round_change(relative_step, round_values, min_dimension_count=2):
+    def change_weights(name, before, after):
+        step = relative_step * np.sqrt(np.mean((after - before) ** 2))
+        return (
+            before + step * round_values((after - before) / step)
+            if after.ndim >= min_dimension_count
+            else after
+        )
+
+    return change_weights
+
+
+def round_stochastically(values):
+    return np.floor(values + np.random.default_rng(0).random(values.shape))
+
+
+def test_compact_precision_allows_only_small_unbiased_errors_in_matrices():
+    updates = [create_update(peer, 1, 2) for peer in "abc"]
+    history = create_history(updates, updates, round_change(0.3, round_stochastically))
+    assert verify_rounds(*history, SEED, "compact") > 0
+    with pytest.raises(VerificationError):
+        verify_rounds(*history, SEED, "exact")
+    for change_weights in (
+        round_change(1.0, round_stochastically),
+        round_change(0.3, round_stochastically, min_dimension_count=1),
+        round_change(0.3, np.trunc),
+        round_change(0.3, np.floor),
+    ):
+        with pytest.raises(VerificationError):
+            verify_rounds(*create_history(updates, updates, change_weights), SEED, "compact")
 
 
 def test_verification_finds_a_repeated_update_and_a_wrong_weight():

@@ -4,10 +4,11 @@ import copy
 import csv
 import dataclasses
 import json
+import math
+import shutil
 import signal
 import subprocess
 import sys
-import tarfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -22,11 +23,10 @@ from hubfleet.cluster.ports import reserve_ports
 from hubfleet.cluster.share import group_by_host
 from hubfleet.errors import ConfigurationError
 from hubfleet.provisioning.inventory import read_inventory
-from testbed.fleet import REPOSITORY_ROOT
 from testbed.machines.conditions import Partition, parse_partition
 from testbed.machines.faults import validate_scenario
 from testbed.machines.merge import MachineRecord, iterate_events, read_records
-from testbed.machines.provisioning import build_inventory
+from testbed.machines.provisioning import MODEL_FILE_NAME, build_inventory
 from testbed.machines.record import (
     EVENT_FILE_NAME,
     CopiesFound,
@@ -39,12 +39,14 @@ from testbed.machines.record import (
     Submitted,
 )
 from testbed.machines.report import build_report
+from testbed.processes import REPOSITORY_ROOT
 from testbed.scenario import read_scenario
 
 HOSTS = ("127.0.0.1", "127.0.0.2", "127.0.0.3")
 SCENARIO_DIRECTORY = REPOSITORY_ROOT / "testbed" / "scenarios"
 SCENARIO = """
 fleet = {peer_count = 9, site_count = 6, parameter_count = 20_000}
+network = {provider = "loopback"}
 settings = {round_period = 0.3, collect_timeout = 10, heartbeat_interval = 1.0}
 load = {kind = "trainer", trainer = "TRAINER"}
 deadlines = {commit_gap = 60, settle = 60}
@@ -73,9 +75,9 @@ class LoopbackMachines:
         self.inventory_path.write_text("\n".join(",".join(row) for row in (header, *rows)))
         options = f"--inventory={self.inventory_path}", f"--output-directory={directory / 'fleet'}"
         for host, path in zip(HOSTS, self.run_command("provision", *options).splitlines(), strict=True):
-            with tarfile.open(path) as archive:
-                archive.extraction_filter = getattr(tarfile, "tar_filter", None)
-                archive.extractall(directory / host)
+            (directory / host).mkdir()
+            shutil.copy(Path(path).with_name(MODEL_FILE_NAME), directory / host)
+            subprocess.run(["tar", "-xf", path, "-C", directory / host], check=True)
 
     def build_command(self, name: str, *arguments: object) -> list[str]:
         return [
@@ -160,6 +162,32 @@ def test_hub_kill_and_machine_outage_are_merged_and_pass(tmp_path: Path) -> None
     assert report["update_latency_seconds"]["p50"] > 0
 
 
+@pytest.mark.usefixtures("require_namespaces")
+def test_sites_behind_shaped_links_span_machines(tmp_path: Path) -> None:
+    scenario_text = """
+fleet = {peer_count = 8, site_count = 2, uplink_mbit = 20, downlink_mbit = 20, parameter_count = 200_000}
+network = {mtu = 9000}
+settings = {round_period = 0, heartbeat_interval = 1.0}
+load = {kind = "trainer", training_range_seconds = [0.1, 0.2], warm_up_round_count = 0}
+"""
+    with ExitStack() as stack:
+        machines = LoopbackMachines(tmp_path, scenario_text, stack)
+        for host in HOSTS:
+            machines.start_runner(host)
+        machines.wait_for_rounds(1)
+        machines.collect_records()
+
+    report = machines.check_records()
+
+    assert report["included_share"] == 1
+    assert report["rounds"][0]["round"] == 1
+    assert report["link_bound_seconds"] == pytest.approx(0.64, rel=0.02)
+    assert report["latency_with_training_seconds"]["p50"] > report["update_latency_seconds"]["p50"]
+    sites = report["bytes_per_round_in_m"]["sites"]
+    assert len(sites) == 2 and all(site["up"] > 0 and site["down"] > 0 for site in sites.values())
+    assert report["cpu_seconds_per_peer_and_round"]["mean"] > 0
+
+
 @pytest.fixture(scope="module")
 def synthetic_run(tmp_path_factory: pytest.TempPathFactory) -> LoopbackMachines:
     with ExitStack() as stack:
@@ -235,6 +263,19 @@ def test_inventory_keeps_sites_whole_and_balances_the_hosts() -> None:
     assert all(123 <= len(names) <= 127 for names in group_by_host(rows).values())
     hosts_per_site = Counter(site for site, _ in {(row.site, row.address.partition(":")[0]) for row in rows})
     assert (len(rows), len(hosts_per_site), max(hosts_per_site.values())) == (4000, 300, 1)
+
+
+def test_inventory_splits_only_the_sites_that_exceed_a_host() -> None:
+    scenario = read_scenario(SCENARIO_DIRECTORY / "main-1000.toml")
+    validate_scenario(scenario)
+
+    rows = build_inventory(scenario, [f"host{index}" for index in range(43)], 8000)
+
+    assert max(map(len, group_by_host(rows).values())) == 24
+    hosts_per_site = Counter(site for site, _ in {(row.site, row.address.partition(":")[0]) for row in rows})
+    assert hosts_per_site == {
+        site: math.ceil(n / 24) for site, n in Counter(row.site for row in rows).items()
+    }
 
 
 @pytest.mark.parametrize(("name", "message"), [("small", "load.kind"), ("f3-sites-1000", "faults.0")])

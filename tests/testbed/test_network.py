@@ -1,15 +1,17 @@
 """The namespace network shapes, counts and partitions, and leaves the host's network alone."""
 
 import asyncio
+import itertools
 import os
 import socket
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
 from testbed.network.calibration import measure_link, open_connection
-from testbed.network.namespaces import NamespaceNetwork
-from testbed.network.provider import Site
+from testbed.network.namespaces import NamespaceNetwork, Placement
+from testbed.network.netns import Namespace
+from testbed.network.provider import ByteCount, Site
 
 pytestmark = pytest.mark.usefixtures("require_namespaces")
 
@@ -69,6 +71,50 @@ def test_only_bytes_between_sites_are_counted() -> None:
     assert size * 1.04 < a.up < size * 1.2
     assert size * 1.04 < b.down < size * 1.2
     assert max(a.down, b.up, c.up, c.down) < size * 0.1
+
+
+@pytest.mark.parametrize("mtu", [1500, 9000])
+def test_site_on_several_machines_shares_one_link(mtu: int) -> None:
+    size, sites = 100_000, [Site("split", 3, 50, 50), Site("whole", 1, 50, 50)]
+    hosts_by_site = {"split": ["m0", "m1", "m2"], "whole": ["m1"]}
+    endpoints = {f"m{index}": (f"127.0.0.{index + 1}", 4000 + index) for index in range(3)}
+    with ExitStack() as stack:
+        underlay = stack.enter_context(closing(Namespace()))
+        underlay.run_script("ip", ["link set lo up"])
+        with underlay.enter():
+            networks = {
+                host: stack.enter_context(
+                    closing(
+                        NamespaceNetwork(sites, mtu=mtu, placement=Placement(hosts_by_site, endpoints, host))
+                    )
+                )
+                for host in endpoints
+            }
+
+        def send_bytes(source: tuple[str, str], destination: tuple[str, str]) -> None:
+            host, port = networks[destination[0]].allocate_addresses(destination[1])[0].split(":")
+            with networks[destination[0]].enter_site(destination[1]):
+                listener = stack.enter_context(socket.create_server((host, int(port))))
+            with networks[source[0]].enter_site(source[1]):
+                sender = stack.enter_context(socket.create_connection((host, int(port)), 10))
+            with listener.accept()[0] as receiver, receiver.makefile("rb") as stream:
+                receiver.settimeout(10)
+                sender.sendall(bytes(size))
+                assert len(stream.read(size)) == size
+
+        for source, destination in itertools.permutations(endpoints, 2):
+            send_bytes((source, "split"), (destination, "split"))
+        assert networks["m0"].read_byte_count("split") == ByteCount(0, 0)
+        for host in endpoints:
+            send_bytes((host, "split"), ("m1", "whole"))
+        send_bytes(("m1", "whole"), ("m2", "split"))
+
+        byte_count = networks["m0"].read_byte_count("split")
+        assert 3 * size * 1.04 < byte_count.up < 3 * size * 1.2
+        assert size * 1.04 < byte_count.down < size * 1.3
+        assert networks["m1"].read_byte_count("split") is None
+        payload_mbit = networks["m0"].read_shaper_mbit("split", "up") * (mtu - 52) / (mtu + 14)
+        assert payload_mbit == pytest.approx(50 * 1448 / 1514, rel=1e-4)
 
 
 def test_host_network_is_untouched_and_every_namespace_is_released() -> None:

@@ -7,8 +7,8 @@ import pytest
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.provisioning.validation import validate_settings
-from testbed.fleet import REPOSITORY_ROOT
-from testbed.measurements import compute_site_link_bound
+from testbed.measurements import compute_link_bound
+from testbed.processes import REPOSITORY_ROOT
 from testbed.runner import build_inventory_sites
 from testbed.scenario import build_sites, read_scenario
 from testbed.targets import build_blocked_pairs, select_sites
@@ -56,7 +56,7 @@ def test_link_bound_and_wrong_rates_of_the_200_peer_fleet() -> None:
     scenario = read_scenario(SCENARIO_DIRECTORY / "sites-200.toml", ["fleet.inventory_rates=wrong"])
     sites = build_sites(scenario.fleet)
 
-    assert compute_site_link_bound(sites, scenario.settings, 80_000_000) == pytest.approx(64 + 640 / 30)
+    assert compute_link_bound(scenario, sites, 80_000_000) == pytest.approx(64 + 640 / 30)
     told = {site.name: site.uplink_mbit for site in build_inventory_sites(scenario, sites)}
     assert all(told[site.name] == 500 for site in sites if site.uplink_mbit == 10)
 

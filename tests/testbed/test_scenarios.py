@@ -12,7 +12,7 @@ from typing import Any
 import psutil
 import pytest
 
-from testbed.fleet import REPOSITORY_ROOT
+from testbed.processes import REPOSITORY_ROOT
 
 SMALL_MACHINE_OVERRIDES = ("fleet.peer_count=10", "settings.heartbeat_interval=1.0")
 
@@ -72,6 +72,29 @@ def test_trainer_load_cannot_beat_the_links() -> None:
     sites = report["bytes_per_round_in_m"]["sites"].values()
     assert len(sites) == report["site_count"]
     assert all(site["down"] > 0.9 for site in sites)
+
+
+@pytest.mark.usefixtures("require_namespaces")
+def test_main_benchmark_measures_every_round_of_impaired_boxes() -> None:
+    overrides = (
+        "fleet={peer_count=4, site_count=4, uplink_mbit=4, downlink_mbit=40, parameter_count=250_000}",
+        "load.training_range_seconds=[0.3, 0.6]",
+        "load.round_count=2",
+        "boxes={stall_seconds=0.1, mean_stall_interval=2, disk_mb_per_second=10}",
+    )
+
+    report = run_scenario(build_command("main", *overrides))
+
+    assert [row["round"] for row in report["rounds"]] == [1, 2]
+    for row in report["rounds"]:
+        *phase_seconds, _ = row["phase_seconds"].values()
+        assert sum(phase_seconds) == pytest.approx(row["seconds"], abs=0.01)
+    assert report["included_share"] == 1
+    training_seconds = (
+        report["latency_with_training_seconds"]["p50"] - report["update_latency_seconds"]["p50"]
+    )
+    assert training_seconds > 0.26
+    assert report["cpu_seconds_per_peer_and_round"]["mean"] > 0
 
 
 def test_random_faults_on_loopback() -> None:
