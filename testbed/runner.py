@@ -21,7 +21,7 @@ from testbed.fleet import Fleet
 from testbed.history import History
 from testbed.load import ApiLoad, Load, TrainerLoad
 from testbed.measurements import Measurements, compute_link_bound, summarize_verdict
-from testbed.monitor import Monitor
+from testbed.monitor import MeasuringMonitor
 from testbed.network.loopback import LoopbackNetwork
 from testbed.network.namespaces import NamespaceNetwork
 from testbed.network.netns import find_unavailable_reason
@@ -131,7 +131,7 @@ def _run_load(state: RunState, scenario: Scenario, sites: list[Site], load: Load
 
     state.fleet.start(*state.fleet.names)
     history.load_start_time = time.monotonic()
-    Monitor(state, sites).start()
+    MeasuringMonitor(state, sites).start()
     for name in state.fleet.names if scenario.boxes.stall_seconds else ():
         state.start_thread(run_stalls, state.fleet, name, scenario, state.load_stopped)
     load.start(state)
