@@ -70,6 +70,11 @@ def _format_mac(address: IPv4Address) -> str:
     return f"02:00:{address.packed.hex(':')}"
 
 
+def _format_neighbor(address: IPv4Address, device: str) -> str:
+    """Permanent entries need no broadcast through the tunnel, and do not count against gc_thresh3."""
+    return f"neighbor replace {address} lladdr {_format_mac(address)} dev {device} nud permanent"
+
+
 def _compute_payload_share(mtu: int) -> float:
     return (mtu - _TCP_IP_HEADER_BYTES) / (mtu + _ETHERNET_HEADER_BYTES)
 
@@ -154,7 +159,7 @@ class NamespaceNetwork:
         options = f"id 1 dstport {placement.endpoints[placement.local_host][1]} nolearning"
         run_script("ip", [f"link add tunnel mtu {self._mtu} netns {self._switch.path} type vxlan {options}"])
         self._switch.run_script("ip", ["link set tunnel master wan up"])
-        lines = [f"fdb append 00:00:00:00:00:00 dev tunnel {target}" for target in targets.values()]
+        lines = []
         for part in (part for part in self._parts if part.host in targets):
             for address in (part.lan_address, *([part.modem_address] if part.first_part is part else [])):
                 lines.append(f"fdb add {_format_mac(address)} dev tunnel {targets[part.host]}")
@@ -179,7 +184,8 @@ class NamespaceNetwork:
             f"address add {own.modem_address}/16 dev wan",
             f"address add {own.modem_address} peer {own.address} dev lan",
         ]
-        others = (other for other in self._parts if other.site != site.name)
+        others = [other for other in self._parts if other.site != site.name]
+        lines += [_format_neighbor(other.modem_address, "wan") for other in others]
         lines += [f"route add {other.address} via {other.modem_address} dev wan" for other in others]
         lines += [
             f"route add {other.address} via {own.address} dev lan" for other in self._list_siblings(own)
@@ -202,6 +208,7 @@ class NamespaceNetwork:
             lines.append(f"address add {own.address} dev site")
         if siblings := self._list_siblings(own):
             lines += ["link set site up", f"address add {own.lan_address}/16 dev site"]
+            lines += [_format_neighbor(other.lan_address, "site") for other in siblings]
             lines += [f"route add {o.address} via {o.lan_address} src {own.address}" for o in siblings]
             hosts.set_sysctl("net/ipv4/ip_forward", "1")
         lines.append(f"route add 10.1.0.0/16 via {gateway} src {own.address} congctl {congestion_control}")
