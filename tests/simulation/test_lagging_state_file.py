@@ -6,7 +6,7 @@ import pytest
 
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
-from simulator import store
+from simulator import Host, store
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
 
 
@@ -61,3 +61,27 @@ def test_hard_link_backup_from_before_a_late_download_is_fenced():
         host.start()
         simulation.run_for(30)
         assert host.get_status().fence_reason is not None
+
+
+def test_state_file_does_not_name_a_round_whose_record_a_kill_left_unsynced():
+    with run_fleet(4, 4, 4) as simulation:
+        host, sync_directory = simulation.hosts[0], simulation.hosts[0].disk.sync_directory
+        record_path, _ = store.get_record_paths(3)
+
+        def crash_before_sync(path):
+            if path == "rounds" and host.disk.files.find_inode(record_path):
+                host.crash_inside_disk_function(0, Host.kill)
+            sync_directory(path)
+
+        with mock.patch.object(host.disk, "sync_directory", crash_before_sync):
+            simulation.run_until(lambda: not host.is_running, 60, "the crash")
+        host.fail_syncs(prefixes=("rounds/",))
+        host.start()
+        simulation.run_for(10)
+        assert not store.has_durable_record(host.disk.files, 3)
+        host.lose_power()
+        host.repair_syncs()
+        host.disk.files.remove(record_path)  # The simulated power loss may keep an unsynced name.
+        host.start()
+        simulation.run_for(1)
+        assert host.get_status().fence_reason is None

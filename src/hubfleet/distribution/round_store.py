@@ -11,7 +11,7 @@ import logging
 import math
 import re
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
@@ -100,8 +100,12 @@ class RoundStore:
             for name in self._disk.list_directory(directory):
                 if name.endswith(TEMPORARY_SUFFIX):
                     self._disk.remove(f"{directory}/{name}")
-            # A killed process may have left names that are visible but not yet durable.
-            self._disk.sync_directory(directory)
+
+    def sync_directories(self) -> None:
+        """A killed process may have left names that are visible but not yet durable. Blocks."""
+        for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
+            with suppress(FileNotFoundError):
+                self._disk.sync_directory(directory)
 
     def has_record(self, round_number: int) -> bool:
         return round_number in self._records

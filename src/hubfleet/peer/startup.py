@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.ledger.genesis import UNUSED_MARKER
@@ -23,19 +23,24 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
         state.set_fence(damage)
         must_save = True
     components.store.on_model_lost = components.catch_up.on_model_lost
+    # The state file names the held round, so the files of that round must be durable first.
+    await _retry_disk_step(components, lambda: context.disk.run(components.store.sync_directories))
     context.tasks.spawn(state.run())
     if must_save:
         await state.save()
-    while True:
-        try:
-            await _prepare_files(components, read_initial_model)
-            break
-        except OSError as error:
-            state.report_error(error)
-            await asyncio.sleep(context.heartbeat_interval)
+    await _retry_disk_step(components, lambda: _prepare_files(components, read_initial_model))
     components.store.remember_commit(context.ledger.commit)
     state.add_commit(context.ledger.commit)
     await _replay_records(components)
+
+
+async def _retry_disk_step(components: PeerComponents, run_step: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        try:
+            return await run_step()
+        except OSError as error:
+            components.state.report_error(error)
+            await asyncio.sleep(components.context.heartbeat_interval)
 
 
 async def _find_damage(components: PeerComponents) -> str | None:
