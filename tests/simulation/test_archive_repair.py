@@ -153,6 +153,22 @@ def test_drain_verifies_the_copies_that_stay(is_running):
         assert intact_count >= 3 if is_running else intact_count == 0
 
 
+def test_drain_does_not_wait_for_a_holder_with_a_slow_disk():
+    with run_fleet(*[1] * 9) as simulation:
+        leaving, absent, *staying = simulation.list_round_holders(1)
+        absent.kill()
+        slow = staying[-1]
+        slow.set_extra_disk_latency(100.0)
+        start_time = simulation.now
+
+        report = run_drain(simulation, [leaving])
+
+        assert simulation.now - start_time < 30
+        assert (report.unavailable_rounds, report.unplaced_rounds) == ([], [])
+        others = simulation.list_other_hosts([leaving, absent, slow])
+        assert sum(has_intact_model(simulation, host, 1) for host in others) >= 3
+
+
 def test_drain_names_the_rounds_whose_holders_are_all_off():
     with run_fleet(*[1] * 11) as simulation:
         leaving = simulation.list_round_holders(1)

@@ -101,3 +101,19 @@ def test_slow_site_is_removed_with_all_its_updates_within_a_round_period(site_si
             host.kill()
         simulation.wait_for_round(simulation.history.latest_round + 1, staying)
         assert set(update_ids) <= simulation.monitor.exactly_once.included_rounds.keys()
+
+
+def test_leaving_peer_makes_the_second_copy_if_its_holder_reaches_only_it():
+    with run_fleet() as simulation:
+        *staying, leaving = simulation.hosts
+        update_id = find_update(simulation, leaving)
+        (holder,) = list_holders(staying, update_id)
+        others = simulation.list_other_hosts([leaving, holder])
+        simulation.partition([holder], others)
+        simulation.run_for(30.0)
+
+        signed = simulation.operator.sign_change(others[0], removed=[leaving])
+        request = simulation.operator.submit(others[0], signed)
+        simulation.run_until(lambda: list_holders(others, update_id), 200, "the second staying copy")
+
+        assert request.error is None and simulation.history.latest_round == 1

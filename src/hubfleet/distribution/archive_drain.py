@@ -166,7 +166,10 @@ class ArchiveDrain:
         # The order of the answers has no effect, so that a resumed attempt finds the earlier verifications.
         ranks = {peer_id: rank for rank, peer_id in enumerate(successors)}
         stored_first = sorted(stored_by, key=lambda peer_id: (ranks.get(peer_id, len(ranks)), peer_id))
-        return list(dict.fromkeys(stored_first + successors))[:MIN_COPY_COUNT]
+        # The first MIN_COPY_COUNT confirmations count, so that a slow holder delays nothing. The further holders
+        # need the round after the change anyway, and with a verified source they leave the leaving peers' links free.
+        count = self._next_placement.copy_count if round_number in self._verified_sources else MIN_COPY_COUNT
+        return list(dict.fromkeys(stored_first + successors))[: max(count, MIN_COPY_COUNT)]
 
     async def _request_copies(self, rounds: list[int]) -> None:
         # A staying peer that has listed a round is asked to verify it, so a leaving one is the better hint.
@@ -188,10 +191,10 @@ class ArchiveDrain:
             self._verified_sources.pop(number, None)
 
     def _replace_failed_holders(self, round_number: int, states: dict[int, CopyState]) -> None:
-        """Name a verified source for the holders that found none, and replace those that fail again."""
+        """Name a verified source for the other holders, and replace those that cannot fetch from it."""
         failed = [peer_id for peer_id, state in states.items() if state == CopyState.NO_SOURCE]
         confirmed_holders = list_confirmed_holders(states)
         if self._verified_sources.get(round_number) in confirmed_holders:
             self._failed_holders.update((round_number, peer_id) for peer_id in failed)
-        elif failed and confirmed_holders:
+        elif confirmed_holders:
             self._verified_sources[round_number] = confirmed_holders[0]

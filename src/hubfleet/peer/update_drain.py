@@ -154,7 +154,7 @@ class UpdateDrain:
                     self._has_marker = is_active
 
     async def _drain_entry(self, entry: Entry, leaving: frozenset[int]) -> None:
-        """Only the first copy crosses this site's uplink. Its holder makes the second."""
+        """Only the first copy crosses this site's uplink. Its holder makes the second, if it can."""
         update = entry.manifest.updates[0]
         await self._inbox.changed.wait_until(lambda: entry.is_complete)
         if self._is_round_faster_than_copies(leaving):
@@ -166,6 +166,8 @@ class UpdateDrain:
                 with suppress(OSError):
                     if (await self._history.call(holder, EnsureOtherCopy(update.id, leaving), bool))[0]:
                         return
+                    # This peer may be the only path from holder to the other staying peers.
+                    await self._repair.ensure_other_copy(entry, leaving | {holder}, not is_left_to_owner)
             await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
 
     def _is_round_faster_than_copies(self, leaving: frozenset[int]) -> bool:
