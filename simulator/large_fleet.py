@@ -11,12 +11,13 @@ from functools import lru_cache
 from typing import Any, Self, TextIO
 from unittest import mock
 
-from hubfleet.aggregation import lag, manifest, transfer
+from hubfleet.aggregation import manifest, transfer
 from hubfleet.distribution.placement import Placement
 from hubfleet.ledger import ranking
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, EncodedRecord
 from hubfleet.ledger.roster import Roster
+from hubfleet.peer import round_timing
 from hubfleet.transport import pacer
 from simulator.config import FleetConfig
 from simulator.simulation import Simulation
@@ -39,7 +40,7 @@ _SCALED_CONSTANTS = {
         "MIN_BYTES_PER_SECOND",
         "INITIAL_BYTES_PER_SECOND",
     ),
-    lag: ("DEGRADED_BYTES_PER_SECOND",),
+    round_timing: ("DEGRADED_BYTES_PER_SECOND",),
     transfer: ("LAN_BYTES_PER_SECOND",),
 }
 

@@ -15,6 +15,7 @@ from hubfleet.transport.admission import Access
 from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.network import Network
+from hubfleet.transport.transfer_engine import TransferEngine
 
 
 class PeerContext:
@@ -46,6 +47,9 @@ class PeerContext:
         self.tasks = TaskOwner()
         self.messenger = Messenger(
             peer_id, network, self.tasks, self._get_address, self.settings.request_timeout, keyring
+        )
+        self.transfer_engine = TransferEngine(
+            self.messenger, self.is_in_site, self.ledger.record.body.model.size
         )
         self.is_halted: Callable[[], bool] = lambda: False
         """Whether a recovery has removed this peer, whose rounds may then belong to an abandoned history."""

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from hubfleet.aggregation.limits import Limits, MeasuredUpdate
-from hubfleet.aggregation.manifest import Manifest, merge_metrics
+from hubfleet.aggregation.manifest import Manifest, Placement, merge_metrics
 from hubfleet.ledger.bitmap import has_bit, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Rejection, UpdateKey, compute_weight, get_adjustment
@@ -14,10 +14,11 @@ from hubfleet.transport.channel import Message
 
 
 class Submit(Message, frozen=True):
-    """Every hub of the plan has its slice of manifest. Answered with the keys that keep it out, if any."""
+    """The holders in placement have confirmed their chunks. Answered with the keys that keep it out, if any."""
 
     plan_id: int
     manifest: Manifest
+    placement: Placement
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 import msgspec
 import numpy as np
 
-from hubfleet.aggregation.inbox import Entry, Inbox
+from hubfleet.aggregation.inbox import Inbox, Vector
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.context import PeerContext
 from hubfleet.integrity.checksum import Checksum
@@ -26,7 +26,7 @@ class EightBitEncoder:
     def __init__(self, context: PeerContext, inbox: Inbox) -> None:
         self._context = context
         self._inbox = inbox
-        self._checksums: WeakKeyDictionary[Entry, Checksum] = WeakKeyDictionary()
+        self._checksums: WeakKeyDictionary[Vector, Checksum] = WeakKeyDictionary()
 
     def is_eight_bit_batch(self, manifest: Manifest) -> bool:
         """Return whether all updates come from one site with batch_bits 8. Every holder gets the same result."""
@@ -34,12 +34,12 @@ class EightBitEncoder:
         sites = {owner.site if owner and owner.batch_bits == 8 else None for owner in owners}
         return len(sites) == 1 and None not in sites
 
-    async def read_quantized(self, entry: Entry, blocks: range) -> tuple[Buffer, Buffer]:
-        """Return the encoding of blocks of entry, a whole vector, and what it decodes to. Raises OSError."""
+    async def read_quantized(self, vector: Vector, blocks: range) -> tuple[Buffer, Buffer]:
+        """Return the encoding of blocks of vector, and what it decodes to. Raises OSError."""
         geometry, layout = self._inbox.geometry, self._inbox.layout
         margin = -(-MARGIN_BYTES // geometry.block_size)
         padded = geometry.blocks[max(0, blocks.start - margin) : blocks.stop + margin]
-        data, data_offset = await self._inbox.sum_blocks([(1.0, entry)], padded), geometry.get_offset(padded)
+        data, data_offset = await self._inbox.read_vector(vector, padded), geometry.get_offset(padded)
         offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
 
         def encode_blocks() -> tuple[Buffer, Buffer]:
@@ -55,16 +55,16 @@ class EightBitEncoder:
             self._context.faults.report_own_fault(reason := f"its 8-bit encoding is wrong: {error}")
             raise CorruptionError(reason) from error
 
-    async def build_rounded_manifest(self, entry: Entry) -> Manifest:
-        """Return the manifest of what the encoding of entry decodes to. Raises OSError."""
+    async def build_rounded_manifest(self, vector: Vector) -> Manifest:
+        """Return the manifest of what the encoding of vector decodes to. Raises OSError."""
         geometry, projector = self._inbox.geometry, self._inbox.projector
-        if entry not in self._checksums:
+        if vector not in self._checksums:
             cells = np.zeros((projector.cell_count, 2))
             for blocks in geometry.split_blocks(geometry.blocks, MAX_PIECE_BYTES):
-                _, rounded = await self.read_quantized(entry, blocks)
+                _, rounded = await self.read_quantized(vector, blocks)
                 cells += projector.measure_range(geometry.get_offset(blocks), rounded)
-            self._checksums[entry] = Checksum.from_cells(cells, level_count=2)
-        return msgspec.structs.replace(entry.manifest, checksum=self._checksums[entry])
+            self._checksums[vector] = Checksum.from_cells(cells, level_count=2)
+        return msgspec.structs.replace(vector.manifest, checksum=self._checksums[vector])
 
 
 def is_correctly_rounded(

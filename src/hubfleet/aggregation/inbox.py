@@ -13,18 +13,16 @@ import logging
 import math
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Self
 
 import msgspec
-import numpy as np
 
 from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
 from hubfleet.distribution.archive_space import check_voting_space
 from hubfleet.errors import InvalidUpdateError
-from hubfleet.integrity.checksum import Projector
-from hubfleet.ledger.record import UpdateKey
+from hubfleet.integrity.checksum import Checksum, Projector
 from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests
@@ -53,6 +51,10 @@ class ChecksumError(CorruptionError):
     """A vector is stored as it was written, but it is not what its manifest describes."""
 
 
+class WrongSumError(Exception):
+    """This peer's sum does not match the checksums of its terms. It is no OSError, since a retry is no remedy."""
+
+
 class _ReadBackError(CorruptionError):
     """A vector that has just been written cannot be read."""
 
@@ -60,20 +62,19 @@ class _ReadBackError(CorruptionError):
 class Purpose(enum.IntEnum):
     ORIGINAL = 0  # One update, kept durably until it is settled.
     BATCH = 1  # Another relay's sum, to be sent on.
-    SLICE = 2  # A hub's part of a batch.
-    SUM = 3  # This relay's own sum.
+    SHARD = 2  # Some chunks of a site's batch, to be summed with those of other sites.
 
 
 @dataclass(eq=False)
 class Entry:
     manifest: Manifest
     purpose: Purpose
-    blocks: range
     path: str
     digests: dict[int, bytes] = field(default_factory=dict)
     """The digest of each block that is in the file."""
+    verified_chunks: set[int] = field(default_factory=set)
     is_complete: bool = False
-    """All blocks can be read. An original may still be being synced."""
+    """All chunks are verified. An original may still be being synced."""
     is_durable: bool = False
     is_unacknowledged: bool = False
     """The request that created this own update has timed out, and it has never had a second copy."""
@@ -86,8 +87,26 @@ class Entry:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     @property
-    def key(self) -> tuple[bytes, Purpose, range]:
-        return self.manifest.id, self.purpose, self.blocks
+    def key(self) -> tuple[bytes, Purpose]:
+        return self.manifest.id, self.purpose
+
+
+@dataclass(frozen=True, eq=False)
+class Vector:
+    """The weighted mean of complete entries. It is summed as it is sent, and never stored."""
+
+    manifest: Manifest
+    terms: Sequence[tuple[float, Entry]]
+
+    @classmethod
+    def from_entries(cls, entries: Sequence[Entry]) -> Self:
+        if len(entries) == 1:
+            return cls(entries[0].manifest, [(1.0, entries[0])])
+        entries = sorted(
+            entries, key=lambda item: (len(item.manifest.updates) > 1, item.manifest.updates[0].peer)
+        )
+        manifest = Manifest.combine([entry.manifest for entry in entries])
+        return cls(manifest, [(item.manifest.sample_count / manifest.sample_count, item) for item in entries])
 
 
 class Inbox:
@@ -101,10 +120,10 @@ class Inbox:
     ) -> None:
         """report_error is told when a write fails, and probe_disk is called when one takes long."""
         self.geometry = Geometry(layout.vector_size)
-        self.projector = Projector(layout, self.geometry.block_size)
+        self.projector = Projector(layout, self.geometry.chunk_size)
         self.can_read = True
         """False while the latest complete vector could not be read back. No round then waits for this peer."""
-        self.entries: dict[tuple[bytes, Purpose, range], Entry] = {}
+        self.entries: dict[tuple[bytes, Purpose], Entry] = {}
         self.closed_entries: dict[Entry, int] = {}
         """The originals that have left the staleness window and may have expired, whose files stay until
         release_closed. The value is the latest round after which each is known to have been open."""
@@ -135,14 +154,11 @@ class Inbox:
         )
         return tuple(manifest.updates[0].peer for manifest in manifests if manifest.base_round == base_round)
 
-    def list_keys(self, oldest_time: float) -> set[UpdateKey]:
-        """Return the keys of the vectors that were offered or written after oldest_time."""
-        return {
-            key
-            for item in self.entries.values()
-            if item.used_time > oldest_time
-            for key in item.manifest.keys
-        }
+    def count_held_updates(self) -> int:
+        """Return the number of updates of which at least one chunk is here, alone or in a sum."""
+        return len(
+            {key for entry in self.entries.values() if entry.verified_chunks for key in entry.manifest.keys}
+        )
 
     def is_open(self, manifest: Manifest) -> bool:
         """Return whether every update of manifest can still be included."""
@@ -209,7 +225,9 @@ class Inbox:
             return manifest, digests
 
         if original := await disk.run(read_original):
-            entry = Entry(original[0], Purpose.ORIGINAL, geometry.blocks, path, dict(enumerate(original[1])))
+            entry = Entry(
+                original[0], Purpose.ORIGINAL, path, dict(enumerate(original[1])), set(geometry.chunks)
+            )
             entry.is_complete = entry.is_durable = entry.is_created = True
             self.entries[entry.key] = entry
 
@@ -223,13 +241,13 @@ class Inbox:
             manifest, norms=(norms,), checksum=self.projector.compute_checksum(vector)
         )
 
-    def open_entry(self, manifest: Manifest, purpose: Purpose, blocks: range) -> Entry:
-        """Return the entry for these blocks of manifest, empty if it is new."""
-        entry = self.entries.get((manifest.id, purpose, blocks))
+    def open_entry(self, manifest: Manifest, purpose: Purpose) -> Entry:
+        """Return the entry for manifest, empty if it is new."""
+        entry = self.entries.get((manifest.id, purpose))
         if entry is None:
             self._file_count += 1
             directory = ORIGINAL_DIRECTORY if purpose == Purpose.ORIGINAL else SCRATCH_DIRECTORY
-            entry = Entry(manifest, purpose, blocks, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}")
+            entry = Entry(manifest, purpose, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}")
             self.entries[entry.key] = entry
         entry.used_time = get_time()
         return entry
@@ -252,8 +270,8 @@ class Inbox:
         disk, geometry = self._context.disk, self.geometry
         is_original = entry.purpose == Purpose.ORIGINAL
         is_own_original = is_original and entry.manifest.updates[0].peer == self._context.peer_id
-        # Received vectors leave space for this peer's own update, and for the sum in which they are sent on.
-        own_bytes = 0 if is_own_original or entry.purpose == Purpose.SUM else 2 * geometry.vector_size
+        # Received vectors leave space for this peer's own update.
+        own_bytes = 0 if is_own_original else geometry.vector_size
 
         def sync_original() -> None:
             disk.sync_file(entry.path)
@@ -267,15 +285,13 @@ class Inbox:
                 (self._spare_files if is_original else disk).create(entry.path)
                 entry.is_created = True
             check_voting_space(self._context, len(data) + own_bytes)  # A refusal frees the spare file.
-            disk.write(entry.path, geometry.get_offset(blocks) - geometry.get_offset(entry.blocks), [data])
+            disk.write(entry.path, geometry.get_offset(blocks), [data])
             entry.digests.update(
                 zip(blocks, digests or compute_block_digests(data, geometry.block_size), strict=True)
             )
-            if len(entry.digests) < len(entry.blocks):
-                return
-            self._verify_checksum(entry)
-            if is_original:
-                _check_original(entry.manifest, [entry.digests[index] for index in entry.blocks])
+            self._verify_chunks(entry, geometry.get_covering_chunks(blocks))
+            if is_original and len(entry.verified_chunks) == len(geometry.chunks):
+                _check_original(entry.manifest, [entry.digests[index] for index in geometry.blocks])
                 trailer = encode_with_checksum(entry.manifest)
                 disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
                 if is_own_original:
@@ -292,7 +308,7 @@ class Inbox:
             try:
                 await disk.run(write_blocks)
                 entry.used_time = get_time()
-                if len(entry.digests) == len(entry.blocks):
+                if len(entry.verified_chunks) == len(geometry.chunks):
                     entry.is_complete = True
                     self.changed.notify()
                     if is_original and not entry.is_durable:
@@ -309,22 +325,25 @@ class Inbox:
                 timer.cancel()
         return None
 
-    def _verify_checksum(self, entry: Entry) -> None:
-        """Read entry back, so that a peer never confirms a vector that is wrong or that it cannot read. Blocks."""
-        geometry, projector = self.geometry, self.projector
-        cells = np.zeros((projector.cell_count, 2))
-        try:
-            for blocks in geometry.split_blocks(entry.blocks, MAX_PIECE_BYTES):
-                cells += projector.measure_range(
-                    geometry.get_offset(blocks), self._read_blocks(entry, blocks)
-                )
-        except OSError as error:
-            self.can_read = False
-            raise _ReadBackError(f"it cannot read a vector that it has just written: {error}") from error
-        self.can_read = True
-        offset, size = geometry.get_offset(entry.blocks), geometry.get_size(entry.blocks)
-        if not projector.matches(cells, entry.manifest.get_checksum(), offset, size):
-            raise ChecksumError(CHECKSUM_ERROR_REASON)
+    def _verify_chunks(self, entry: Entry, chunks: range) -> None:
+        """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed. Blocks."""
+        geometry, checksum = self.geometry, entry.manifest.get_checksum()
+        whole = [
+            index
+            for index in chunks
+            if all(map(entry.digests.__contains__, geometry.get_blocks(range(index, index + 1))))
+        ]
+        while whole:
+            blocks = geometry.get_blocks(chunks := geometry.pop_chunks(whole, MAX_PIECE_BYTES))
+            try:
+                data = self._read_blocks(entry, blocks)
+            except OSError as error:
+                self.can_read = False
+                raise _ReadBackError(f"it cannot read a vector that it has just written: {error}") from error
+            self.can_read = True
+            if self.projector.find_wrong_offsets(checksum, geometry.get_offset(blocks), data):
+                raise ChecksumError(CHECKSUM_ERROR_REASON)
+            entry.verified_chunks.update(chunks)
 
     async def _wait_for_phase_one(self) -> None:
         """Leave the disk to the small syncs that follow a commit, which large ones delay (journal/round-speed.md)."""
@@ -342,7 +361,7 @@ class Inbox:
 
     def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
         geometry = self.geometry
-        offset = geometry.get_offset(blocks) - geometry.get_offset(entry.blocks)
+        offset = geometry.get_offset(blocks)
         try:
             data = self._context.disk.read(entry.path, offset, geometry.get_size(blocks))
         except FileNotFoundError:
@@ -354,8 +373,37 @@ class Inbox:
             raise CorruptionError(f"{entry.path} is damaged")
         return data
 
-    async def sum_blocks(self, terms: Sequence[tuple[Coefficient, Entry]], blocks: range) -> Buffer:
-        """Return the weighted sum of blocks of complete entries. Raises OSError, and drops a damaged entry."""
+    async def read_vector(self, vector: Vector, blocks: range) -> Buffer:
+        """Raises OSError or WrongSumError."""
+        if len(vector.terms) == 1:
+            return await self.sum_blocks(vector.terms, blocks, None)
+        geometry = self.geometry
+        covering = geometry.get_blocks(geometry.get_covering_chunks(blocks))
+        data = await self.sum_blocks(vector.terms, covering, vector.manifest.get_checksum())
+        return memoryview(data)[geometry.get_offset(blocks) - geometry.get_offset(covering) :][
+            : geometry.get_size(blocks)
+        ]
+
+    def add_terms(
+        self,
+        offset: int,
+        terms: Iterable[tuple[Coefficient, Buffer]],
+        checksum: Checksum | None,
+        is_single: bool,
+    ) -> Buffer:
+        """Return the sum of terms, which are whole chunks from offset. Blocks. Raises WrongSumError.
+
+        is_single says that the only term has the coefficient 1.
+        """
+        total = next(iter(terms))[1] if is_single else self.layout.sum_weighted(offset, terms)
+        if checksum and self.projector.find_wrong_offsets(checksum, offset, total):
+            raise WrongSumError("its sum does not match the updates' checksums")
+        return total
+
+    async def sum_blocks(
+        self, terms: Sequence[tuple[Coefficient, Entry]], blocks: range, checksum: Checksum | None
+    ) -> Buffer:
+        """Return the weighted sum of verified blocks, and drop a damaged entry. Raises OSError or WrongSumError."""
         current: list[Entry] = []
 
         def read_terms() -> Iterable[tuple[Coefficient, Buffer]]:
@@ -365,13 +413,14 @@ class Inbox:
                 entry.is_unreadable = False
                 yield coefficient, data
 
-        def compute_sum() -> Buffer:
-            if len(terms) == 1 and terms[0][0] == 1.0:
-                return next(iter(read_terms()))[1]
-            return self.layout.sum_weighted(self.geometry.get_offset(blocks), read_terms())
-
+        offset, is_single = self.geometry.get_offset(blocks), len(terms) == 1 and terms[0][0] == 1.0
         try:
-            return await self._context.disk.run(compute_sum)
+            return await self._context.disk.run(
+                lambda: self.add_terms(offset, read_terms(), checksum, is_single)
+            )
+        except WrongSumError as error:
+            self._context.faults.report_own_fault(error)
+            raise
         except OSError as error:
             if current and self.contains(current[0]):
                 current[0].is_unreadable = True
@@ -451,7 +500,7 @@ def _name_original(manifest: Manifest) -> str:
 
 
 def _is_expendable(entry: Entry) -> bool:
-    return not entry.is_complete or entry.purpose == Purpose.SLICE
+    return not entry.is_complete or entry.purpose == Purpose.SHARD
 
 
 def _check_original(manifest: Manifest, block_digests: Sequence[bytes]) -> None:

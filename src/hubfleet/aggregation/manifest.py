@@ -1,4 +1,4 @@
-"""Describes a vector in transit: which updates it is the mean of, and how it divides into blocks."""
+"""Describes a vector in transit: which updates it is the mean of, and how it divides into chunks."""
 
 import math
 import statistics
@@ -7,21 +7,23 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import accumulate, pairwise
+from itertools import groupby
 from typing import Annotated, Self, TypeAlias
 
 import msgspec
 
 from hubfleet.aggregation.limits import MeasuredUpdate
-from hubfleet.integrity.checksum import Checksum, combine_checksums, split_into_ranges
+from hubfleet.integrity.checksum import Checksum, combine_checksums
 from hubfleet.ledger.record import Batch, Update, UpdateKey
-from hubfleet.overlay.plan import Plan
+from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.buffers import compute_digest
+from hubfleet.transport.channel import RefusedError
 from hubfleet.transport.keyring import Signature
 from hubfleet.transport.pacer import MAX_PIECE_BYTES
 
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
+USUAL_CHUNK_COUNT = 128
 MAX_METRIC_COUNT = 64
 MAX_METRIC_RATIO = 1e4
 """A metric above this multiple of the median magnitude, and of 1, comes from a faulty peer."""
@@ -32,6 +34,8 @@ Norms: TypeAlias = Annotated[tuple[_Norm, ...], msgspec.Meta(min_length=1)]
 Metric: TypeAlias = float | tuple[float, int]
 """A value measured on the samples of its update, or a value and its own sample count."""
 Metrics: TypeAlias = Mapping[str, Metric]
+Placement: TypeAlias = tuple[tuple[PeerId, Annotated[int, msgspec.Meta(ge=1)]], ...]
+"""Where the chunks of a batch are: each holder with its number of consecutive chunks."""
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
@@ -41,7 +45,7 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     norms: tuple[Norms, ...] = ()
     """One for each of updates. Inbox.load measures a stored original again."""
     signatures: tuple[Signature, ...] = ()
-    """One for each of updates, by its owner. Empty in a slice, and until the owner first offers an original."""
+    """One for each of updates, by its owner. Empty in a shard, and until the owner first offers an original."""
     checksum: Checksum | None = None
     """None only in a repeated offer of an original, and in the file of one from store version 1 or 2."""
 
@@ -148,9 +152,26 @@ def compute_update_digest(block_digests: Sequence[bytes], sample_count: int) -> 
     return compute_digest(b"".join(block_digests) + sample_count.to_bytes(8, "little"))
 
 
+def encode_placement(holders: Sequence[int]) -> Placement:
+    """holders has one peer for each chunk."""
+    return tuple((holder, len(list(run))) for holder, run in groupby(holders))
+
+
+def list_placed_chunks(placement: Placement, chunks: range) -> list[tuple[int, range]]:
+    """Split chunks by holder."""
+    runs, start = [], 0
+    for holder, count in placement:
+        if overlap := range(max(start, chunks.start), min(start + count, chunks.stop)):
+            runs.append((holder, overlap))
+        start += count
+    return runs
+
+
 @dataclass(frozen=True)
 class Geometry:
-    """A block is the unit of hashing, resuming and slicing. Block sizes are part of the update id."""
+    """A chunk is the unit of checksums, sums, shards and progress. It consists of blocks, the unit of hashing
+    and the smallest payload on a slow link. The block size is part of the update id.
+    """
 
     vector_size: int
 
@@ -168,29 +189,40 @@ class Geometry:
     def get_size(self, blocks: range) -> int:
         return min(blocks.stop * self.block_size, self.vector_size) - self.get_offset(blocks)
 
-    def split_among_hubs(self, plan: Plan) -> list[tuple[int, range]]:
-        """Return each hub with its slice: whole ranges of the checksum. A hub that gets none is left out."""
-        ranges = split_into_ranges(len(self.blocks))
-        bounds = [
-            ranges[total * (len(ranges) - 1) // sum(plan.shares)]
-            for total in accumulate(plan.shares, initial=0)
-        ]
-        slices = zip(plan.hubs, pairwise(bounds), strict=True)
-        return [(hub, range(start, stop)) for hub, (start, stop) in slices if start < stop]
+    @cached_property
+    def chunk_size(self) -> int:
+        block_count = min(math.ceil(len(self.blocks) / USUAL_CHUNK_COUNT), MAX_PIECE_BYTES // self.block_size)
+        return max(1, block_count) * self.block_size
 
-    def pop_piece(self, missing: list[int], piece_bytes: int) -> range:
-        """Remove and return the first consecutive blocks of missing: as many as fit piece_bytes, or one."""
-        count, max_count = 1, min(len(missing), piece_bytes // self.block_size)
+    @cached_property
+    def chunks(self) -> range:
+        return range(math.ceil(self.vector_size / self.chunk_size))
+
+    def get_blocks(self, chunks: range) -> range:
+        count = self.chunk_size // self.block_size
+        return self.blocks[chunks.start * count : chunks.stop * count]
+
+    def get_covering_chunks(self, blocks: range) -> range:
+        count = self.chunk_size // self.block_size
+        return range(blocks.start // count, (blocks.stop - 1) // count + 1)
+
+    def get_chunks(self, first: int, count: int) -> range:
+        """Return the chunks that another peer has named. Raises RefusedError."""
+        if not 0 <= first < first + count <= len(self.chunks):
+            raise RefusedError(f"{count} chunks from index {first} do not fit the vector")
+        return range(first, first + count)
+
+    def is_valid_placement(self, placement: Placement) -> bool:
+        return sum(count for _, count in placement) == len(self.chunks)
+
+    def pop_chunks(self, missing: list[int], max_bytes: int) -> range:
+        """Remove and return the first consecutive chunks of missing: as many as fit max_bytes, or one."""
+        count, max_count = 1, min(len(missing), max_bytes // self.chunk_size)
         while count < max_count and missing[count] == missing[0] + count:
             count += 1
-        piece = range(missing[0], missing[0] + count)
+        chunks = range(missing[0], missing[0] + count)
         del missing[:count]
-        return piece
-
-    def is_valid_piece(self, piece: range, blocks: range) -> bool:
-        """Return whether another peer may send or request piece as a part of blocks."""
-        is_inside = blocks.start <= piece.start < piece.stop <= blocks.stop
-        return is_inside and self.get_size(piece) <= MAX_PIECE_BYTES
+        return chunks
 
     def split_blocks(self, blocks: range, piece_bytes: int) -> list[range]:
         step = max(1, piece_bytes // self.block_size)

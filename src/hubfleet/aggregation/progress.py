@@ -8,6 +8,8 @@ from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time
 
+MAX_CARRIED_ROUND_COUNT = 2
+CONGESTED_LAN_SECONDS = 0.5
 STALL_TIMEOUT_FACTOR = 2  # In failure timeouts. By then, the holder has left its own failed hub or relay.
 
 
@@ -55,7 +57,8 @@ class StallMonitor:
         self._current_plan = current_plan
         self._base_round = base_round
         self._count = 0
-        self._progress_round = context.ledger.round
+        self._start_round = self._progress_round = context.ledger.round
+        self._start_time = get_time()
         self._stalled_seconds = 0.0
 
     def check_progress(self, count: int) -> bool:
@@ -76,3 +79,16 @@ class StallMonitor:
         if self._stalled_seconds > STALL_TIMEOUT_FACTOR * context.settings.failure_timeout:
             raise TimeoutError(f"the holder has made no progress for {self._stalled_seconds:.0f} s")
         return False
+
+    def check_rounds(self, holder: int, offer_seconds: float) -> None:
+        """Raise TimeoutError if holder makes progress, but too slowly. offer_seconds is its latest response time."""
+        context, ledger = self._context, self._context.ledger
+        is_late = (
+            ledger.round - self._start_round >= MAX_CARRIED_ROUND_COUNT
+            and get_time() - self._start_time > context.settings.progress_window
+        )
+        # Another relay shares the site's uplink, so it helps only if this one's own port is congested.
+        can_bypass = not context.is_in_site(holder) or offer_seconds > CONGESTED_LAN_SECONDS
+        # A round without any update says nothing about this holder.
+        if is_late and ledger.record.body.batches and can_bypass:
+            raise TimeoutError(f"the vector is still unsettled in round {ledger.round}")

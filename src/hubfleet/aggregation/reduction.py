@@ -1,139 +1,149 @@
-"""The hubs sum what the coordinator has accepted, and the coordinator gathers and checks the sums."""
+"""A hub computes its shard of a round's delta, from the chunks of the batches wherever they are held.
 
-from collections.abc import Sequence
+Batches with the same placement form a group, which each holder sums for its chunks, and the hub adds up the
+groups. Every chunk is summed in the same groups and order, so tied tensors stay equal. Without faults or late
+batches there is one group, and each hub holds all of its shard.
+"""
 
-import numpy as np
+from collections.abc import Callable, Sequence
+from typing import Annotated, TypeAlias
 
-from hubfleet.aggregation.inbox import Inbox, Purpose
-from hubfleet.aggregation.lag import get_measurement_seconds
-from hubfleet.aggregation.manifest import Manifest
+import msgspec
+
+from hubfleet.aggregation.inbox import Inbox, Purpose, WrongSumError
+from hubfleet.aggregation.manifest import Placement, list_placed_chunks
 from hubfleet.context import PeerContext
 from hubfleet.integrity.checksum import Checksum, combine_checksums
-from hubfleet.model.header import Array
-from hubfleet.overlay.plan import Plan
-from hubfleet.runtime.buffers import Buffer
+from hubfleet.ledger.record import Digest, RoundNumber
+from hubfleet.ledger.roster import PeerId
+from hubfleet.model.arithmetic import allocate_buffer
+from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import Pacer
+from hubfleet.transport.pacer import MAX_PIECE_BYTES, Priority
 
 WORKER_COUNT = 3
-INITIAL_WINDOW_BYTES = 2**20  # For each piece, however small, a hub opens the file of every batch.
+MAX_PARTIAL_SUM_BYTES = 16 * 2**20  # Of all groups, for one worker.
+
+Terms: TypeAlias = Annotated[tuple[tuple[tuple[float, float], bytes], ...], msgspec.Meta(min_length=1)]
+"""For each batch, its coefficients for the parameters and for the statistics, and its id."""
 
 
-class Reduce(Message, frozen=True):
-    """Answered with the weighted sum of these blocks of the named slices, as the payload."""
+class ReduceShard(Message, frozen=True):
+    """Answered with a Shard."""
 
-    terms: tuple[tuple[tuple[float, float], bytes], ...]
-    """For each slice, its coefficients for the parameters and for the statistics, and its id."""
-    start: int
-    stop: int
-    first_block: int
-    block_count: int
-
-
-class HubError(OSError):
-    """These hubs are alive, and have refused their sums or returned wrong ones."""
-
-    def __init__(self, hubs: list[int], reason: str) -> None:
-        super().__init__(reason)
-        self.hubs = hubs
+    round: RoundNumber
+    first_chunk: int
+    chunk_count: int
+    groups: Annotated[tuple[tuple[Placement, Terms], ...], msgspec.Meta(min_length=1)]
+    checksum: Checksum
+    """Of the whole delta."""
 
 
-class Reduction:
-    def __init__(self, context: PeerContext, inbox: Inbox) -> None:
+class Shard(Message, frozen=True):
+    chunk_digests: tuple[Digest, ...] = ()
+    failed_holder: PeerId | None = None
+    """The peer whose partial sum is missing, in which case there are no chunk_digests."""
+
+
+class SumChunks(Message, frozen=True):
+    """Answered with the weighted sum of these chunks of the batches, as the payload."""
+
+    terms: Terms
+    first_chunk: int
+    chunk_count: int
+
+
+class _HolderError(Exception):
+    """The argument is the peer that has not provided its partial sum."""
+
+
+class ShardReducer:
+    def __init__(
+        self, context: PeerContext, inbox: Inbox, publish_shard: Callable[[int, int, Buffer], None]
+    ) -> None:
+        """publish_shard receives the round, the offset in the delta and the bytes of each finished shard."""
         self._context = context
         self._inbox = inbox
-        context.messenger.serve(Reduce, self._serve_reduce)
+        self._publish_shard = publish_shard
+        context.messenger.serve(ReduceShard, self._serve_shard)
+        context.messenger.serve(SumChunks, self._serve_sum)
 
-    async def gather_delta(
-        self,
-        plan: Plan,
-        manifests: Sequence[Manifest],
-        coefficients: Sequence[tuple[float, float]],
-        progress: dict[int, float],
-    ) -> tuple[Buffer, Checksum]:
-        """Return model[plan.round] - model[plan.round - 1] as a vector, and the checksum that it matches.
+    async def _serve_shard(self, sender: int, request: ReduceShard, payload: Buffer) -> Reply:
+        context, inbox, geometry = self._context, self._inbox, self._inbox.geometry
+        shard = geometry.get_chunks(request.first_chunk, request.chunk_count)
+        if not inbox.projector.is_well_formed(request.checksum) or not all(
+            geometry.is_valid_placement(placement) for placement, _ in request.groups
+        ):
+            raise RefusedError("the checksum or a placement does not fit the vector")
+        offset = geometry.get_offset(geometry.get_blocks(shard))
+        data = allocate_buffer(geometry.get_size(geometry.get_blocks(shard)))
+        missing, digests = list(shard), [b""] * len(shard)
 
-        Raises HubError, or another OSError if a hub cannot be reached.
-        progress receives the share of each hub's slice that has arrived.
-        """
-        context, geometry, projector = self._context, self._inbox.geometry, self._inbox.projector
-        terms = tuple(zip(coefficients, (manifest.id for manifest in manifests), strict=True))
-        delta = np.empty(geometry.vector_size, np.uint8).data
-        # A timeout would start the collection again with the same hubs, before a lagging one is identified.
-        lag_timeout = get_measurement_seconds(context.settings)
+        def add_groups(chunks: range, sums: Sequence[Buffer]) -> None:
+            start = geometry.get_offset(geometry.get_blocks(chunks))
+            total = inbox.add_terms(start, [(1.0, item) for item in sums], request.checksum, len(sums) == 1)
+            data[start - offset : start - offset + len(total)] = total
+            first = chunks.start - shard.start
+            digests[first : first + len(chunks)] = compute_block_digests(total, geometry.chunk_size)
 
-        async def gather_slice(hub: int, hub_blocks: range) -> Array:
-            pacer = Pacer(INITIAL_WINDOW_BYTES)  # One per hub, since any of them may have a slow link.
-            missing, progress[hub] = list(hub_blocks), 0.0
+        async def reduce_chunks() -> None:
+            while missing:
+                size = min(MAX_PIECE_BYTES, MAX_PARTIAL_SUM_BYTES // len(request.groups))
+                chunks = geometry.pop_chunks(missing, size)
+                sums = await run_concurrently(self._sum_group(*group, chunks) for group in request.groups)
+                await context.disk.run(lambda chunks=chunks, sums=sums: add_groups(chunks, sums))  # type: ignore[misc]
 
-            async def gather_pieces() -> None:
-                while missing:
-                    blocks = geometry.pop_piece(missing, pacer.piece_bytes)
-                    offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
-                    request = Reduce(terms, hub_blocks.start, hub_blocks.stop, blocks.start, len(blocks))
-                    async with pacer.reserve(size):
-                        _, data = await context.messenger.call(
-                            hub,
-                            request,
-                            bool,
-                            may_forward=True,
-                            extra_timeout=lag_timeout + pacer.get_extra_timeout(),
-                        )
-                    if len(data) != size:
-                        raise RefusedError("the sum has the wrong size")
-                    delta[offset : offset + size] = data
-                    progress[hub] += len(blocks) / len(hub_blocks)
+        try:
+            await run_concurrently(reduce_chunks() for _ in range(WORKER_COUNT))
+        except _HolderError as error:
+            return Shard(failed_holder=error.args[0]), b""
+        except WrongSumError as error:
+            context.faults.report_own_fault(error)
+            return Shard(failed_holder=context.peer_id), b""
+        self._publish_shard(request.round, offset, data)
+        return Shard(tuple(digests)), b""
 
-            try:
-                await run_concurrently(gather_pieces() for _ in range(WORKER_COUNT))
-            except RefusedError as error:
-                raise HubError([hub], f"hub {context.roster.get_name(hub)} has no sum: {error}") from error
-            offset, size = geometry.get_offset(hub_blocks), geometry.get_size(hub_blocks)
-            return await context.disk.run(
-                lambda: projector.measure_range(offset, delta[offset : offset + size])
+    async def _sum_group(self, placement: Placement, terms: Terms, chunks: range) -> Buffer:
+        context, geometry, parts = self._context, self._inbox.geometry, []
+        for holder, held in list_placed_chunks(placement, chunks):
+            request, size = (
+                SumChunks(terms, held.start, len(held)),
+                geometry.get_size(geometry.get_blocks(held)),
             )
+            try:
+                if holder == context.peer_id:
+                    _, part = await self._serve_sum(holder, request, b"")
+                else:
+                    part = await context.transfer_engine.fetch_payload(
+                        holder, request, size, Priority.ROUND, may_forward=True
+                    )
+            except OSError as error:
+                raise _HolderError(holder) from error
+            if len(part) != size:
+                raise _HolderError(holder)
+            parts.append(part)
+        return parts[0] if len(parts) == 1 else b"".join(parts)
 
-        slices = geometry.split_among_hubs(plan)
-        slice_cells = await run_concurrently(gather_slice(*item) for item in slices)
-        checksum = combine_checksums(
-            [
-                (projector.expand_coefficient(*pair), manifest.get_checksum())
-                for pair, manifest in zip(coefficients, manifests, strict=True)
-            ]
-        )
-        self._report_wrong_hubs(
-            [
-                hub
-                for (hub, blocks), cells in zip(slices, slice_cells, strict=True)
-                if not projector.matches(
-                    cells, checksum, geometry.get_offset(blocks), geometry.get_size(blocks)
-                )
-            ]
-        )
-        return delta, checksum
-
-    def _report_wrong_hubs(self, hubs: list[int]) -> None:
-        """Raise HubError unless hubs is empty. A hub has verified each of its slices, so no sender is the cause."""
-        if self._context.peer_id in hubs:
-            hubs = [self._context.peer_id]  # Its verdict on the others may be wrong too.
-        for hub in hubs:
-            self._context.faults.report_fault(hub, "its sum as a hub does not match the updates' checksums")
-        if hubs:
-            raise HubError(hubs, "a hub's sum is wrong")
-
-    async def _serve_reduce(self, sender: int, request: Reduce, payload: Buffer) -> Reply:
-        hub_blocks = range(request.start, request.stop)
-        blocks = range(request.first_block, request.first_block + request.block_count)
-        if not self._inbox.geometry.is_valid_piece(blocks, hub_blocks):
-            raise RefusedError("the blocks to sum are out of range")
+    async def _serve_sum(self, sender: int, request: SumChunks, payload: Buffer) -> Reply:
+        inbox, geometry = self._inbox, self._inbox.geometry
+        chunks = geometry.get_chunks(request.first_chunk, request.chunk_count)
+        if geometry.get_size(blocks := geometry.get_blocks(chunks)) > MAX_PIECE_BYTES:
+            raise RefusedError(f"{len(chunks)} chunks exceed the limit of {MAX_PIECE_BYTES} bytes")
         terms = []
-        for coefficient, manifest_id in request.terms:
-            entry = self._inbox.entries.get((manifest_id, Purpose.SLICE, hub_blocks))
-            if entry is None or not entry.is_complete:
-                raise RefusedError("a vector to sum is not here")
-            terms.append((coefficient, entry))
-        if not terms:
-            raise RefusedError("there is nothing to sum")
-        return True, await self._inbox.sum_blocks(terms, blocks)
+        for coefficients, manifest_id in request.terms:
+            entry = inbox.entries.get((manifest_id, Purpose.SHARD))
+            if entry is None or not entry.verified_chunks.issuperset(chunks):
+                raise RefusedError("a chunk to sum is not here")
+            terms.append((coefficients, entry))
+        expand = inbox.projector.expand_coefficient
+        checksum = await self._context.disk.run(
+            lambda: combine_checksums(
+                [(expand(*pair), entry.manifest.get_checksum()) for pair, entry in terms]
+            )
+        )
+        try:
+            return True, await inbox.sum_blocks(terms, blocks, checksum)
+        except WrongSumError as error:
+            raise RefusedError(str(error)) from error

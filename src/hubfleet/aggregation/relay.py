@@ -15,18 +15,18 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from hubfleet.aggregation.batching import group_inputs
-from hubfleet.aggregation.inbox import ChecksumError, Entry, Inbox, Purpose
+from hubfleet.aggregation.holder import keep_on_holder
+from hubfleet.aggregation.inbox import Entry, Inbox, Purpose, Vector, WrongSumError
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.upload import Uploader
+from hubfleet.aggregation.upload import Upload
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal
-from hubfleet.transport.pacer import MAX_PIECE_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -52,14 +52,13 @@ class Relay:
         routes: Routes,
         inbox: Inbox,
         transfers: Transfers,
-        uploader: Uploader,
         site_wait: SiteWait,
     ) -> None:
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
         self._inbox = inbox
-        self._uploader = uploader
+        self._transfers = transfers
         self._site_wait = site_wait
         self._progress = transfers.progress
         self._admitted: dict[UpdateKey, Entry] = {}
@@ -147,14 +146,12 @@ class Relay:
                 output.task.cancel()
 
     def _admit_inputs(self) -> None:
-        """An own update is relayed by its second holder, unless this peer is the last of several hubs."""
-        context, plan = self._context, self._current_plan.plan
-        is_only_hub = plan is not None and plan.hubs == (context.peer_id,) and context.roster.hub_count > 1
+        """An own update is relayed by its second holder."""
         for entry in self._inbox.list_complete(Purpose.ORIGINAL, Purpose.BATCH):
             manifest = entry.manifest
             is_own = entry.purpose == Purpose.ORIGINAL and manifest.updates[0].peer == self._context.peer_id
-            # A copy that release 0.1.0 stored has no signature, and waits for its owner's offer.
-            if (is_own and not is_only_hub) or not manifest.signatures:
+            # A copy from store version 1 has no signature, and waits for its owner's offer.
+            if is_own or not manifest.signatures:
                 continue
             if self._admitted.keys().isdisjoint(manifest.keys) and self._is_valid(entry):
                 self._admitted.update({update.key: entry for update in manifest.updates})
@@ -174,8 +171,8 @@ class Relay:
             return key in self._admitted or key in self._taken
 
         is_root = self._is_root(group)
-        if is_root:
-            self._context.tasks.spawn(self._uploader.connect_to_hubs())
+        if is_root and (plan := self._current_plan.plan):
+            self._context.messenger.prepare_calls(plan.hubs)
         if group[1]:
             with self._progress.count_as_progress(group[0]):
                 await self._site_wait.wait_for_senders(group[0], is_root, has_arrived, self._admitted_changed)
@@ -208,32 +205,23 @@ class Relay:
                 output.is_delivered = True
                 self._changed.notify()
 
-        entry = output.inputs[0]
+        vector = Vector.from_entries(output.inputs)
         try:
-            if len(output.inputs) > 1:
-                entry = await self._sum_inputs(output.inputs)
-            conflicts = await self._inbox.run_while_present(
-                entry, self._send(entry, output, is_root, on_delivered)
-            )
+            conflicts = await self._send(vector, output, is_root, on_delivered)
             self._update_separated()
-            self._taken.update(
-                key for key in conflicts or () if not self._is_separated_from(key, entry.manifest)
-            )
-        except ChecksumError:
-            self._context.faults.report_own_fault("its sum as a relay does not match the updates' checksums")
+            self._taken.update(key for key in conflicts if not self._is_separated_from(key, vector.manifest))
+        except WrongSumError:
             self._unsummable.update(filter(self._is_valid, output.inputs))
         except OSError as error:
             logger.debug("a batch could not be computed: %s", error)
             await asyncio.sleep(self._context.heartbeat_interval)
         finally:
-            if entry.purpose == Purpose.SUM:
-                self._inbox.remove([entry])
             if output in self._outputs:
                 self._outputs.remove(output)
             self._changed.notify()
 
     async def _send(
-        self, entry: Entry, output: _Output, is_root: bool, on_delivered: Callable[[], None]
+        self, vector: Vector, output: _Output, is_root: bool, on_delivered: Callable[[], None]
     ) -> list[UpdateKey]:
         group = output.group
         if is_root and output.after:
@@ -243,27 +231,18 @@ class Relay:
             )
             on_delivered()
         if is_root:
-            return await self._uploader.send_to_hubs(entry, group[1], on_delivered)
+            return await Upload(self._context, self._current_plan, self._transfers, vector).run(on_delivered)
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
         while upstream := self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped()):
-            if conflicts := await self._uploader.send_to_peer(entry, upstream[0], on_delivered):
+            if conflicts := await keep_on_holder(
+                self._context,
+                self._current_plan,
+                self._routes,
+                self._transfers,
+                vector,
+                upstream[0],
+                Purpose.BATCH,
+                on_delivered,
+            ):
                 return conflicts
         return []
-
-    async def _sum_inputs(self, inputs: list[Entry]) -> Entry:
-        """Raises ChecksumError if this machine's result is not the mean of inputs, or another OSError."""
-        inbox, geometry = self._inbox, self._inbox.geometry
-        inputs = sorted(
-            inputs, key=lambda entry: (len(entry.manifest.updates) > 1, entry.manifest.updates[0].peer)
-        )
-        manifest = Manifest.combine([entry.manifest for entry in inputs])
-        terms = [(entry.manifest.sample_count / manifest.sample_count, entry) for entry in inputs]
-        entry = inbox.open_entry(manifest, Purpose.SUM, geometry.blocks)
-        try:
-            for blocks in geometry.split_blocks(geometry.blocks, MAX_PIECE_BYTES):
-                await inbox.write(entry, blocks, await inbox.sum_blocks(terms, blocks))
-                self._progress.note_progress(manifest.base_round)
-        except BaseException:
-            inbox.remove([entry])
-            raise
-        return entry

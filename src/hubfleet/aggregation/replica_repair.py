@@ -9,7 +9,7 @@ import asyncio
 import logging
 from collections.abc import Collection
 
-from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.inbox import Entry, Inbox, Purpose, Vector
 from hubfleet.aggregation.replica_locator import ReplicaLocator
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
@@ -79,7 +79,7 @@ class ReplicaRepair:
         update_id = entry.manifest.updates[0].id
         for peer_id in peer_ids:
             try:
-                await self._transfers.push_vector(entry, peer_id, Purpose.ORIGINAL)
+                await self._transfers.push_vector(Vector.from_entries([entry]), peer_id, Purpose.ORIGINAL)
             except OSError as error:
                 logger.debug("peer %d does not take a copy of update %s: %s", peer_id, update_id, error)
             else:

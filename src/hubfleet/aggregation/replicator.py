@@ -5,10 +5,10 @@ import asyncio
 import msgspec
 
 from hubfleet.aggregation.authorship import sign_update
-from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
+from hubfleet.aggregation.holder import keep_on_holder
+from hubfleet.aggregation.inbox import Entry, Inbox, Purpose, Vector
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.upload import Uploader
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal, get_time
@@ -22,7 +22,6 @@ class UpdateReplicator:
         routes: Routes,
         inbox: Inbox,
         transfers: Transfers,
-        uploader: Uploader,
     ) -> None:
         self.replicas: dict[Entry, int] = {}
         """For each own update, the peer that last confirmed a durable copy."""
@@ -33,7 +32,6 @@ class UpdateReplicator:
         self._routes = routes
         self._inbox = inbox
         self._transfers = transfers
-        self._uploader = uploader
 
     def list_own(self) -> list[Entry]:
         """Return this peer's unsettled updates, including those that are still being written."""
@@ -91,5 +89,14 @@ class UpdateReplicator:
                 entry.is_unacknowledged, entry.other_holder = False, holder
                 self.changed.notify()
 
-        await self._uploader.send_to_peer(entry, holder, on_delivered, Purpose.ORIGINAL)
+        await keep_on_holder(
+            self._context,
+            self._current_plan,
+            self._routes,
+            self._transfers,
+            Vector.from_entries([entry]),
+            holder,
+            Purpose.ORIGINAL,
+            on_delivered,
+        )
         return self._confirmed_times.pop(entry, None) is not None

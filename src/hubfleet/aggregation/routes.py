@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from hubfleet.aggregation.lag import MAX_CARRIED_ROUND_COUNT
+from hubfleet.aggregation.progress import MAX_CARRIED_ROUND_COUNT
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit

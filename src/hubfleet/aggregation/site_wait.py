@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable
 
 from hubfleet.aggregation.routes import Routes
-from hubfleet.aggregation.upload import Uploader
+from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import RoundNumber, UpdateKey
 from hubfleet.overlay.plan import CurrentPlan
@@ -28,13 +28,13 @@ class IsContributing(Message, frozen=True):
 
 class SiteWait:
     def __init__(
-        self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, uploader: Uploader
+        self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, transfers: Transfers
     ) -> None:
         self.is_contributing: Callable[[int], bool] = lambda base_round: False
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
-        self._uploader = uploader
+        self._transfers = transfers
         context.messenger.serve(IsContributing, self._serve_probe)
 
     async def wait_for_senders(
@@ -69,7 +69,7 @@ class SiteWait:
         close_time = math.inf
         while (now := get_time()) < close_time:
             if current_plan.plan:
-                upload_seconds = self._uploader.estimate_upload_seconds()
+                upload_seconds = self._transfers.estimate_wan_seconds() * self._context.member.batch_bits / 32
                 spare_seconds = (
                     current_plan.deadline
                     - now

@@ -35,7 +35,7 @@ class Follower:
         self.commit_time = -math.inf
         """When the previous round committed, if this peer followed it."""
         self.dissemination_seconds = math.inf
-        """The time from the proposal to the commit of the latest followed round that changed the model."""
+        """The time from the draft to the commit of the latest followed round that changed the model."""
         self.highest_ballot_number = 0
         self.heard_peer_count = 0
         """The size of the latest finished liveness check, or of the one in progress if that is larger."""
@@ -49,7 +49,7 @@ class Follower:
         self._records = records
         self._round = context.ledger.round + 1
         self._failure_count = 0
-        self._candidate_time = math.inf
+        self._close_time = math.inf
         self._connected_time = -math.inf
         self._liveness_check_end_time = -math.inf
         self._sequences: dict[object, int] = {}
@@ -200,8 +200,8 @@ class Follower:
             and get_time() - self.heartbeat_time > 0.75 * self._context.heartbeat_interval
         )
         self.heartbeat, self.heartbeat_time = heartbeat, get_time()
-        if heartbeat.candidate:
-            self._candidate_time = min(self._candidate_time, self.heartbeat_time)
+        if heartbeat.is_closed:
+            self._close_time = min(self._close_time, self.heartbeat_time)
         is_new = self.heartbeat_time < self._liveness_check_end_time
         self.heard_peer_count = max(heartbeat.heard_peer_count, self.heard_peer_count if is_new else 0)
         if heartbeat.heard_peer_count >= self._context.roster.quorum_size:
@@ -226,7 +226,7 @@ class Follower:
         heartbeat = self.heartbeat
         if heartbeat and (response.round, response.ballot) == (heartbeat.round, heartbeat.ballot):
             self._tree.record_child(channel, response)
-            self.send_response(response, is_urgent=heartbeat.candidate is not None or heartbeat.sequence <= 2)
+            self.send_response(response, is_urgent=heartbeat.is_closed or heartbeat.sequence <= 2)
 
     def _on_votes(self, channel: Channel, message: Votes) -> None:
         if message.round == self._round:
@@ -251,8 +251,8 @@ class Follower:
                 self.open_time = min(self.open_time, now + round_period)
             else:  # A round can also close early for a change that it leaves out, or for a fenced peer.
                 self.open_time = max(now, min(now, self.open_time) + round_period)
-            if context.ledger.record.body.batches and self._candidate_time <= now:
-                self.dissemination_seconds = now - self._candidate_time
+            if context.ledger.record.body.batches and self._close_time <= now:
+                self.dissemination_seconds = now - self._close_time
             self.commit_time = now
             self.heard_peer_count = context.ledger.record.live_peers.bit_count()
             self._liveness_check_end_time = now + context.settings.request_timeout
@@ -260,7 +260,7 @@ class Follower:
             self.open_time, self.commit_time = None, -math.inf
         self._round = context.ledger.round + 1
         self.heartbeat, self.highest_ballot_number, self._failure_count = None, 0, 0
-        self._candidate_time = math.inf
+        self._close_time = math.inf
         self._sequences.clear()
         self._votes = VoteTally()
         self._tree.drop_unsent_messages()

@@ -8,10 +8,10 @@ import msgspec
 from hubfleet.consensus.paxos import Ballot, Vote, choose_later_vote
 from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
-from hubfleet.overlay.plan import MAX_SHARE
+from hubfleet.overlay.plan import Draft, DraftProgress, merge_draft_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 6
+FLAG_BIT_COUNT = 5
 
 
 class Flag(enum.IntEnum):
@@ -21,8 +21,7 @@ class Flag(enum.IntEnum):
     CONTRIBUTING = 2  # The round should wait for its update.
     PROMISED = 4
     VOTED = 8
-    STAGED = 16  # It has promised, and has the model of the heartbeat's staged record on its disk.
-    FULL = 32  # Its disk has space for a vote, but for no further archive copy (rule S9).
+    FULL = 16  # Its disk has space for a vote, but for no further archive copy (rule S9).
 
 
 class Condition(enum.IntEnum):
@@ -53,34 +52,31 @@ class Heartbeat(Message, frozen=True):
     has_quorum: bool
     """The coordinator has fresh promises from a quorum for this ballot (rule S5)."""
     heard_peer_count: int
-    hubs: tuple[PeerId, ...]
-    shares: tuple[Annotated[int, msgspec.Meta(ge=1, le=MAX_SHARE)], ...]
+    hubs: Annotated[tuple[PeerId, ...], msgspec.Meta(min_length=1)]
     plan_id: int
     open_milliseconds: int
     """Time since the round first opened, negative before it opens."""
     left_milliseconds: int
+    draft: Draft | None = None
     proposal: Digest | None = None
     is_stepping_down: bool = False
-    staged: Digest | None = None
-    """A record that changes the membership. Peers store its model, but do not vote yet (rule S1)."""
     quorum_age_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
     """With has_quorum, the age of the oldest promise that the quorum needs."""
     separated_peers: bytes = b""
     """See Plan.separated_peers."""
+    excluded_peers: bytes = b""
+    """See Plan.excluded_peers."""
+    slow_peers: bytes = b""
+    """Bitmap of the peers whose site has needed a backup in this round. They withdraw from the next elections."""
 
     def __post_init__(self) -> None:
-        if not self.hubs or len(self.hubs) != len(self.shares):
-            raise ValueError("a heartbeat needs at least one hub, and one share per hub")
+        if len(set(self.hubs)) < len(self.hubs):
+            raise ValueError("a heartbeat names a hub twice")
 
     @property
-    def candidate(self) -> bytes | None:
-        """The hash of the record whose model peers should fetch."""
-        return self.proposal or self.staged
-
-    @property
-    def is_abandoning_plan(self) -> bool:
-        """The coordinator steps down without a model that its successor should propose again."""
-        return self.is_stepping_down and bool(self.plan_id) and not self.candidate
+    def is_closed(self) -> bool:
+        """Whether the round is past its collect phase, and waits for the peers' responses."""
+        return bool(self.draft or self.proposal)
 
     @property
     def coordinator(self) -> int:
@@ -106,19 +102,14 @@ class HeartbeatResponse(Message, frozen=True):
     open_milliseconds: int | None = None
     """The longest that any of these peers has known the round to be open."""
     archived_rounds: tuple[RoundNumber, ...] = ()
-    slow_peers: tuple[PeerId, ...] = ()
-    """Peers that have measured a link too slow for a hub."""
     expiring_owners: tuple[PeerId, ...] = ()
     """The owners of held updates that this round is the last to be able to include."""
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
     notices: tuple[Notice, ...] = ()
-    lagging_hubs: tuple[PeerId, ...] = ()
-    """Hubs that take a slice of one of these peers far more slowly than another hub did."""
     faulty_peers: tuple[PeerId, ...] = ()
     """Peers that any of these peers has recently found to compute or read wrongly."""
-    objecting_peers: tuple[PeerId, ...] = ()
-    """Peers at which the model of the heartbeat's candidate has failed a check."""
+    draft_progress: DraftProgress | None = None
 
 
 def merge_heartbeat_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> HeartbeatResponse:
@@ -133,13 +124,11 @@ def merge_heartbeat_responses(first: HeartbeatResponse, second: HeartbeatRespons
         max(filter(None, (first.higher_ballot, second.higher_ballot)), default=None),
         max(open_times, default=None),
         first.archived_rounds + second.archived_rounds,
-        first.slow_peers + second.slow_peers,
         first.expiring_owners + second.expiring_owners,
         first.is_awaited or second.is_awaited,
         first.notices + second.notices,
-        first.lagging_hubs + second.lagging_hubs,
         first.faulty_peers + second.faulty_peers,
-        first.objecting_peers + second.objecting_peers,
+        merge_draft_progress(first.draft_progress, second.draft_progress),
     )
 
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Notice
-from hubfleet.consensus.paxos import Acceptor, Ballot, Vote
+from hubfleet.consensus.paxos import Acceptor, Vote
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.distribution.archive import Archive
@@ -29,8 +29,6 @@ class Voter:
         disseminator: ModelDisseminator,
         archive: Archive,
         *,
-        is_site_slow: Callable[[], bool],
-        list_lagging_hubs: Callable[[], tuple[int, ...]],
         list_owners: Callable[[int], tuple[int, ...]],
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
@@ -43,22 +41,17 @@ class Voter:
         self._store = store
         self._disseminator = disseminator
         self._archive = archive
-        self._is_site_slow = is_site_slow
-        self._list_lagging_hubs = list_lagging_hubs
         self._list_owners = list_owners
         self._durable_acceptor = Acceptor(0)
         """The only acceptor state that reports may show: durable, and past the delay of rule S8."""
         self._last_response: HeartbeatResponse | None = None
         self._response_time = -math.inf
-        self._abandoned_ballot: Ballot | None = None
-        """The latest ballot whose plan a coordinator in this site has abandoned."""
-        self._confirmed_hash: bytes | None = None
         self._changed = Signal(
             follower.heartbeat_received,
             catch_up.changed,
             records.changed,
             store.changed,
-            disseminator.objected,
+            disseminator.result_changed,
             context.faults.changed,
         )
         follower.heartbeat_received.subscribe(self._on_heartbeat)
@@ -67,10 +60,8 @@ class Voter:
     async def run(self) -> None:
         while True:
             heartbeat = self._follower.heartbeat
-            candidate = self._records.find_candidate(heartbeat.candidate if heartbeat else None)
-            if candidate:
-                self._disseminator.set_candidate(candidate)
-            proposal = candidate if heartbeat and heartbeat.proposal else None
+            if proposal := self._records.find_candidate(heartbeat.proposal if heartbeat else None):
+                self._disseminator.set_candidate(proposal)
             if heartbeat and self._may_accept(heartbeat) and not self._has_promised(heartbeat):
                 await self._promise(heartbeat)
             elif (
@@ -84,11 +75,6 @@ class Voter:
                 self.report_changes()
                 await self._changed.wait()
 
-    def confirm_proposal(self, record_hash: bytes) -> None:
-        """Note that another peer has verified this coordinator's proposal, and voted for it."""
-        self._confirmed_hash = record_hash
-        self._changed.notify()
-
     def _may_accept(self, heartbeat: Heartbeat) -> bool:
         acceptor = self._state.acceptor
         return (
@@ -98,21 +84,10 @@ class Voter:
         )
 
     def _may_vote(self, heartbeat: Heartbeat, proposal: EncodedRecord) -> bool:
-        """Rule S3: the whole verified model is on this peer's own disk.
-
-        A coordinator votes second. Its vote would bind every later ballot, even to a record that only its own
-        faulty arithmetic can verify.
-        """
-        if heartbeat.coordinator == self._context.peer_id and proposal.hash != self._confirmed_hash:
-            return False
+        """Rule S3: the whole verified model is on this peer's own disk."""
         return self._may_accept(heartbeat) and self._store.has_model(
             proposal.round, proposal.body.model.sha256
         )
-
-    def _has_staged(self, heartbeat: Heartbeat) -> bool:
-        """The store keeps a candidate's model until its round is decided, also across a restart."""
-        record = self._records.find_candidate(heartbeat.staged)
-        return record is not None and self._store.has_model(record.round, record.body.model.sha256)
 
     def _has_promised(self, heartbeat: Heartbeat) -> bool:
         return (self._durable_acceptor.round, self._durable_acceptor.promised) == (
@@ -126,9 +101,6 @@ class Voter:
 
     async def _promise(self, heartbeat: Heartbeat) -> None:
         await self._wait_vote_delay()
-        if (vote := self._state.acceptor.vote) and vote.ballot == self._abandoned_ballot:
-            # Reporting this vote would bind the fleet to a model behind this site's slow link, so others go first.
-            await self._context.ledger_changed.wait(self._context.heartbeat_interval)
         if voted_record := self._state.acceptor.voted_record:
             # The promise reports this vote, so its model must still be here. If not, the peer is fenced.
             record = EncodedRecord.decode(voted_record)
@@ -163,10 +135,10 @@ class Voter:
     def _on_heartbeat(self) -> None:
         heartbeat = self._follower.heartbeat
         assert heartbeat is not None
-        if heartbeat.candidate:
-            self._records.request_candidate(heartbeat.candidate)
-        if heartbeat.is_abandoning_plan and self._context.is_in_site(heartbeat.coordinator):
-            self._abandoned_ballot = heartbeat.ballot
+        if heartbeat.proposal:
+            self._records.request_candidate(heartbeat.proposal)
+        elif heartbeat.draft:
+            self._disseminator.set_draft(heartbeat.draft)
         last = self._last_response
         if last is None or (last.round, last.ballot) != (heartbeat.round, heartbeat.ballot):
             # One report can answer the liveness check and carry the promise, if that is about to be given.
@@ -207,17 +179,9 @@ class Voter:
             | Flag.CONTRIBUTING * (is_healthy and self.is_contributing())
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
-            | Flag.STAGED * (has_promised and self._has_staged(heartbeat))
             | Flag.FULL * self._archive.space.is_full
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
-        # Two faulty peers would otherwise depose every coordinator. A restart erases the fault table, but a wrong
-        # SHA-256 then fails the check of the store, and the fence lasts until a proposal has exposed the fault again.
-        is_faulty = self._context.peer_id in self._context.faults.list_faulty_peers()
-        may_object = self._catch_up.is_voter and not is_faulty
-        is_objecting = may_object and self._disseminator.has_objection(
-            heartbeat.candidate, heartbeat.coordinator
-        )
         return HeartbeatResponse(
             heartbeat.round,
             heartbeat.ballot,
@@ -226,24 +190,22 @@ class Voter:
             higher_ballot=None if acceptor.can_accept(heartbeat.ballot) else acceptor.promised,
             open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
             archived_rounds=tuple(self._archive.confirmed_rounds),
-            slow_peers=(self._context.peer_id,) if self._is_site_slow() else (),
             expiring_owners=self._list_expiring_owners(heartbeat),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
-            lagging_hubs=self._list_lagging_hubs(),
             faulty_peers=self._context.faults.list_faulty_peers(),
-            objecting_peers=(self._context.peer_id,) if is_objecting else (),
+            draft_progress=self._disseminator.get_draft_progress() if heartbeat.draft else None,
         )
 
 
 def _get_content(response: HeartbeatResponse) -> tuple[object, ...]:
     """Return the fields whose change is worth a report of its own."""
-    faults = response.faulty_peers, response.objecting_peers
     return (
         response.round,
         response.ballot,
         response.entries,
         response.higher_ballot,
         response.archived_rounds,
-        faults,
+        response.faulty_peers,
+        response.draft_progress.holders if response.draft_progress else (),
     )

@@ -187,7 +187,7 @@ class Archive:
         return (
             self._is_left_to_holders(round_number)
             and round_number not in self._store.archived_rounds
-            and not self._disseminator.is_being_served(round_number)
+            and not self._disseminator.server.is_being_served(round_number)
         )
 
     def _get_repair_interval(self) -> float:

@@ -1,34 +1,46 @@
-"""Epidemic spread of models. Catch-up is the same mechanism, aimed at the latest commit."""
+"""Gets each round's model onto this peer's disk, from the chunks that its neighbours offer.
+
+A peer that has the parent model fetches the round's delta, starting while it is only a draft, and computes the
+model itself. Any other peer fetches the whole model of the latest commit, which is the catch-up.
+"""
 
 import asyncio
+import dataclasses
+import hashlib
 import logging
 import math
 from collections.abc import Callable
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.adverts import ALL_CHUNKS, AdvertExchange
-from hubfleet.distribution.download import MAX_CHUNK_SECONDS, Download
+from hubfleet.distribution.adverts import AdvertExchange, ModelKey
+from hubfleet.distribution.chunk_server import ChunkServer
+from hubfleet.distribution.download import Download
 from hubfleet.distribution.import_policy import find_upstream
-from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
+from hubfleet.distribution.model_buffer import ModelBuffer
+from hubfleet.distribution.rebuild import find_wrong_chunks, rebuild_model
 from hubfleet.distribution.round_store import RoundStore
+from hubfleet.distribution.target import Target
 from hubfleet.integrity.checksum import Projector
-from hubfleet.integrity.model_check import find_model_error
-from hubfleet.ledger.bitmap import encode_bitmap
+from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest
 from hubfleet.overlay.links import Links
-from hubfleet.overlay.plan import CurrentPlan
+from hubfleet.overlay.plan import CurrentPlan, Draft, DraftProgress, DraftResult, split_into_shards
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Debouncer, Signal, get_time
-from hubfleet.transport.channel import Channel, RefusedError
-from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer
+from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
 
-UPLOAD_SLOT_COUNT = 8
-ADVERTISED_ROUND_COUNT = 3
-PARTIAL_ADVERT_DELAY = 0.02
 LAGGING_COMMIT_COUNT = 4
+
+
+@dataclasses.dataclass
+class _DraftState:
+    draft: Draft
+    is_evaluated: bool = False
+    """Whether this peer has rebuilt the model, or found a wrong chunk, since the latest plan of the draft."""
+    wrong_chunks: int = 0
+    result: DraftResult | None = None
 
 
 class ModelDisseminator:
@@ -40,37 +52,36 @@ class ModelDisseminator:
         store: RoundStore,
         projector: Projector,
         report_error: Callable[[OSError], None],
+        get_excluded_sources: Callable[[], set[int]],
     ) -> None:
-        """report_error is told when a model cannot be written."""
+        """report_error is told when a model cannot be written. get_excluded_sources returns the neighbours that
+        report a slow link or a fault. From another site, they serve only after a stall.
+        """
         self.held: Commit | None = None
         """The latest committed round whose record and model are durable here."""
         self.held_changed = Signal()
-        self.objected = Signal()
-        self.catch_up_served_bytes = 0
-        self.remote_served_bytes = 0
-        """To peers of other sites."""
-        self.get_excluded_sources: Callable[[], set[int]] = set
-        """The neighbours that report a slow link or a fault. From another site, they serve only after a stall."""
+        self.result_changed = Signal()
         self._context = context
         self._links = links
         self._current_plan = current_plan
         self._store = store
         self._projector = projector
-        self._next_check_time = -math.inf
         self._report_error = report_error
+        self._get_excluded_sources = get_excluded_sources
         self._changed = Signal(context.ledger_changed, store.changed)
+        self._draft: _DraftState | None = None
         self._candidate: EncodedRecord | None = None
         self._download: Download | None = None
         self._cached: ModelBuffer | None = None
-        self._adverts = AdvertExchange(context, links, self._on_advert)
-        self._advert_timer = Debouncer(self._advertise)
-        self._served_times: dict[int, float] = {}
+        """The model that was stored last."""
+        self._failed_delta: ModelKey | None = None
+        """The latest delta from which this peer has computed another model than that of its record."""
+        self._next_check_time = self._commit_time = -math.inf
         self._unheld_commit_count = 0
         """How often the ledger has advanced since this peer last held its latest round."""
-        self._lan_pacer = Pacer(MAX_WINDOW_BYTES)
-        self._wan_pacer = Pacer(model_size=context.ledger.record.body.model.size)
-        context.messenger.serve(ReadModel, self._serve_model, UPLOAD_SLOT_COUNT, sheds_load=True)
-        context.ledger_changed.subscribe(self._count_commit)
+        self._adverts = AdvertExchange(context, links, self._on_advert)
+        self.server = ChunkServer(context, self._adverts, store)
+        context.ledger_changed.subscribe(self._on_ledger_changed)
         store.changed.subscribe(self._on_store_changed)
         links.down_callbacks.append(self._on_link_down)
 
@@ -83,37 +94,51 @@ class ModelDisseminator:
         """Whether rounds commit faster than this peer downloads them. The rounds of an outage count as one."""
         return self._unheld_commit_count >= LAGGING_COMMIT_COUNT
 
-    def _count_commit(self) -> None:
+    def _on_ledger_changed(self) -> None:
         is_held = self.held_round >= self._context.ledger.round
         self._unheld_commit_count = 0 if is_held else self._unheld_commit_count + 1
+        self._draft, self._commit_time = None, get_time()
 
-    def set_candidate(self, record: EncodedRecord | None, model: Buffer | None = None) -> None:
-        """Store the model of a proposed record. model is given by the peer that computed it."""
-        if record and model is not None:
-            self._cached = ModelBuffer(record.body.model, model)
+    def set_draft(self, draft: Draft) -> None:
+        """Compute the model of the open round from draft. Each new plan repeats that, in case it went wrong."""
+        state = self._draft
+        if state is None or state.draft.plan_id != draft.plan_id:
+            self._draft = _DraftState(
+                draft, result=state.result if state and state.draft.id == draft.id else None
+            )
+            self._changed.notify()
+
+    def set_candidate(self, record: EncodedRecord) -> None:
+        """Store the model of a proposed record."""
         if record is not self._candidate:
             self._candidate = record
             self._changed.notify()
 
-    def has_objection(self, record_hash: bytes | None, coordinator: int) -> bool:
-        """Return whether the model of a proposed record has failed a check, whole or as coordinator serves it."""
-        download = self._download
-        if download is None or download.record.hash != record_hash:
-            return False
-        return download.is_rejected or coordinator in download.corrupt_sources
-
-    def is_being_served(self, round_number: int) -> bool:
-        """Return whether a slow neighbour is still reading this round."""
-        oldest_time = get_time() - max(MAX_CHUNK_SECONDS, 2 * self._context.settings.failure_timeout)
-        self._served_times = {
-            number: time for number, time in self._served_times.items() if time > oldest_time
-        }
-        return round_number in self._served_times
-
-    def has_remote_source(self, record: EncodedRecord) -> bool:
-        """Return whether a neighbour in another site offers the whole model of record."""
-        sources = self._list_sources(record).items()
-        return any(chunks == ALL_CHUNKS and not self._context.is_in_site(item) for item, chunks in sources)
+    def get_draft_progress(self) -> DraftProgress | None:
+        context, state, download = self._context, self._draft, self._download
+        if state is None:
+            return None
+        round_number, result = context.ledger.round + 1, state.result
+        buffer = self.server.buffers.get((round_number, state.draft.id))
+        chunks = buffer.chunks & ~state.wrong_chunks if buffer else 0
+        # A site that is a quorum needs no link for a commit.
+        near_peers = (
+            [context.peer_id]
+            if len(context.site_peer_ids) >= context.roster.quorum_size
+            else context.site_peer_ids
+        )
+        for hub, shard in split_into_shards(
+            len(buffer.manifest.chunk_digests) if buffer else 0, state.draft.hubs
+        ).items():
+            chunks &= ~make_bitmap(shard) if hub in near_peers else -1
+        is_needed = download is not None and download.target.round >= context.ledger.round
+        is_stored = result is not None and self._store.has_model(round_number, result.model.sha256)
+        return DraftProgress(
+            state.draft.id,
+            encode_bitmap(chunks),
+            is_advancing=bool(download and is_needed and not download.policy.is_starved(get_time())),
+            holders=((result, (context.peer_id,)),) if result and is_stored else (),
+        )
 
     async def read_model(self, round_number: int, manifest: ModelManifest) -> Buffer | None:
         """Return the verified model if it is in memory or on disk."""
@@ -134,130 +159,218 @@ class ModelDisseminator:
     async def run(self) -> None:
         self._on_store_changed()
         while True:
-            record = self._choose_record()
-            if record is None:
+            if (target := self._choose_target()) is None:
                 self._download = None
-                await self._changed.wait()
+                await self._changed.wait(
+                    self.server.retention_seconds if self._release_buffers() else math.inf
+                )
                 continue
-            if self._download is None or self._download.record.hash != record.hash:
-                self._download = await self._start_download(record)
-            if self._download.buffer.is_complete:
-                await self._finish_download(self._download)
+            if self._download is None or self._download.target.key != target.key:
+                self._download = await self._start_download(target)
+            download = self._download
+            download.target = target
+            if download.buffer.is_complete:
+                self.server.advertise()
+                await (self._finish_delta if target.parent else self._finish_model)(target, download.buffer)
             else:
-                self._request_chunks(self._download)
+                self._request_chunks(download)
                 await self._changed.wait(self._context.heartbeat_interval / 4)
+            del download
 
-    def _request_chunks(self, download: Download) -> None:
-        context, plan, buffer, now = self._context, self._current_plan.plan, download.buffer, get_time()
-        avoided = self.get_excluded_sources().union(plan.hubs if plan and download.is_catch_up else ())
-        if download.policy.lacks_fast_source:
-            avoided = set()
-        sources, missing = self._list_sources(download.record), buffer.all_chunks & ~buffer.chunks
-        if download.record.round <= context.ledger.round:
-            excluded = avoided | download.failing_sources
-            peer_id = download.policy.find_new_source(sources, missing, excluded, now, context.rng)
-            if peer_id is not None:
-                self._links.add_link(peer_id)
-        download.was_cut_off |= not self._links.has_quorum_contact()
-        download.policy.has_only_path = self._links.may_have_only_path()
-        local, remote = download.policy.split_sources(sources, missing, avoided, now)
-        download.request_chunks(local, self._lan_pacer)
-        download.request_chunks(remote, self._wan_pacer)
-
-    def _list_sources(self, record: EncodedRecord) -> dict[int, int]:
-        return self._adverts.list_sources(record.round, record.body.model.sha256)
-
-    def _choose_record(self) -> EncodedRecord | None:
-        """Finish the download in progress, so that a slow peer gets anywhere at all; else take the newest."""
-        ledger, download = self._context.ledger, self._download
-        candidate = self._candidate if self._candidate and self._candidate.round == ledger.round + 1 else None
-        records = [
-            record
-            for record in (candidate, ledger.record)
-            if record and not self._store.has_model(record.round, record.body.model.sha256)
-        ]
-        if download:
-            commit = self._store.find_cached_commit(download.record.round)
-            is_useful = (
-                commit and commit.record.hash == download.record.hash and commit.round > self.held_round
+    def _release_buffers(self) -> bool:
+        """Keep only the deltas that this peer or its neighbours may still need. Return whether any is left."""
+        server, state, latest_round = self.server, self._draft, self._context.ledger.round
+        is_recent = get_time() < self._commit_time + server.retention_seconds
+        server.buffers = {
+            (number, delta_id): buffer
+            for (number, delta_id), buffer in server.buffers.items()
+            if buffer.is_delta
+            and (
+                (state and (number, delta_id) == (latest_round + 1, state.draft.id))
+                or (number == latest_round and is_recent)
+                or server.is_being_served(number)
             )
+        }
+        return bool(server.buffers)
+
+    def _list_targets(self) -> list[Target]:
+        """Return the ways to the models that this peer lacks: the newest round first, and a delta before a model."""
+        ledger, state, targets = self._context.ledger, self._draft, []
+        candidate = self._candidate if self._candidate and self._candidate.round == ledger.round + 1 else None
+        if state and not state.is_evaluated and (parent := self._find_parent(ledger.round + 1)):
+            delta = state.draft.delta or ModelManifest.from_chunk_digests(0, 1, ())
+            targets.append(
+                Target(ledger.round + 1, delta, state.draft.hubs, ledger.record.live_peers, None, parent)
+            )
+        for record in filter(None, (candidate, ledger.record)):
+            if not self._store.has_model(record.round, record.body.model.sha256):
+                delta_target = Target.from_record(
+                    record, self._find_parent(record.round) if record.body.delta else None
+                )
+                targets += (
+                    [delta_target] if delta_target.parent and delta_target.key != self._failed_delta else []
+                )
+                targets.append(Target.from_record(record))
+        return targets
+
+    def _find_parent(self, round_number: int) -> ModelManifest | None:
+        ledger = self._context.ledger
+        commit = (
+            ledger.commit
+            if ledger.round == round_number - 1
+            else self._store.find_cached_commit(round_number - 1)
+        )
+        is_stored = commit and self._store.has_model(commit.round, commit.record.body.model.sha256)
+        return commit.record.body.model if commit and is_stored else None
+
+    def _choose_target(self) -> Target | None:
+        """Finish the download in progress, so that a slow peer gets anywhere at all; else take the newest."""
+        targets, download = self._list_targets(), self._download
+        if download:
+            current = next((item for item in targets if item.key == download.target.key), None)
             # After an outage, an outdated model would double the time to the latest one (promise P4).
-            is_useful = is_useful and not download.was_cut_off
-            if is_useful and download.is_receiving(self._links.get_peer_ids()):
-                return download.record
-            if download.buffer.chunks and (is_useful or download.record in records):
-                records.insert(0, download.record)
-        for record in records:
-            chunks = download.buffer.chunks if download and download.record.hash == record.hash else 0
-            missing = (1 << len(record.body.model.chunk_digests)) - 1 & ~chunks
-            if not missing or self._has_local_copy(record):
-                return record
-            sources = self._list_sources(record).values()
+            committed = None if download.was_cut_off else self._find_committed(download.target)
+            if committed and download.is_receiving(self._links.get_peer_ids()):
+                return committed
+            if download.buffer.chunks and (resumed := committed or current):
+                targets.insert(0, resumed)
+        for target in targets:
+            buffer = self.server.buffers.get(target.key)
+            chunks = buffer.chunks if buffer else 0
+            missing = (1 << len(target.manifest.chunk_digests)) - 1 & ~chunks
+            if not missing or self._has_local_copy(target):
+                return target
+            sources = self._adverts.list_sources(*target.key).values()
             # Neighbours with the same chunks may be about to get more, but may also all wait for each other.
             is_advancing = download and chunks and not download.policy.is_starved(get_time())
             if any(sources) and (is_advancing or any(available & missing for available in sources)):
-                return record
-        return records[0] if records else None
+                return target
+        return targets[0] if targets else None
 
-    def _has_local_copy(self, record: EncodedRecord) -> bool:
-        sha256 = record.body.model.sha256
+    def _find_committed(self, target: Target) -> Target | None:
+        """Return target with its record, if that is committed and its model is newer than any on this disk."""
+        commit = self._store.find_cached_commit(target.round)
+        if commit is None or commit.round <= self.held_round or target.key == self._failed_delta:
+            return None
+        committed = Target.from_record(commit.record, target.parent and self._find_parent(target.round))
+        is_stored = self._store.has_model(commit.round, commit.record.body.model.sha256)
+        return committed if committed.key == target.key and not is_stored else None
+
+    def _has_local_copy(self, target: Target) -> bool:
+        sha256 = target.manifest.sha256
         is_cached = self._cached is not None and self._cached.manifest.sha256 == sha256
         return is_cached or self._store.has_model(self.held_round, sha256)
 
-    async def _start_download(self, record: EncodedRecord) -> Download:
-        abandoned_policy = self._download.policy if self._download else None
-        self._download = None  # Frees the buffer of an abandoned download first.
-        self._store.pinned_round = record.round
-        manifest = record.body.model
-        model = await self.read_model(self.held_round, manifest) if self._has_local_copy(record) else None
-        is_catch_up = self.held_round < record.round - 1 and record.round <= self._context.ledger.round
-        download = Download(self._context, record, ModelBuffer(manifest, model), is_catch_up, self._changed)
-        download.is_behind = self.held_round < record.round - 1
+    async def _start_download(self, target: Target) -> Download:
+        context, abandoned_policy = self._context, self._download.policy if self._download else None
+        self._download, buffer = None, self.server.buffers.get(target.key)
+        self._release_buffers()  # Before the next one is allocated.
+        self._store.pinned_round = target.round
+        if buffer is None:
+            model = (
+                await self.read_model(self.held_round, target.manifest)
+                if self._has_local_copy(target)
+                else None
+            )
+            buffer = ModelBuffer(target.manifest, model, is_delta=target.parent is not None)
+        self.server.buffers[target.key] = buffer
+        is_behind = self.held_round < target.round - 1 and target.parent is None
+        is_catch_up = is_behind and target.round <= context.ledger.round
+        download = Download(
+            context, target, buffer, is_behind, is_catch_up, self._changed, self.server.schedule_advert
+        )
         if abandoned_policy and is_catch_up:
             download.policy.continue_delays(abandoned_policy)
-        if model is None and download.policy.is_importer and not is_catch_up:
-            upstream = find_upstream(self._context.roster, self._context.member, record)
+        if not buffer.is_complete and download.policy.is_importer and not is_catch_up:
+            upstream = find_upstream(context.roster, context.member, target)
             if upstream is not None:
                 self._links.add_link(upstream)
-        download.on_progress = lambda: self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
         return download
 
-    async def _verify_candidate(self, download: Download) -> bool:
-        """Return whether the model may be stored, and so voted for. The check is repeated, as it may err too."""
-        context, record = self._context, download.record
-        if download.is_rejected and get_time() < self._next_check_time:
-            await self._changed.wait(self._next_check_time - get_time())
-            return False
-        model, body = download.buffer.data, record.body
-        error = await context.disk.run(
-            lambda: find_model_error(self._projector, model, body.model.sha256, body.model_checksum)
-        )
-        if error:
-            download.is_rejected, self._next_check_time = True, get_time() + context.settings.failure_timeout
-            logger.warning("not voting for the proposal of round %d: %s", record.round, error)
-            self.objected.notify()
-        return error is None
+    def _request_chunks(self, download: Download) -> None:
+        context, plan, buffer, now = self._context, self._current_plan.plan, download.buffer, get_time()
+        target, policy = download.target, download.policy
+        avoided = self._get_excluded_sources().union(plan.hubs if plan and download.is_catch_up else ())
+        if policy.lacks_fast_source:
+            avoided = set()
+        sources, missing = self._adverts.list_sources(*target.key), buffer.all_chunks & ~buffer.chunks
+        if target.round <= context.ledger.round:
+            excluded = avoided | download.failing_sources
+            if (peer_id := policy.find_new_source(sources, missing, excluded, now, context.rng)) is not None:
+                self._links.add_link(peer_id)
+        # The hubs exchange their shards directly. Any other peer asks them only if no neighbour has a chunk.
+        if target.parent and (context.peer_id in target.hubs or download.is_stalled(now)):
+            for hub, shard in split_into_shards(len(buffer.manifest.chunk_digests), target.hubs).items():
+                sources[hub] = sources.get(hub, 0) | make_bitmap(shard)
+                avoided.discard(hub)
+        download.was_cut_off |= not self._links.has_quorum_contact()
+        policy.has_only_path = self._links.may_have_only_path()
+        local, remote = policy.split_sources(sources, missing, avoided, now)
+        download.request_chunks(local, context.transfer_engine.lan_downlink)
+        download.request_chunks(remote, context.transfer_engine.wan_downlink)
 
-    async def _finish_download(self, download: Download) -> None:
-        """A committed model needs only its chunk digests, since a quorum has checked the rest."""
-        self._advertise()
-        if download.record.round > self._context.ledger.round:
-            if not await self._verify_candidate(download):
-                return
-        elif download.is_rejected:
-            self._context.faults.report_own_fault("it rejected a model that a quorum has verified")
-            self._download = None
-            return
-        self._cached = download.buffer
-        try:
-            await self._store.save_model(
-                download.record.round, download.buffer.manifest.sha256, download.buffer.data
+    async def _finish_delta(self, target: Target, delta: ModelBuffer) -> None:
+        context, ledger, state = (
+            self._context,
+            self._context.ledger,
+            self._draft if target.record is None else None,
+        )
+        assert target.parent is not None
+        parent, result = await self.read_model(target.round - 1, target.parent), DraftResult(target.parent)
+        if parent is None:
+            return  # The store has forgotten it, so it is no longer a target.
+        model = parent
+        if state and state.draft.delta:
+            state.wrong_chunks = await context.disk.run(
+                lambda: find_wrong_chunks(self._projector, state.draft, delta.data)
             )
+            if state.wrong_chunks:
+                logger.warning("the delta of round %d is not the sum of its updates", target.round)
+                state.is_evaluated = True
+                return
+        if delta.manifest.size:
+            needs_magnitudes = state is not None and not ledger.record.size_history.model_magnitudes
+            arguments = (
+                self._projector.layout,
+                parent,
+                target.parent,
+                delta.data,
+                target.round,
+                needs_magnitudes,
+            )
+            model, result = await context.disk.run(lambda: rebuild_model(*arguments))
+            del arguments
+        del parent
+        if target.record and result.model != target.record.body.model:
+            context.faults.report_own_fault("it computes another model than a quorum, from the same delta")
+            self._failed_delta = target.key
+        elif await self._save_model(target.round, ModelBuffer(result.model, model)) and state:
+            state.is_evaluated, state.result = True, result
+            self.result_changed.notify()
+
+    async def _finish_model(self, target: Target, model: ModelBuffer) -> None:
+        """A committed model needs only its chunk digests. The check of a candidate is repeated, as it may err too."""
+        context = self._context
+        if target.round > context.ledger.round:
+            if get_time() < self._next_check_time:
+                await self._changed.wait(self._next_check_time - get_time())
+                return
+            if await context.disk.run(lambda: hashlib.sha256(model.data).digest()) != model.manifest.sha256:
+                context.faults.report_own_fault("it computes another SHA-256 of a model than a quorum")
+                self._next_check_time = get_time() + context.settings.failure_timeout
+                return
+        await self._save_model(target.round, model)
+
+    async def _save_model(self, round_number: int, model: ModelBuffer) -> bool:
+        self._cached = model
+        try:
+            await self._store.save_model(round_number, model.manifest.sha256, model.data)
         except OSError as error:
             self._report_error(error)
             await asyncio.sleep(self._context.heartbeat_interval)
-        else:
-            self._download = None
+            return False
+        self._download = None
+        return True
 
     def _on_store_changed(self) -> None:
         for round_number in sorted(self._store.recent_rounds, reverse=True):
@@ -265,47 +378,15 @@ class ModelDisseminator:
                 break
             commit = self._store.find_cached_commit(round_number)
             if commit and self._store.has_round(commit):
-                self.held = commit
+                self.held, self.server.held_round = commit, round_number
                 if round_number >= self._context.ledger.round:
                     self._unheld_commit_count = 0
                 self.held_changed.notify()
-        self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
-
-    def _advertise(self) -> None:
-        latest_round = self._context.ledger.round
-        rounds = {self.held_round, *range(latest_round + 1 - ADVERTISED_ROUND_COUNT, latest_round + 2)}
-        rounds.update(number for number in list(self._served_times) if self.is_being_served(number))
-        models: dict[tuple[int, bytes], bytes | None] = {}
-        if (download := self._download) and (buffer := download.buffer).chunks:
-            key = download.record.round, buffer.manifest.sha256
-            models[key] = None if buffer.is_complete else encode_bitmap(buffer.chunks)
-        for round_number in sorted(rounds):
-            for sha256 in self._store.list_models(round_number):
-                models[round_number, sha256] = None
-        self._adverts.publish(models)
+        self.server.schedule_advert()
 
     def _on_advert(self) -> None:
         if self._download:
             self._changed.notify()
-
-    async def _serve_model(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:
-        data = None
-        for buffer in (self._cached, self._download and self._download.buffer):
-            if data is None and buffer and buffer.manifest.sha256 == request.sha256:
-                data = buffer.read(request)
-        if data is None:
-            if not self._store.has_model(request.round, request.sha256):
-                self._advertise()
-                self._adverts.repeat_advert()
-                raise RefusedError(f"the model of round {request.round} is not here")
-            data = await self._store.read_model_range(
-                request.round, request.sha256, request.offset, request.size
-            )
-        if request.round < self.held_round or request.is_behind:
-            self._served_times[request.round] = get_time()
-        self.catch_up_served_bytes += len(data) * request.is_catch_up
-        self.remote_served_bytes += 0 if self._context.is_in_site(sender) else len(data)
-        return True, data
 
     def _on_link_down(self, channel: Channel) -> None:
         """A link that is merely retired stays open, but no longer detects a failure of its source."""

@@ -10,11 +10,12 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.duplicates import ChunkRequest, DuplicatePolicy
 from hubfleet.distribution.import_policy import ImportPolicy
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
+from hubfleet.distribution.target import Target
 from hubfleet.ledger.bitmap import list_bits
-from hubfleet.ledger.record import EncodedRecord, RoundNumber
+from hubfleet.ledger.record import RoundNumber
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import BusyError, Message
-from hubfleet.transport.pacer import TARGET_DELAY, Pacer
+from hubfleet.transport.pacer import TARGET_DELAY, Pacer, Priority
 
 MAX_REQUESTS_PER_SOURCE = 2
 BUSY_RETRY_DELAY = 0.05
@@ -33,30 +34,29 @@ class Download:
     def __init__(
         self,
         context: PeerContext,
-        record: EncodedRecord,
+        target: Target,
         buffer: ModelBuffer,
+        is_behind: bool,
         is_catch_up: bool,
         changed: Signal,
+        on_progress: Callable[[], None],
     ) -> None:
         """changed is notified whenever a request ends."""
-        self.record = record
+        self.target = target
         self.buffer = buffer
         self.is_catch_up = is_catch_up
-        self.is_behind = False
+        self.is_behind = is_behind
         """Whether this peer lacks the previous round. Unlike is_catch_up, it also applies to a candidate."""
-        self.policy = ImportPolicy(context.roster, context.member, record, is_catch_up)
-        self.is_rejected = False
-        """Whether the complete model has failed the check of a candidate."""
+        self.policy = ImportPolicy(context.roster, context.member, target, is_catch_up)
         self.was_cut_off = False
         """Whether this peer heard no quorum at some time since the latest chunk arrived."""
         self.failing_sources: set[int] = set()
         """Those whose latest request was refused, has failed or is overdue."""
-        self.corrupt_sources: set[int] = set()
-        """Those that have sent a chunk without the digest in the record."""
-        self.on_progress: Callable[[], None] = lambda: None
+        self._on_progress = on_progress
+        self._priority = Priority.CATCH_UP if is_catch_up else Priority.ROUND
         self._context = context
         self._changed = changed
-        self._progress_time = get_time()
+        self._start_time = self._progress_time = get_time()
         self._requested = 0
         self._overdue_count = 0
         self._last_source: int | None = None
@@ -67,12 +67,15 @@ class Download:
         self._retry_times: dict[int, float] = {}
         self._link_failures: dict[int, asyncio.Future[OSError | None]] = {}
         # Peers start at different chunks, so that they have something to give each other.
-        self._first_chunk = context.rng.randrange(len(buffer.manifest.chunk_digests))
+        self._first_chunk = context.rng.randrange(len(buffer.manifest.chunk_digests) or 1)
 
     def is_receiving(self, neighbours: Collection[int]) -> bool:
         """Return whether one of neighbours is sending a chunk. On a slow link, that can take several rounds."""
         is_recent = get_time() - self._progress_time < MAX_CHUNK_SECONDS
         return is_recent and any(self._request_counts[peer_id] for peer_id in neighbours)
+
+    def is_stalled(self, now: float) -> bool:
+        return now - self._progress_time > self._context.settings.failure_timeout + self.policy.step_seconds
 
     def request_chunks(self, sources: dict[int, int], pacer: Pacer) -> None:
         """Start as many requests as flow control allows. sources maps peers to bitmaps of their chunks."""
@@ -85,7 +88,7 @@ class Download:
             for item, chunks in sources.items()
         }
         self._avoid_upload_targets(sources)
-        while pacer.has_room():
+        while pacer.has_room(self._priority):
             for source in sources if self._overdue_count else ():
                 sources[source] &= ~self._duplicates.get_excluded_chunks(source, now)
             needed = self.buffer.all_chunks & ~self.buffer.chunks & ~self._requested
@@ -141,11 +144,15 @@ class Download:
         count = 1
         while count < max_count and available >> first + count & 1:
             count += 1
-        request = self.buffer.build_request(self.record.round, first, count, self.is_catch_up, self.is_behind)
+        # Its sources keep a delta in memory for a slow reader.
+        is_behind = self.is_behind or (
+            self.buffer.is_delta and get_time() - self._start_time > self._context.settings.failure_timeout
+        )
+        request = self.buffer.build_request(self.target.round, first, count, self.is_catch_up, is_behind)
         chunks = (1 << count) - 1 << first
         self._requested |= chunks
         self._request_counts[source] += 1
-        start_time = pacer.start(request.size)
+        start_time = pacer.start(request.size, self._priority)
         link_failure = self._link_failures.setdefault(source, asyncio.get_running_loop().create_future())
         tracked = ChunkRequest(source, chunks, start_time, link_failure.done)
         self._duplicates.add_request(tracked)
@@ -156,7 +163,9 @@ class Download:
             timeout = self._context.settings.request_timeout + pacer.get_extra_timeout()
             fetch = self._context.tasks.spawn(self._fetch(source, request))
             await asyncio.wait([fetch, link_failure], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-            pacer.finish(request.size, start_time, fetch.result() if fetch.done() else TimeoutError())
+            pacer.finish(
+                request.size, self._priority, start_time, fetch.result() if fetch.done() else TimeoutError()
+            )
             self._requested &= ~chunks
             if not fetch.done():
                 self._slow_sources.add(source)
@@ -188,10 +197,10 @@ class Download:
                 self._progress_time, self.was_cut_off = get_time(), False
                 self.failing_sources.discard(source)
                 self._last_source = source
-                self.on_progress()
+                self._on_progress()
             else:
-                self.corrupt_sources.add(source)
-                await context.messenger.call(source, VerifyRound(request.round), bool)
+                if not request.is_delta:
+                    await context.messenger.call(source, VerifyRound(request.round), bool)
                 self._delay_source(source, context.settings.failure_timeout)
         except OSError as error:
             delay = BUSY_RETRY_DELAY if isinstance(error, BusyError) else context.heartbeat_interval

@@ -11,7 +11,8 @@ from typing import TypeVar
 import msgspec
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.dissemination import UPLOAD_SLOT_COUNT, ModelDisseminator
+from hubfleet.distribution.chunk_server import UPLOAD_SLOT_COUNT
+from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.download import BUSY_RETRY_DELAY, MAX_CHUNK_SECONDS, VerifyRound
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.placement import Placement

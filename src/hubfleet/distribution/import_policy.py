@@ -12,9 +12,9 @@ import operator
 import random
 from collections.abc import Collection, Iterator, Sequence
 
+from hubfleet.distribution.target import Target
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ranking import shuffle_peers
-from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Member, Roster
 from hubfleet.overlay.gateways import select_gateways
 
@@ -45,58 +45,70 @@ def get_site_rank(roster: Roster, member: Member, round_number: int, live_peers:
     return _rank_site(peer_ids, round_number, live_peers).index(member.id)
 
 
-def find_upstream(roster: Roster, member: Member, record: EncodedRecord) -> int | None:
-    """Return the peer that member, the importer of record, should have a link to.
+def find_upstream(roster: Roster, member: Member, target: Target) -> int | None:
+    """Return the peer that member, the importer of target, should have a link to.
 
-    Random links sometimes leave the coordinator's site without a neighbour that imports, and the whole fleet
-    then waits for the second rank. So the importers form a tree below the first hub, the fastest uplinks first.
+    Random links sometimes leave a hub's site without a neighbour that imports, and the whole fleet then waits
+    for the second rank. So the importers form a forest below the hubs, the fastest uplinks first.
     """
-    origin = roster.by_id.get(record.body.hubs[0]) if record.body.hubs else None
-    if origin is None or origin.site == member.site:
+    roots = {hub.site: hub for hub in map(roster.by_id.get, target.hubs) if hub}
+    if not roots or member.site in roots:
         return None
     sites = {
         peer_ids[0]: peer_ids
         for site, peer_ids in roster.by_site.items()
-        if site != origin.site and any(has_bit(record.live_peers, peer_id) for peer_id in peer_ids)
+        if site not in roots and any(has_bit(target.live_peers, peer_id) for peer_id in peer_ids)
     }
     order = sorted(
-        (roster.by_id[peer_id] for peer_id in shuffle_peers(sites, record.round)),
+        (roster.by_id[peer_id] for peer_id in shuffle_peers(sites, target.round)),
         key=lambda first_member: -first_member.uplink_bytes_per_second,
     )
-    for child, parent in zip(order, _iterate_parents(roster, order), strict=True):
+    for child, parent in zip(order, _iterate_parents(roster, [*roots.values()], order), strict=True):
         if member.id in sites[child.id]:
-            return find_importer(sites[parent.id], record.round, record.live_peers) if parent else origin.id
+            return (
+                find_importer(sites[parent.id], target.round, target.live_peers)
+                if parent.id in sites
+                else parent.id
+            )
     return None
 
 
-def _iterate_parents(roster: Roster, order: Sequence[Member]) -> Iterator[Member | None]:
-    """Yield the parent of each member of order, which has one per site, or None for a child of the origin.
+def _iterate_parents(roster: Roster, roots: Sequence[Member], order: Sequence[Member]) -> Iterator[Member]:
+    """Yield the parent of each member of order, which has one per site.
 
-    Each group of IMPORT_FAN_OUT sites gets the earlier site that would have the most uplink per child. Slow
-    sources come last, since they are asked only after a stall. Equal rates give a balanced tree.
+    Each group of IMPORT_FAN_OUT sites gets the root or earlier site that would have the most uplink per child. Slow
+    sources come last, since they are asked only after a stall. Equal rates give a balanced forest.
     """
+    members = [*roots, *order]
     candidates: list[tuple[bool, float, int, int]] = []
 
     def add_candidate(index: int, child_count: int) -> None:
         if child_count <= MAX_IMPORT_FAN_OUT:
-            load = child_count / order[index].uplink_bytes_per_second
-            heapq.heappush(candidates, (roster.is_slow_source(order[index].id), load, index, child_count))
+            load = child_count / members[index].uplink_bytes_per_second
+            heapq.heappush(candidates, (roster.is_slow_source(members[index].id), load, index, child_count))
 
-    parent = None
+    for index in range(len(roots)):
+        add_candidate(index, IMPORT_FAN_OUT)
     for index in range(len(order)):
-        if index and index % IMPORT_FAN_OUT == 0:
+        if index % IMPORT_FAN_OUT == 0:
             _, _, parent_index, child_count = heapq.heappop(candidates)
             add_candidate(parent_index, child_count + IMPORT_FAN_OUT)
-            parent = order[parent_index]
-        add_candidate(index, IMPORT_FAN_OUT)
-        yield parent
+        add_candidate(len(roots) + index, IMPORT_FAN_OUT)
+        yield members[parent_index]
 
 
 class ImportPolicy:
-    def __init__(self, roster: Roster, member: Member, record: EncodedRecord, is_catch_up: bool) -> None:
+    def __init__(self, roster: Roster, member: Member, target: Target, is_catch_up: bool) -> None:
         self._roster = roster
         self._site_peers = frozenset(roster.by_site.get(member.site, ()))
-        rank = get_site_rank(roster, member, record.round, record.live_peers)
+        hubs = self._site_peers.intersection(
+            target.hubs if target.parent else ()
+        )  # A hub imports for its site.
+        rank = (
+            0
+            if member.id in hubs
+            else bool(hubs) + get_site_rank(roster, member, target.round, target.live_peers)
+        )
         self.is_importer = rank == 0
         self.has_only_path = False
         """Whether the peers ranked before this one may be unable to import for it."""
@@ -104,15 +116,15 @@ class ImportPolicy:
         """Whether find_new_source has failed, so that the avoided peers may be the only fast sources (promise P4)."""
         heartbeat_interval = roster.settings.catch_up_heartbeat_interval
         self.step_seconds = (
-            heartbeat_interval + 4 * record.body.model.chunk_size / member.downlink_bytes_per_second
+            heartbeat_interval + 4 * target.manifest.chunk_size / member.downlink_bytes_per_second
         )
         self._rank = rank
         awaits_site_links = is_catch_up and len(self._site_peers) > 1
         self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * awaits_site_links
         self._downlink_rate = member.downlink_bytes_per_second
-        self._fast_rate = min(self._downlink_rate, record.body.model.size / FAST_SOURCE_SECONDS)
-        self._chunk_count = len(record.body.model.chunk_digests)
-        self._live_peers = record.live_peers
+        self._fast_rate = min(self._downlink_rate, target.manifest.size / FAST_SOURCE_SECONDS)
+        self._chunk_count = len(target.manifest.chunk_digests)
+        self._live_peers = target.live_peers
         self._dial_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval
         self._supplied_time = math.inf
         self._offer_time = math.inf

@@ -1,4 +1,4 @@
-"""A model in memory that fills with verified chunks."""
+"""A model or a delta in memory that fills with verified chunks."""
 
 from typing import Annotated
 
@@ -12,7 +12,7 @@ from hubfleet.transport.network import MAX_PAYLOAD_BYTES
 
 
 class ReadModel(Message, frozen=True):
-    """Answered with bytes of a model file as the payload."""
+    """Answered with bytes of a model file or of a delta as the payload."""
 
     round: RoundNumber
     sha256: bytes
@@ -21,12 +21,14 @@ class ReadModel(Message, frozen=True):
     is_catch_up: bool = False
     is_behind: bool = False
     """The sender may need several rounds for this model, so the receiver goes on offering it."""
+    is_delta: bool = False
 
 
 class ModelBuffer:
-    def __init__(self, manifest: ModelManifest, model: Buffer | None = None) -> None:
+    def __init__(self, manifest: ModelManifest, model: Buffer | None = None, is_delta: bool = False) -> None:
         """model, if given, is the complete and verified file."""
         self.manifest = manifest
+        self.is_delta = is_delta
         self.all_chunks = (1 << len(manifest.chunk_digests)) - 1
         self.chunks = 0 if model is None else self.all_chunks
         """Bitmap of the chunks that are present."""
@@ -42,7 +44,7 @@ class ModelBuffer:
         manifest = self.manifest
         offset = first * manifest.chunk_size
         size = min(count * manifest.chunk_size, manifest.size - offset)
-        return ReadModel(round_number, manifest.sha256, offset, size, is_catch_up, is_behind)
+        return ReadModel(round_number, manifest.sha256, offset, size, is_catch_up, is_behind, self.is_delta)
 
     def _get_chunks(self, request: ReadModel) -> int:
         first = request.offset // self.manifest.chunk_size

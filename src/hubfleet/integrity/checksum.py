@@ -1,8 +1,7 @@
 """A linear checksum of a vector, which follows the vector through every weighted sum.
 
-The vector is divided into at most MAX_RANGE_COUNT ranges, and a hub's shard consists of whole ranges. A cell
-is the part of one range with one precision and one kind of coefficient (parameters or statistics). For each
-cell, the checksum has the projection sum(weight[i] * value[i]) and the magnitude sum(|weight[i] * value[i]|).
+A cell is the part of one chunk of the vector with one precision and one kind of coefficient (parameters or statistics).
+For each cell, the checksum has the projection sum(weight[i] * value[i]) and the magnitude sum(|weight[i] * value[i]|).
 
 Rounding changes each value by at most a relative error, so it changes the projection by at most that error
 times the magnitude. The tolerance is this worst case, once per level of summation. A correct sum therefore
@@ -13,7 +12,6 @@ This module shares no kernel with hubfleet.model, whose results it checks. See j
 
 import bisect
 import functools
-import math
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from typing import Annotated, Self
@@ -26,7 +24,6 @@ from hubfleet.model.header import Array
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
 
-MAX_RANGE_COUNT = 256
 FLOAT32_ERROR = 2.0**-23
 """Per level: 2^-24 for the rounding of the result, and as much for its accumulation in float64."""
 FLOAT64_ERROR = 2.0**-34
@@ -59,12 +56,6 @@ def combine_checksums(terms: Sequence[tuple[float | Array, Checksum]]) -> Checks
     return Checksum.from_cells(np.asarray(cells), 1 + max(checksum.level_count for _, checksum in terms))
 
 
-def split_into_ranges(block_count: int) -> list[int]:
-    """Return the first block of each range, followed by block_count."""
-    range_count = min(block_count, MAX_RANGE_COUNT)
-    return [index * block_count // range_count for index in range(range_count + 1)]
-
-
 @functools.cache
 def _generate_weights() -> Array:
     """Return two periods of weights from +-[1, 2) * WEIGHT_SCALE. Every peer must have the same ones."""
@@ -75,10 +66,10 @@ def _generate_weights() -> Array:
 class Projector:
     """Measures and verifies the vectors of one layout. Immutable; every method is blocking and thread-safe."""
 
-    def __init__(self, layout: Layout, block_size: int) -> None:
+    def __init__(self, layout: Layout, chunk_size: int) -> None:
         self.layout = layout
         size, statistics = layout.vector_size, layout.statistic_ranges
-        range_offsets = [block * block_size for block in split_into_ranges(math.ceil(size / block_size))[:-1]]
+        range_offsets = range(0, size, chunk_size)
         statistic_offsets = [offset for item in statistics for offset in (item.start, item.stop)]
         # A run is a contiguous part of one cell.
         self._run_offsets = sorted({*range_offsets, *statistic_offsets, layout.wide_size, size})
@@ -140,8 +131,8 @@ class Projector:
         errors: Array = self._relative_errors * checksum.cells[:, 1] + self._absolute_errors
         return checksum.level_count * errors
 
-    def matches(self, cells: Array, checksum: Checksum, offset: int = 0, size: float = math.inf) -> bool:
-        """Return whether the measured cells agree with checksum in the ranges of size bytes from offset."""
-        is_inside = (offset <= self._range_offsets) & (self._range_offsets < offset + size)
-        is_close = np.abs(cells[:, 0] - checksum.cells[:, 0]) <= self.compute_tolerances(checksum)
-        return bool(is_close[is_inside].all())
+    def find_wrong_offsets(self, checksum: Checksum, offset: int, data: Buffer) -> set[int]:
+        """Return the offsets of the chunks that do not match checksum. data has whole chunks, from offset."""
+        is_inside = (offset <= self._range_offsets) & (self._range_offsets < offset + len(data))
+        errors = np.abs(self.measure_range(offset, data)[:, 0] - checksum.cells[:, 0])
+        return set(self._range_offsets[is_inside & ~(errors <= self.compute_tolerances(checksum))].tolist())

@@ -100,7 +100,7 @@ def compute_chunk_size(model_size: int) -> int:
 
 
 class ModelManifest(msgspec.Struct, frozen=True):
-    """Identifies a safetensors file, and verifies each chunk of it."""
+    """Identifies a safetensors file or a delta, and verifies each chunk of it."""
 
     sha256: bytes
     size: int
@@ -112,6 +112,11 @@ class ModelManifest(msgspec.Struct, frozen=True):
         chunk_size = chunk_size or compute_chunk_size(len(model))
         digests = tuple(compute_block_digests(model, chunk_size))
         return cls(hashlib.sha256(model).digest(), len(model), chunk_size, digests)
+
+    @classmethod
+    def from_chunk_digests(cls, size: int, chunk_size: int, digests: tuple[bytes, ...]) -> Self:
+        """Describe a delta. No peer has all of it yet, so a digest of digests stands in for its SHA-256."""
+        return cls(compute_digest(b"".join(digests)), size, chunk_size, digests)
 
     def matches(self, model: Buffer) -> bool:
         return tuple(compute_block_digests(model, self.chunk_size)) == self.chunk_digests
@@ -141,8 +146,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     change: SignedChange | None = None
     unconfirmed_peers: bytes = b""
     """Bitmap of the peers that change removes without an answer, and of those that may share an update with them."""
-    model_checksum: bytes = b""
-    """What the voters check the model against. See integrity/model_check.py."""
+    delta: ModelManifest | None = None
+    """The vector whose sum with the parent model is model. Peers keep it only while the round spreads."""
     statistics_age: int = 0
     """The model's statistics are those of this many rounds earlier. See ledger/staleness.py."""
     adjustments: tuple[Adjustment, ...] = ()

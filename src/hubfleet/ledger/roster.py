@@ -73,6 +73,11 @@ class Settings(msgspec.Struct, frozen=True):
         return 3.25 * self.heartbeat_interval
 
     @property
+    def progress_window(self) -> float:
+        """How long a worker's rate is measured before it can get a backup. By then a dead one has been replaced."""
+        return 5 * self.heartbeat_interval
+
+    @property
     def catch_up_heartbeat_interval(self) -> float:
         """The unit of a catch-up's delays. It is capped, since promise P4's limit does not follow the heartbeat."""
         return min(self.heartbeat_interval, MAX_CATCH_UP_HEARTBEAT_SECONDS)
@@ -216,6 +221,12 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     @cached_property
     def slowest_uplink_bytes_per_second(self) -> float:
         return min(member.uplink_bytes_per_second for member in self.members)
+
+    @cached_property
+    def slowest_lone_uplink_bytes_per_second(self) -> float:
+        """Of the sites with one peer, or infinity if there is none."""
+        members = (self.by_id[ids[0]] for ids in self.by_site.values() if len(ids) == 1)
+        return min((member.uplink_bytes_per_second for member in members), default=math.inf)
 
     @cached_property
     def _min_source_bytes_per_second(self) -> float:

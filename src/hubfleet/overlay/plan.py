@@ -1,34 +1,90 @@
-"""The coordinator's plan for a round, as the data path sees it."""
+"""What the coordinator publishes about a round, as the data path sees it."""
 
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 
 import msgspec
 
-from hubfleet.ledger.record import RoundNumber
-from hubfleet.ledger.roster import PeerId, Roster
+from hubfleet.integrity.checksum import Checksum
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
+from hubfleet.ledger.record import ModelManifest, RoundNumber
+from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.tasks import Signal
 
-MAX_SHARE = 4
 PHASE_ONE_HEARTBEATS = 0.5  # The longest that the syncs of updates give way to the promises of a new round.
 
 
-def compute_shares(hubs: Sequence[int], roster: Roster) -> tuple[int, ...]:
-    """Give each hub a slice in proportion to its downlink."""
-    rates = [roster.by_id[hub].downlink_bytes_per_second for hub in hubs]
-    return tuple(math.ceil(MAX_SHARE * rate / max(rates)) for rate in rates)
+def split_into_shards(chunk_count: int, hubs: Sequence[int]) -> dict[int, range]:
+    """Return the chunks that each hub owns. A hub that gets none is left out."""
+    bounds = (index * chunk_count // len(hubs) for index in range(len(hubs) + 1))
+    return {hub: range(*pair) for hub, pair in zip(hubs, pairwise(bounds), strict=True) if pair[0] < pair[1]}
 
 
 class Plan(msgspec.Struct, frozen=True, array_like=True):
     round: RoundNumber
     coordinator: PeerId
     hubs: tuple[PeerId, ...]
-    shares: tuple[int, ...]
-    """The relative size of each hub's slice of the model."""
     id: int
     """Changes whenever the coordinator forgets what was submitted, so that senders submit it again."""
     separated_peers: int = 0
     """Bitmap of the peers whose updates need a coefficient of their own, and must not be summed with others."""
+    excluded_peers: int = 0
+    """Bitmap of the lost and the slow peers. The chunks that they hold must be sent again."""
+
+
+class Draft(msgspec.Struct, frozen=True, array_like=True):
+    """The change of the model in a closed round. It spreads before the round has a record."""
+
+    plan_id: int
+    hubs: tuple[PeerId, ...]
+    """Each serves its shard of delta."""
+    delta: ModelManifest | None
+    """None if the round includes no update."""
+    checksum: Checksum | None
+    """Of delta. It is combined from the checksums that the owners of the updates measured."""
+
+    def __post_init__(self) -> None:
+        if not self.hubs or (self.delta is None) != (self.checksum is None):
+            raise ValueError("a draft needs at least one hub, and a checksum exactly if it has a delta")
+
+    @property
+    def id(self) -> bytes:
+        return self.delta.sha256 if self.delta else b""
+
+
+class DraftResult(msgspec.Struct, frozen=True, array_like=True):
+    """What a peer gets by applying a draft to the parent model. Every correct peer gets the same."""
+
+    model: ModelManifest
+    has_same_statistics: bool = True
+    parent_magnitudes: tuple[float, ...] = ()
+    """Empty once the ledger has them."""
+
+
+class DraftProgress(msgspec.Struct, frozen=True, array_like=True):
+    """How far some peers are with one draft. It merges on the way to the coordinator."""
+
+    draft_id: bytes
+    exported_chunks: bytes
+    """Bitmap of the chunks that one of the peers has received from another site."""
+    is_advancing: bool
+    """One of the peers has recently received a chunk that it needs for its result."""
+    holders: tuple[tuple[DraftResult, tuple[PeerId, ...]], ...] = ()
+    """Each result, with the peers that have its model on disk."""
+
+
+def merge_draft_progress(first: DraftProgress | None, second: DraftProgress | None) -> DraftProgress | None:
+    """Of two drafts, one is dropped. Its peers report again at the next heartbeat."""
+    if not (first and second and first.draft_id == second.draft_id):
+        return second or first
+    holders = dict(first.holders)
+    for result, peer_ids in second.holders:
+        holders[result] = holders.get(result, ()) + peer_ids
+    chunks = encode_bitmap(decode_bitmap(first.exported_chunks) | decode_bitmap(second.exported_chunks))
+    return DraftProgress(
+        first.draft_id, chunks, first.is_advancing or second.is_advancing, (*holders.items(),)
+    )
 
 
 class CurrentPlan:

@@ -175,9 +175,10 @@ class Changes:
         attempt.unconfirmed_peers = drain.unconfirmed_peers
         if await self._call_coordinator(heartbeat, roster, attempt, is_probe=False):
             step = "close"
-            if (latest := self._find_heartbeat()) and latest.candidate:
+            if (latest := self._find_heartbeat()) and latest.is_closed:
                 step = "get its votes" if latest.proposal else "reach a majority of the new roster"
-                if latest.staged and latest.ballot == attempt.accepted_ballot:
+                changes_membership = roster.bitmap != self._context.roster.bitmap
+                if changes_membership and latest.draft and latest.ballot == attempt.accepted_ballot:
                     attempt.staged_rounds.add(latest.round)
             attempt.waiting_for = f"round {heartbeat.round} to {step}"
 

@@ -1,7 +1,7 @@
 """Constructs the parts of one peer and connects them."""
 
 from hubfleet.aggregation.inbox import Inbox
-from hubfleet.aggregation.reduction import Reduction
+from hubfleet.aggregation.reduction import ShardReducer
 from hubfleet.aggregation.relay import Relay
 from hubfleet.aggregation.replica_locator import ReplicaLocator
 from hubfleet.aggregation.replica_repair import ReplicaRepair
@@ -9,7 +9,6 @@ from hubfleet.aggregation.replicator import UpdateReplicator
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.upload import Uploader
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.state import DurableState
@@ -49,11 +48,9 @@ class PeerComponents:
             state.changed,
             lambda: state.fence is not None,
         )
-        uploader = Uploader(context, current_plan, routes, inbox, transfers)
-        self.replicator = UpdateReplicator(context, current_plan, routes, inbox, transfers, uploader)
-        self.site_wait = SiteWait(context, current_plan, routes, uploader)
-        self.relay = Relay(context, current_plan, routes, inbox, transfers, uploader, self.site_wait)
-        self.reduction = Reduction(context, inbox)
+        self.replicator = UpdateReplicator(context, current_plan, routes, inbox, transfers)
+        self.site_wait = SiteWait(context, current_plan, routes, transfers)
+        self.relay = Relay(context, current_plan, routes, inbox, transfers, self.site_wait)
 
         # A commit is announced first, so that neighbours have it before anything about the next round.
         self.records = records = RecordExchange(context, links, store)
@@ -61,12 +58,18 @@ class PeerComponents:
             context,
             links,
             can_lead=self._can_lead,
-            has_slow_link=uploader.is_too_slow_for_hub,
+            has_slow_link=lambda: False,
         )
         self.disseminator = disseminator = ModelDisseminator(
-            context, links, current_plan, store, inbox.projector, state.report_error
+            context,
+            links,
+            current_plan,
+            store,
+            inbox.projector,
+            state.report_error,
+            elevator.get_ineligible_neighbours,
         )
-        disseminator.get_excluded_sources = elevator.get_ineligible_neighbours
+        self.reducer = ShardReducer(context, inbox, disseminator.server.publish_shard)
         placement = Placement(context.roster)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
         self.history = History(context, links, store, disseminator, placement)
@@ -86,8 +89,6 @@ class PeerComponents:
             store,
             disseminator,
             archive,
-            is_site_slow=elevator.is_site_slow,
-            list_lagging_hubs=uploader.list_lagging_hubs,
             list_owners=inbox.list_owners,
         )
 

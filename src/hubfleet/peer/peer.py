@@ -212,9 +212,7 @@ class Peer:
             hubs=self._get_names(hubs),
             coordinator=None if coordinator is None else context.roster.get_name(coordinator),
             roles=[role for role, is_held in roles.items() if is_held],
-            held_update_count=len(
-                {key for entry in components.inbox.list_complete(*Purpose) for key in entry.manifest.keys}
-            ),
+            held_update_count=components.inbox.count_held_updates(),
             fence_reason=components.state.fence.reason if components.state.fence else None,
             storage_error=components.state.storage_error,
             peer_count=len(context.roster.members),
@@ -242,7 +240,7 @@ class Peer:
 
     def get_traffic(self) -> TrafficView:
         counters = self._context.messenger.counters
-        served_bytes = self.components.disseminator.catch_up_served_bytes
+        served_bytes = self.components.disseminator.server.catch_up_served_bytes
         return TrafficView(
             counters.sent_bytes, counters.received_bytes, counters.sent_message_count, served_bytes
         )

@@ -4,13 +4,13 @@ import asyncio
 import logging
 import math
 
-from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.collector import Submit
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
-from hubfleet.ledger.bitmap import decode_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.coordinator import Coordinator, Outcome
+from hubfleet.peer.coordinator import Coordinator
+from hubfleet.peer.round import Outcome
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
@@ -21,7 +21,7 @@ from hubfleet.transport.messenger import Reply
 logger = logging.getLogger(__name__)
 
 STAGGER_HEARTBEATS = 0.25  # Each hub waits this much longer than the one ranked before it.
-SLOW_SITE_RANK_OFFSET = 4  # Every model starts from the coordinator's uplink, so fast sites go first.
+SLOW_SITE_RANK_OFFSET = 4  # The coordinator is a hub, so fast sites go first.
 SUCCESSOR_COUNT = 3  # Hubs of a lost coordinator's plan that may take over before a new election counts.
 
 
@@ -31,7 +31,6 @@ class RoundDriver:
         self._context = context = components.context
         self._coordinator: Coordinator | None = None
         self._step_down_time = -math.inf
-        self._verification_lock = asyncio.Lock()
         self._led_attempt = (
             0  # The election at the latest heartbeat. All who miss the next heartbeat start the same new one.
         )
@@ -119,13 +118,15 @@ class RoundDriver:
         while outcome == Outcome.OUTBID:
             ballot = number + 1, -rank, context.peer_id, context.rng.getrandbits(63)
             logger.debug("coordinating round %d with ballot %s", context.ledger.round + 1, ballot)
-            self._coordinator = coordinator = Coordinator(components, ballot, previous)
-            coordinator.may_raise_ballot = may_raise_ballot
+            self._coordinator = coordinator = Coordinator(components, ballot, previous, may_raise_ballot)
             try:
                 outcome = await coordinator.run()
             finally:
                 self._coordinator = None
-            number, may_raise_ballot = coordinator.highest_ballot_number, coordinator.may_raise_ballot
+            number, may_raise_ballot = (
+                coordinator.round.highest_ballot_number,
+                coordinator.round.may_raise_ballot,
+            )
         if outcome == Outcome.STEPPED_DOWN:
             self._step_down_time = get_time()
 
@@ -134,25 +135,26 @@ class RoundDriver:
         heartbeat = follower.heartbeat
         assert heartbeat is not None
         self._led_attempt = self._components.elevator.current.attempt
-        if heartbeat.candidate:
+        if heartbeat.proposal:
             self._components.current_plan.publish(None)
         elif heartbeat.plan_id:
-            separated_peers = decode_bitmap(heartbeat.separated_peers)
             plan = Plan(
                 heartbeat.round,
                 heartbeat.coordinator,
                 heartbeat.hubs,
-                heartbeat.shares,
                 heartbeat.plan_id,
-                separated_peers,
+                decode_bitmap(heartbeat.separated_peers),
+                decode_bitmap(heartbeat.excluded_peers),
             )
             self._components.current_plan.publish(
                 plan, follower.heartbeat_time + heartbeat.left_milliseconds / 1000
             )
+        if has_bit(decode_bitmap(heartbeat.slow_peers), self._context.peer_id):
+            self._components.elevator.note_slow_link()
         if heartbeat.has_quorum:
             self._components.elevator.elect_next(heartbeat.hubs)
         if self._coordinator:
-            self._coordinator.notify_change()
+            self._coordinator.changed.notify()
 
     def _on_link_down(self, channel: Channel) -> None:
         follower = self._components.follower
@@ -167,24 +169,14 @@ class RoundDriver:
     def _on_ledger_changed(self) -> None:
         self._components.current_plan.publish(None)
         if self._coordinator:
-            self._coordinator.notify_change()
+            self._coordinator.changed.notify()
 
     def _on_response(self, response: HeartbeatResponse) -> None:
         if self._coordinator:
             self._coordinator.on_response(response)
 
     async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
-        self._require_coordinator()
-        context, manifest = self._context, request.manifest
-        # 4,000 signatures take a second, and the event loop is also a hub's. Concurrent verifications
-        # would contend for the GIL, and occupy the threads that write the slices.
-        async with self._verification_lock:
-            await context.disk.run(
-                lambda: verify_signatures(context.keyring, manifest.updates, manifest.signatures)
-            )
-        if not self._components.inbox.projector.is_well_formed(manifest.checksum):
-            raise RefusedError("the batch has no valid checksum")
-        return self._require_coordinator().on_submit(request), b""
+        return await self._require_coordinator().on_submit(request), b""
 
     async def _serve_change(self, sender: int, request: ProposeChange, payload: Buffer) -> Reply:
         return await self._require_coordinator().on_change(request), b""

@@ -6,8 +6,6 @@ roster could be bound to a round that none of its live members holds.
 """
 
 from hubfleet.consensus.liveness import LivenessTracker
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
-from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import Roster
@@ -33,19 +31,11 @@ class Staging:
     ) -> None:
         """roster results from applying change to old_roster."""
         self.change = change
-        self.is_needed = roster.bitmap != old_roster.bitmap
-        """Without a change of membership, the voters are a majority of the new roster themselves."""
+        self.changes_membership = roster.bitmap != old_roster.bitmap
         self.unconfirmed_peers = 0
         """For Record.unconfirmed_peers."""
         self._roster = roster
         self._liveness = liveness
-        self._holders = 0
-
-    def add_entries(self, entries: tuple[int, ...]) -> bool:
-        """Take in a report's entries, and return whether they show a new holder."""
-        known = self._holders
-        self._holders |= make_bitmap(entry >> FLAG_BIT_COUNT for entry in entries if entry & Flag.STAGED)
-        return self._holders != known
 
     def get_live(self, now: float) -> int:
         """Return the bitmap of the members of the new roster that could vote now."""
@@ -54,5 +44,6 @@ class Staging:
     def has_live_quorum(self, now: float) -> bool:
         return self._roster.is_quorum(self.get_live(now))
 
-    def is_staged(self, now: float) -> bool:
-        return self._roster.is_quorum(self._holders & self.get_live(now))
+    def is_staged(self, holders: int, now: float) -> bool:
+        """holders is the bitmap of the peers that have the model on disk. A promise shows the parent record."""
+        return self._roster.is_quorum(holders & self.get_live(now))

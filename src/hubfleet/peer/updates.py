@@ -46,11 +46,11 @@ class Updates:
         if context.ledger.settled.is_open(update.key):
             self._check_pending(update)
             entry = self._inbox.open_entry(
-                Manifest.from_update(update, metrics, norms, checksum), Purpose.ORIGINAL, geometry.blocks
+                Manifest.from_update(update, metrics, norms, checksum), Purpose.ORIGINAL
             )
             is_new = not entry.is_complete
             try:
-                await self._inbox.write(entry, entry.blocks, vector, digests)
+                await self._inbox.write(entry, geometry.blocks, vector, digests)
             except OSError as error:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error

@@ -4,8 +4,9 @@ TCP alone fills whatever queue a modem has, and control traffic then waits behin
 the bytes in flight, over all connections in one direction, to what completes in TARGET_DELAY.
 """
 
+import enum
 import math
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -20,9 +21,14 @@ MAX_PIECE_BYTES = 2**20
 MIN_PIECE_COUNT = 16
 MIN_BYTES_PER_SECOND = 16_000
 INITIAL_BYTES_PER_SECOND = 2e6
-PEAK_SHARE = 0.25
-"""A rate below this share of the recent peak is taken for congestion at the receivers, not on the own link."""
-PEAK_HALF_LIFE_WINDOWS = 4
+
+
+class Priority(enum.IntEnum):
+    """A request waits while any with a lower value is queued or in flight. Control messages bypass the pacer."""
+
+    ROUND = 0
+    CATCH_UP = 1
+    ARCHIVE = 2
 
 
 class Pacer:
@@ -35,14 +41,11 @@ class Pacer:
         self._max_piece_bytes = min(MAX_PIECE_BYTES, max(MIN_WINDOW_BYTES, model_size / MIN_PIECE_COUNT))
         self.window_bytes = float(initial_window_bytes or 2 * MIN_WINDOW_BYTES)
         self._bytes_per_second = INITIAL_BYTES_PER_SECOND
-        self.saturated_bytes_per_second = math.inf
-        """The smoothed rate of the requests that met a queue. Infinite until one does."""
-        self._peak_bytes_per_second = 0.0
-        self._interval_start_time = -math.inf
-        self._interval_bytes = 0
+        self.transfer_seconds: float | None = None
+        """How long a whole vector needs, by the latest transfer."""
         self._in_flight_bytes = 0
-        self._in_flight_count = 0
-        self._queue: deque[object] = deque()
+        self._in_flight_counts: Counter[Priority] = Counter()
+        self._queues: defaultdict[Priority, deque[object]] = defaultdict(deque)
         self._changed = Signal()
 
     @property
@@ -50,33 +53,26 @@ class Pacer:
         """The size that the next request should have."""
         return int(min(self._max_piece_bytes, self.window_bytes / 4))
 
-    def has_room(self) -> bool:
+    def has_room(self, priority: Priority) -> bool:
         """Two requests are always allowed, so that one slow peer cannot stop the others."""
-        return self._in_flight_count < 2 or self._in_flight_bytes < self.window_bytes
+        if any(self._in_flight_counts[item] or self._queues[item] for item in Priority if item < priority):
+            return False
+        return self._in_flight_counts[priority] < 2 or self._in_flight_bytes < self.window_bytes
 
     def get_extra_timeout(self) -> float:
         """Return a generous estimate of the time that the bytes in flight need."""
         return 2 * self._in_flight_bytes / self._bytes_per_second
 
-    def start(self, size: int) -> float:
+    def start(self, size: int, priority: Priority) -> float:
         """Count size bytes as in flight, and return the start time to pass to finish."""
         self._in_flight_bytes += size
-        self._in_flight_count += 1
+        self._in_flight_counts[priority] += 1
         return get_time()
 
-    def finish(self, size: int, start_time: float, error: BaseException | None) -> None:
+    def finish(self, size: int, priority: Priority, start_time: float, error: BaseException | None) -> None:
         delay = max(get_time() - start_time, 1e-3)
         if error is None:
             self._bytes_per_second = max(self._min_bytes_per_second, self._in_flight_bytes / delay)
-            self._track_peak(size)
-            known = self.saturated_bytes_per_second
-            rate = max(self._in_flight_bytes / delay, PEAK_SHARE * self._peak_bytes_per_second)
-            if delay <= TARGET_DELAY / 2:
-                is_unlimited = self.window_bytes >= MAX_WINDOW_BYTES
-                self.saturated_bytes_per_second = math.inf if is_unlimited else max(known, rate)
-            elif self._in_flight_count > 1:
-                # A lone request measures its receiver, such as a new hub to which every site sends at once.
-                self.saturated_bytes_per_second = rate if known == math.inf else 0.9 * known + 0.1 * rate
         elif isinstance(error, TimeoutError):
             self._bytes_per_second = max(
                 self._min_bytes_per_second, min(self._bytes_per_second, INITIAL_BYTES_PER_SECOND) / 2
@@ -84,7 +80,7 @@ class Pacer:
         if error is None or delay > CONGESTED_DELAY:
             self._adjust_window(size, delay)
         self._in_flight_bytes -= size
-        self._in_flight_count -= 1
+        self._in_flight_counts[priority] -= 1
         self._changed.notify()
 
     def _adjust_window(self, size: int, delay: float) -> None:
@@ -101,28 +97,20 @@ class Pacer:
         rate = size / max(get_time() - start_time, 1e-3)
         self._bytes_per_second = max(self._min_bytes_per_second, min(self._bytes_per_second, rate))
 
-    def _track_peak(self, size: int) -> None:
-        """The peak is throughput over intervals of TARGET_DELAY. It decays with bytes sent, not with idle time."""
-        self._peak_bytes_per_second *= 0.5 ** (size / (PEAK_HALF_LIFE_WINDOWS * MAX_WINDOW_BYTES))
-        self._interval_bytes += size
-        if (seconds := get_time() - self._interval_start_time) >= TARGET_DELAY:
-            self._peak_bytes_per_second = max(self._peak_bytes_per_second, self._interval_bytes / seconds)
-            self._interval_start_time, self._interval_bytes = get_time(), 0
-
     @asynccontextmanager
-    async def reserve(self, size: int) -> AsyncIterator[None]:
-        """Wait, first come first served, for room for one request of size bytes."""
-        ticket = object()
-        self._queue.append(ticket)
+    async def reserve(self, size: int, priority: Priority) -> AsyncIterator[None]:
+        """Wait for room for one request of size bytes. Each priority is first come, first served."""
+        ticket, queue = object(), self._queues[priority]
+        queue.append(ticket)
         try:
-            await self._changed.wait_until(lambda: self._queue[0] is ticket and self.has_room())
+            await self._changed.wait_until(lambda: queue[0] is ticket and self.has_room(priority))
         finally:
-            self._queue.remove(ticket)
+            queue.remove(ticket)
             self._changed.notify()
-        start_time = self.start(size)
+        start_time = self.start(size, priority)
         try:
             yield
         except BaseException as error:
-            self.finish(size, start_time, error)
+            self.finish(size, priority, start_time, error)
             raise
-        self.finish(size, start_time, None)
+        self.finish(size, priority, start_time, None)

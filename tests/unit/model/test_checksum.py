@@ -4,6 +4,7 @@ import hashlib
 
 import numpy as np
 import pytest
+from hubfleet.integrity.model_check import compute_model_checksum, find_model_error
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
@@ -11,7 +12,6 @@ from hypothesis.extra.numpy import arrays
 from hubfleet.aggregation.eight_bit import is_correctly_rounded
 from hubfleet.aggregation.manifest import Geometry
 from hubfleet.integrity.checksum import WEIGHT_PERIOD, Checksum, Projector, combine_checksums
-from hubfleet.integrity.model_check import compute_model_checksum, find_model_error
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout

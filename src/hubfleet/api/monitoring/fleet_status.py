@@ -16,6 +16,7 @@ from hubfleet.ledger.bitmap import encode_bitmap, list_bits, make_bitmap
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.peer.coordinator import Coordinator
 from hubfleet.peer.peer import Peer
+from hubfleet.peer.round import Phase
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import Message, RefusedError
@@ -121,7 +122,7 @@ class FleetStatusExchange:
         if follower.is_live and (heartbeat := follower.heartbeat):
             if (
                 heartbeat.plan_id
-                or heartbeat.candidate
+                or heartbeat.is_closed
                 or (heartbeat.sequence > 1 and not heartbeat.has_quorum)
             ):
                 return False
@@ -140,7 +141,7 @@ class FleetStatusExchange:
 
     def _read_ballot(self, coordinator: Coordinator) -> FleetStatus:
         context, follower, now = self._context, self._components.follower, get_time()
-        liveness, collection, voters = coordinator.get_tallies()
+        state, liveness = coordinator.round, coordinator.round.liveness
         live_peers, healthy = liveness.get_live_peers(now), liveness.get_healthy(now)
         if self._has_just_committed():
             silent_peers = context.ledger.record.live_peers & ~liveness.ever_live_peers
@@ -150,16 +151,15 @@ class FleetStatusExchange:
         oldest_time = now - 1.5 * context.heartbeat_interval
         notices = tuple(notice for notice, time in coordinator.notice_times.items() if time > oldest_time)
         fenced = make_bitmap(peer_id for peer_id, condition, _ in notices if condition == Condition.FENCED)
-        contributors, awaited, is_closed = collection.get_progress()
         return FleetStatus(
             context.ledger.round + 1,
             encode_bitmap(live_peers),
             encode_bitmap(healthy & ~fenced),
             notices,
-            encode_bitmap(contributors),
-            encode_bitmap(awaited),
-            encode_bitmap(voters),
-            is_closed,
+            encode_bitmap(state.collector.contributors),
+            encode_bitmap(state.get_awaited_peers(now)),
+            encode_bitmap(state.voters),
+            state.phase > Phase.COLLECT,
         )
 
     def _read_quorum_read_state(self) -> FleetStatus:

@@ -1,0 +1,35 @@
+"""Adds a delta to the parent model, and checks the result. Every function blocks."""
+
+from hubfleet.integrity.checksum import Projector
+from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
+from hubfleet.model.layout import Layout
+from hubfleet.overlay.plan import Draft, DraftResult
+from hubfleet.runtime.buffers import Buffer
+
+
+def find_wrong_chunks(projector: Projector, draft: Draft, delta: Buffer) -> int:
+    """Return the bitmap of the chunks of delta that are not the weighted sum of the included updates."""
+    assert draft.delta is not None
+    assert draft.checksum is not None
+    offsets = projector.find_wrong_offsets(draft.checksum, 0, delta)
+    return make_bitmap(offset // draft.delta.chunk_size for offset in offsets)
+
+
+def rebuild_model(
+    layout: Layout,
+    parent: Buffer,
+    manifest: ModelManifest,
+    delta: Buffer,
+    round_number: int,
+    needs_magnitudes: bool,
+) -> tuple[Buffer, DraftResult]:
+    """Return the model of round_number. manifest describes parent. Raises ValueError for a NaN."""
+    model = layout.apply_delta(parent, delta, round_number)
+    # In store version 1, small models have chunks of the usual size too.
+    chunk_size = None if manifest.chunk_size == USUAL_CHUNK_BYTES else manifest.chunk_size
+    return model, DraftResult(
+        ModelManifest.from_model(model, chunk_size),
+        layout.has_same_statistics(parent, model),
+        layout.measure_magnitudes(parent) if needs_magnitudes else (),
+    )

@@ -1,0 +1,98 @@
+"""The hubs of one ballot, and the peers that it excludes. No I/O: time is an argument."""
+
+import logging
+from collections.abc import Callable
+from typing import TypeAlias
+
+from hubfleet.consensus.liveness import LivenessTracker
+from hubfleet.consensus.messages import Heartbeat
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
+from hubfleet.ledger.ledger import Ledger
+
+logger = logging.getLogger(__name__)
+
+ExtendHubs: TypeAlias = Callable[[list[int], int], list[int]]
+"""Returns the given hubs, followed by the election's best peers of a bitmap, up to the hub count."""
+
+
+class HubAssignment:
+    def __init__(
+        self,
+        ledger: Ledger,
+        coordinator: int,
+        liveness: LivenessTracker,
+        previous: Heartbeat | None,
+        extend_hubs: ExtendHubs,
+        now: float,
+    ) -> None:
+        """previous is the last heartbeat of an earlier ballot of this round, whose live hubs are kept."""
+        self.slow_peers = decode_bitmap(previous.slow_peers) if previous else 0
+        """The peers whose shard needed a backup in this round, and those that share their link."""
+        self.faulty_peers = 0
+        """The peers that are reported to have computed or read wrongly in recent rounds."""
+        self.failed_peers = 0
+        """The peers that have not provided a sum in this ballot."""
+        self.unreachable_peers = 1 << previous.coordinator if previous and previous.plan_id else 0
+        """The peers that count as dead until they respond."""
+        self.excluded_peers = 0
+        """See Plan.excluded_peers."""
+        self._roster = ledger.roster
+        self._expected_peers = ledger.record.live_peers or ledger.roster.bitmap
+        self._coordinator = coordinator
+        self._liveness = liveness
+        self._extend_hubs = extend_hubs
+        self._start_time = now
+        if previous and previous.plan_id:
+            replaced = None if coordinator in previous.hubs else previous.coordinator
+            self.hubs = [coordinator if hub == replaced else hub for hub in previous.hubs]
+        else:
+            self.hubs = extend_hubs([coordinator], self._expected_peers & ~self.slow_peers)
+
+    @property
+    def backup_count(self) -> int:
+        return len({member.site for member in self._roster.members if has_bit(self.slow_peers, member.id)})
+
+    def mark_slow(self, peer_id: int) -> None:
+        """A site shares one link, so the replacement comes from another site if there are enough."""
+        roster = self._roster
+        has_spare_site = len(roster.by_site) > roster.hub_count
+        self.slow_peers |= make_bitmap(
+            roster.by_site[roster.by_id[peer_id].site] if has_spare_site else [peer_id]
+        )
+
+    def is_liveness_check_over(self, now: float) -> bool:
+        """Return whether the live peers of the last record have all responded, or have had time to."""
+        has_expired = now - self._start_time > self._roster.settings.heartbeat_interval
+        return (
+            has_expired
+            or not self._expected_peers & ~self._liveness.ever_live_peers & ~self.unreachable_peers
+        )
+
+    def get_candidates(self, now: float) -> int:
+        """Return the bitmap of the peers that can become hubs."""
+        healthy = self._liveness.get_healthy(now) & self._roster.bitmap
+        if 2 * (healthy & self.faulty_peers).bit_count() < healthy.bit_count():
+            healthy &= ~self.faulty_peers
+        return healthy & ~self.failed_peers & ~self.slow_peers
+
+    def find_unusable(self, peers: int, now: float) -> int:
+        """Return the bitmap of those of peers that must hold no chunks."""
+        usable = self.get_candidates(now) | 1 << self._coordinator
+        if now - self._start_time < self._roster.settings.request_timeout:
+            # Replacing a hub that is merely slow to respond would waste what was sent to it.
+            usable |= ~self._liveness.ever_live_peers & ~self.unreachable_peers & ~self.slow_peers
+        return peers & ~usable if self.is_liveness_check_over(now) else 0
+
+    def exclude_peers(self, peers: int, now: float) -> None:
+        """A replacement takes the index of an excluded hub, so that the other hubs keep their shards."""
+        kept = [hub for hub in self.hubs if not has_bit(peers, hub)]
+        if lost := [hub for hub in self.hubs if hub not in kept]:
+            replacements = self._extend_hubs(kept, self.get_candidates(now))[len(kept) :]
+            get_name = self._roster.get_name
+            logger.info("replacing hubs %s by %s", [*map(get_name, lost)], [*map(get_name, replacements)])
+            self.hubs = [
+                hub if hub in kept else replacements.pop(0)
+                for hub in self.hubs
+                if hub in kept or replacements
+            ]
+        self.excluded_peers = (self.excluded_peers | peers) & ~make_bitmap(self.hubs)

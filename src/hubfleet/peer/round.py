@@ -1,0 +1,513 @@
+"""One ballot of a round, as its coordinator runs it. No I/O: events and the time come in, and actions go out.
+
+    PREPARE -> COLLECT -> REDUCE -> DISSEMINATE -> ACCEPT
+       |          ^---------+------------+           ^
+       +---------------------------------------------+
+
+PREPARE      Paxos phase 1. If a promise reports a vote, that record goes straight to ACCEPT.
+COLLECT      Sites submit their batches, until all have or the close time has come. That fixes the members.
+REDUCE       Each hub computes its shard of the delta, and returns the digests. Together they are the draft.
+DISSEMINATE  Peers fetch the delta, add it to the parent, store the model, and report its hash.
+ACCEPT       Paxos phase 2, for the model that a quorum has reported. No vote can bind a round to a model
+             that only a slow or a faulty peer has.
+
+Failover is one transition, back to COLLECT under a new plan, which excludes a peer that is lost, has failed, or
+needs a backup by the progress rule. The sites send only that peer's chunks again. An earlier draft keeps
+spreading meanwhile, and wins if a quorum reports it first.
+"""
+
+import enum
+import logging
+import math
+import random
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from hubfleet.aggregation.collector import Collector, Submit
+from hubfleet.aggregation.manifest import Geometry, Placement
+from hubfleet.aggregation.reduction import ReduceShard, Shard
+from hubfleet.consensus.liveness import FreshSet, LivenessTracker, split_entries
+from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
+from hubfleet.consensus.paxos import Ballot, PromiseTally
+from hubfleet.distribution.archive_progress import compute_progress
+from hubfleet.distribution.archive_space import is_archive_full
+from hubfleet.integrity.checksum import Projector
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
+from hubfleet.ledger.record import EncodedRecord, UpdateKey
+from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, Draft, DraftProgress, DraftResult
+from hubfleet.peer.hub_assignment import ExtendHubs, HubAssignment
+from hubfleet.peer.round_content import RoundContent
+from hubfleet.peer.round_timing import RoundTiming
+from hubfleet.peer.staging import ProposeChange, Staging
+from hubfleet.transport.channel import RefusedError
+from hubfleet.transport.progress import Progress, get_expected_seconds
+
+logger = logging.getLogger(__name__)
+
+STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the coordinator steps down.
+EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the close time, for an update in its last round.
+
+
+class Phase(enum.IntEnum):
+    PREPARE = enum.auto()
+    COLLECT = enum.auto()
+    REDUCE = enum.auto()
+    DISSEMINATE = enum.auto()
+    ACCEPT = enum.auto()
+
+
+class Outcome(enum.Enum):
+    ENDED = enum.auto()  # The round committed, or a stronger coordinator took over.
+    OUTBID = enum.auto()  # A quorum of this roster or the next needs peers that promised a higher ballot.
+    STEPPED_DOWN = enum.auto()
+
+
+@dataclass(frozen=True)
+class RequestShard:
+    """Send request to hub, and pass the response to on_shard, for as long as the phase is REDUCE."""
+
+    hub: int
+    request: ReduceShard
+
+
+Action: TypeAlias = RequestShard | EncodedRecord | Heartbeat | Outcome
+"""In order: make a request, offer a record to the neighbours, broadcast a heartbeat, or end the ballot."""
+
+
+class Round:
+    def __init__(
+        self,
+        ballot: Ballot,
+        previous: Heartbeat | None,
+        timing: RoundTiming,
+        geometry: Geometry,
+        projector: Projector,
+        extend_hubs: ExtendHubs,
+        rng: random.Random,
+        failure_timeout: float,
+        may_raise_ballot: bool,
+        now: float,
+    ) -> None:
+        """previous is the last heartbeat of an earlier ballot of this round."""
+        self.phase = Phase.PREPARE
+        self.highest_ballot_number = ballot[0]
+        self.may_raise_ballot = may_raise_ballot
+        """False from when a change raises the ballot until it is refused, so it restarts the round once (rule S5)."""
+        self.liveness = LivenessTracker(failure_timeout)
+        self.assignment = HubAssignment(timing.ledger, ballot[2], self.liveness, previous, extend_hubs, now)
+        self.collector = Collector(timing.ledger, projector.layout)
+        self.voters = 0
+        self._ballot = ballot
+        self._is_successor = previous is not None
+        self._timing = timing
+        self._ledger = ledger = timing.ledger
+        self._roster, self._settings = ledger.roster, ledger.roster.settings
+        self._geometry = geometry
+        self._projector = projector
+        self._rng = rng
+        self._failure_timeout = failure_timeout
+        self._start_time = self._phase_time = self._quorum_time = self._progress_time = now
+        self._actions: list[Action] = []
+        self._heartbeat: Heartbeat | None = None
+        self._heartbeat_time = -math.inf
+        self._promises = PromiseTally(ledger.roster)
+        self._is_outbid = self._needs_higher_ballot = False
+        self._archived_rounds: set[int] = set()
+        self._staging: Staging | None = None
+        self._plan_id = 0
+        self._placements: dict[bytes, Placement] = {}
+        self._holders = 0
+        """Bitmap of the peers in _placements."""
+        self._on_time = ledger.record.live_peers or ledger.roster.bitmap
+        self._expiring_keys: set[UpdateKey] = set()
+        self._content: RoundContent | None = None
+        """Of the latest close."""
+        self._shard_progress: dict[int, Progress] = {}
+        self._draft: tuple[Draft, RoundContent] | None = None
+        self._exported_chunks = FreshSet(failure_timeout)
+        self._results: dict[DraftResult, int] = {}
+        """The bitmap of the peers that have reported each result of _draft."""
+        self._proposal: bytes | None = None
+
+    # Events
+
+    def on_response(self, response: HeartbeatResponse, now: float) -> None:
+        if response.ballot != self._ballot:
+            return
+        self._promises.add(self.liveness.add(response.entries, now), response.latest_vote)
+        self.assignment.faulty_peers |= make_bitmap(response.faulty_peers)
+        self._archived_rounds.update(response.archived_rounds)
+        base_round = self._ledger.round - self._settings.max_staleness
+        self._expiring_keys.update((owner, base_round) for owner in response.expiring_owners)
+        if response.higher_ballot:
+            self._is_outbid = True
+            self.highest_ballot_number = max(self.highest_ballot_number, response.higher_ballot[0])
+        if response.is_awaited and self._plan_id:
+            self._close_by(now + self._settings.request_timeout)
+        if response.open_milliseconds is not None and not self._plan_id:
+            self._timing.open_time = min(self._timing.open_time, now - response.open_milliseconds / 1000)
+        if response.draft_progress:
+            self._add_draft_progress(response.draft_progress, now)
+        if new_voters := split_entries(response.entries)[-1] & ~self.voters:
+            self.voters |= new_voters
+            self._progress_time = now
+
+    def _add_draft_progress(self, progress: DraftProgress, now: float) -> None:
+        if self._draft is None or progress.draft_id != self._draft[0].id:
+            return
+        self._exported_chunks.add(decode_bitmap(progress.exported_chunks), now)
+        known = dict(self._results)
+        for result, peer_ids in progress.holders:
+            self._results[result] = known.get(result, 0) | make_bitmap(peer_ids)
+        if progress.is_advancing or self._results != known:
+            self._progress_time = now
+
+    def check_collecting(self, plan_id: int) -> None:
+        if self.phase != Phase.COLLECT or plan_id != self._plan_id:
+            raise RefusedError("the plan is not collecting updates")
+
+    def on_submit(self, request: Submit) -> list[UpdateKey]:
+        """The caller has verified the request. Return the keys that keep it out, if any. Raises RefusedError."""
+        self.check_collecting(request.plan_id)
+        if not (conflicts := self.collector.add(request.manifest)):
+            self._placements[request.manifest.id] = request.placement
+            self._holders |= make_bitmap(holder for holder, _ in request.placement)
+        return conflicts
+
+    def on_shard(self, hub: int, shard: Shard, now: float) -> None:
+        assert self.phase == Phase.REDUCE
+        assert self._content is not None
+        if len(shard.chunk_digests) == len(self._content.shards[hub]):
+            self._content.chunk_digests[hub] = shard.chunk_digests
+            self._shard_progress[hub].set_remaining_count(0, now)
+            self._progress_time = now
+        else:
+            self.assignment.failed_peers |= 1 << (hub if shard.failed_holder is None else shard.failed_holder)
+
+    def on_change(self, request: ProposeChange, staging: Staging, now: float) -> int:
+        """Return the number of live voters in the new roster, and accept the change if they are a quorum."""
+        is_closing = self._timing.early_close_time < math.inf
+        if not staging.has_live_quorum(now):
+            if self._is_outbid and self.may_raise_ballot:
+                # Phase 1 is repeated above the ballots that peers promised during a partition.
+                if self.phase <= Phase.COLLECT and not is_closing:
+                    self._needs_higher_ballot, self.may_raise_ballot = True, False
+                raise RefusedError("some members have promised a higher ballot")
+            if self._needs_higher_ballot or not self._has_all_promises(now):
+                raise RefusedError("the liveness check is not over")
+            self.may_raise_ballot = True
+            if request.was_offered:
+                self._close_by(now + self._settings.heartbeat_interval)
+        elif self._staging and self._staging.change != request.change:
+            raise RefusedError("another change is being committed")
+        elif not self._staging and not request.is_probe:
+            if self.phase == Phase.ACCEPT:
+                raise RefusedError(f"round {request.round} is already being decided")
+            self._staging = staging
+            self._close_by(now + self._settings.heartbeat_interval)
+        if self._staging and self._staging.change == request.change:
+            self._staging.unconfirmed_peers |= decode_bitmap(request.unconfirmed_peers)
+        return staging.get_live(now).bit_count()
+
+    def _has_all_promises(self, now: float) -> bool:
+        """Return whether a peer without a promise can be taken as down. A promise waits for an fsync."""
+        promised = self.liveness.get_promised(now)
+        missing = (self._ledger.record.live_peers or self._roster.bitmap) & ~promised
+        return self._roster.is_quorum(promised) and (
+            now - self._start_time > self._failure_timeout or not missing
+        )
+
+    def _close_by(self, time: float) -> None:
+        if time < self._timing.early_close_time:
+            self._timing.early_close_time = time
+            self._heartbeat_time = -math.inf  # The relays must learn of it.
+
+    # Transitions
+
+    def advance(self, now: float, is_voter: bool) -> list[Action]:
+        """Call after any event, and at get_wake_time. After an Outcome the object must not be used."""
+        if self.phase == Phase.PREPARE:
+            self._advance_prepare(now)
+        if self._draft and self.phase != Phase.ACCEPT:
+            self._propose_reported_model(*self._draft, now)
+        if Phase.PREPARE < self.phase < Phase.ACCEPT:
+            self._replace_workers(now)
+        if self.phase == Phase.COLLECT and self._should_close(now):
+            self._close(now)
+        if self.phase == Phase.REDUCE:
+            self._advance_reduce(now)
+        outcome = self._check_leadership(now) if is_voter else Outcome.STEPPED_DOWN
+        if outcome != Outcome.OUTBID:
+            self._add_heartbeat(now, is_stepping_down=outcome is not None)
+        actions, self._actions = self._actions, []
+        return [*actions, outcome] if outcome else actions
+
+    def get_wake_time(self, now: float) -> float:
+        interval = self._settings.heartbeat_interval
+        times = (
+            now + interval / 4,
+            self._heartbeat_time + interval,
+            self._timing.open_time,
+            self._get_close_time(),
+        )
+        return min(time for time in times if time > now)
+
+    def _enter_phase(self, phase: Phase, now: float) -> None:
+        logger.debug("round %d enters phase %s", self._ledger.round + 1, phase.name)
+        self.phase, self._phase_time, self._progress_time = phase, now, now
+        self._shard_progress = {}
+
+    def _advance_prepare(self, now: float) -> None:
+        timing = self._timing
+        if not self._promises.has_quorum:
+            return
+        if timing.open_time == math.inf:
+            timing.open_time = timing.commit_time = now
+        if vote := self._promises.latest_vote:
+            self._proposal = vote.record_hash
+            self._enter_phase(Phase.ACCEPT, now)
+            return
+        # The first plan releases the syncs of updates, which would delay the remaining promises.
+        is_early = now - self._start_time < PHASE_ONE_HEARTBEATS * self._settings.heartbeat_interval
+        if is_early and not self._is_successor and not self.assignment.is_liveness_check_over(now):
+            return
+        # Rule S9: a round that cannot be archived would take the disk space that the commit of a prune needs.
+        healthy = self.liveness.get_healthy(now) & self._roster.bitmap
+        is_full = is_archive_full(
+            self._roster, healthy.bit_count(), (healthy & self.liveness.full).bit_count()
+        )
+        if not is_full or timing.early_close_time < math.inf:
+            self._start_plan(now)
+
+    def _start_plan(self, now: float) -> None:
+        """Forget all submissions. The senders repeat them once their holders have confirmed the chunks."""
+        hubs = self.assignment.hubs
+        self._plan_id = 1 + self._rng.getrandbits(31)
+        self.collector = Collector(self._ledger, self._projector.layout, self.collector.separated_peers)
+        self._placements, self._holders = {}, 0
+        self._timing.plan_time = now
+        self._timing.resend_seconds = self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
+        self._enter_phase(Phase.COLLECT, now)
+
+    def _replace_workers(self, now: float) -> None:
+        assignment, hubs, timing = self.assignment, self.assignment.hubs, self._timing
+        workers = make_bitmap(hubs) | self._holders
+        estimated_seconds = timing.estimate_dissemination_seconds(hubs, self._settings.collect_timeout / 2)
+        if self.phase == Phase.DISSEMINATE:
+            assert self._content is not None
+            exported = self._exported_chunks.get_bitmap(now)
+            for hub, shard in self._content.shards.items():
+                self._shard_progress[hub].set_remaining_count(
+                    sum(not has_bit(exported, i) for i in shard), now
+                )
+            if now - self._phase_time < self._settings.progress_window + estimated_seconds:
+                # An exported shard no longer needs its hub, unless it has reached only slow peers.
+                workers = make_bitmap(
+                    hub for hub, item in self._shard_progress.items() if item.remaining_count
+                )
+        if (straggler := self._find_straggler(estimated_seconds, now)) is not None:
+            hub = straggler
+            assert self._content is not None
+            logger.warning("hub %s needs a backup in phase %s", self._roster.get_name(hub), self.phase.name)
+            assignment.mark_slow(hub)
+            if self.phase == Phase.REDUCE:  # hub may be waiting for a former hub.
+                assignment.failed_peers |= self._content.get_holders(hub) & ~make_bitmap(hubs)
+            self._shard_progress[hub] = Progress(len(self._content.shards[hub]), now, math.inf)
+        if unusable := assignment.find_unusable(workers, now):
+            assignment.exclude_peers(unusable, now)
+            self._start_plan(now)
+
+    def _find_straggler(self, estimated_seconds: float, now: float) -> int | None:
+        """Apply the progress rule. Each backup doubles the allowance, in case every link has become slow."""
+        if not (progress := self._shard_progress):
+            return None
+        hubs, factor = self.assignment.hubs, 2**self.assignment.backup_count
+        expected_seconds = factor * get_expected_seconds(progress.values(), estimated_seconds)
+        replacement_seconds = expected_seconds + factor * self._timing.estimate_resend_seconds(
+            hubs, 1 / len(hubs)
+        )
+        slow = [
+            hub
+            for hub, item in progress.items()
+            if item.needs_backup(now, expected_seconds, replacement_seconds)
+        ]
+        return max(slow, key=lambda hub: progress[hub].estimate_remaining_seconds(now), default=None)
+
+    def get_awaited_peers(self, now: float) -> int:
+        """Return the bitmap of the peers without whose update the round does not close before its close time."""
+        awaited = self.liveness.get_contributing(now) & self._on_time & ~self.collector.contributors
+        return awaited | self.collector.returned_peers & self.liveness.get_live_peers(now)
+
+    def _get_close_time(self) -> float:
+        return self._timing.get_close_time(self.assignment.hubs)
+
+    def _has_all_members(self) -> bool:
+        """Return whether every batch of an earlier close has been submitted again."""
+        return self._content is not None and self._content.member_ids <= self._placements.keys()
+
+    def _should_close(self, now: float) -> bool:
+        timing, close_time, collector = self._timing, self._get_close_time(), self.collector
+        if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
+            # A peer that returns later may contribute, but the others do not wait for it.
+            self._on_time |= self.liveness.get_contributing(now)
+        if not all(map(collector.has_key, self._expiring_keys)):  # Promise P3.
+            return now >= close_time + EXPIRY_TIMEOUT_FACTOR * self._settings.failure_timeout
+        is_complete = collector.contributors and not self.get_awaited_peers(now)
+        is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
+        return now >= close_time or self._has_all_members() or bool(is_complete and is_due)
+
+    def _close(self, now: float) -> None:
+        timing, hubs = self._timing, self.assignment.hubs
+        if self._draft and self._content and self._has_all_members():
+            # Further batches would change every chunk of the draft that is already spreading.
+            accepted, self.collector = (
+                self.collector.accepted,
+                Collector(self._ledger, self._projector.layout),
+            )
+            for manifest in accepted:
+                if manifest.id in self._content.member_ids or not self._expiring_keys.isdisjoint(
+                    manifest.keys
+                ):
+                    self.collector.add(manifest)
+        limits = self.collector.compute_limits()
+        if keys := self.collector.return_mixed_batches(
+            limits
+        ):  # Their relays split them, and send them again.
+            base_round = self._ledger.round - self._settings.max_staleness
+            self._expiring_keys.update(key for key in keys if key[1] == base_round)
+            timing.plan_time = now
+            timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
+            self._content = None
+            if not self._should_close(now):
+                return
+        self._content = content = RoundContent(
+            self._ledger, self._geometry, self._projector, self.collector, limits, self._placements, hubs
+        )
+        self._enter_phase(Phase.REDUCE, now)
+        for hub in content.shards:
+            self._shard_progress[hub] = Progress(1, now, self._settings.progress_window)
+            self._actions.append(RequestShard(hub, content.build_request(hub)))
+
+    def _advance_reduce(self, now: float) -> None:
+        content = self._content
+        assert content is not None
+        if len(content.chunk_digests) < len(content.shards):
+            return
+        draft = content.build_draft(self._plan_id)
+        if self._draft is None or self._draft[0].id != draft.id:
+            self._exported_chunks, self._results = FreshSet(self._failure_timeout), {}
+        self._draft = draft, content
+        self._enter_phase(Phase.DISSEMINATE, now)
+        for hub, shard in content.shards.items():
+            self._shard_progress[hub] = Progress(len(shard), now, self._settings.progress_window)
+
+    def _propose_reported_model(self, draft: Draft, content: RoundContent, now: float) -> None:
+        """A change of the membership also needs the model on a quorum of the new roster (rule S1)."""
+        able = self.liveness.get_promised(now) & self.liveness.get_healthy(now)
+        result = next(
+            (item for item, peers in self._results.items() if self._roster.is_quorum(peers & able)), None
+        )
+        if result is None:
+            return
+        staging, ledger = self._staging, self._ledger
+        if staging and not staging.is_staged(self._results[result], now):
+            if staging.has_live_quorum(now) and now - self._progress_time < self._get_stall_timeout():
+                return
+            logger.warning("proposing round %d without its roster change", ledger.round + 1)
+            staging = self._staging = None
+        for rejection in content.rejections:
+            logger.warning("rejecting update %s as an %s", rejection.update.id, rejection.reason)
+        if staging and staging.changes_membership:
+            self._archived_rounds.clear()  # The confirmations may come from peers that the change removes.
+        archived_round_count, unarchived_rounds = compute_progress(ledger, self._archived_rounds)
+        record = ledger.build_record(
+            result.model,
+            delta=draft.delta,
+            hubs=draft.hubs,
+            batches=[item.batch for item in content.included],
+            rejections=content.rejections,
+            metrics=content.weighting.metrics,
+            adjustments=content.weighting.adjustments,
+            size_history=content.limits.build_history(result.parent_magnitudes),
+            has_same_statistics=result.has_same_statistics,
+            live_peers=self.liveness.get_healthy(now),
+            promised=self._promises.promised & self._roster.bitmap,
+            archived_round_count=archived_round_count,
+            unarchived_rounds=unarchived_rounds,
+            change=staging.change if staging else None,
+            unconfirmed_peers=staging.unconfirmed_peers if staging else 0,
+        )
+        self._proposal = record.hash
+        self._actions.append(record)
+        self._enter_phase(Phase.ACCEPT, now)
+
+    def _get_stall_timeout(self) -> float:
+        link_seconds = self._geometry.vector_size / self._roster.slowest_uplink_bytes_per_second
+        return STALL_TIMEOUT_FACTOR * self._failure_timeout + link_seconds
+
+    def _check_leadership(self, now: float) -> Outcome | None:
+        """Rule S5: a coordinator that cannot finish takes a higher ballot if that may help, or else steps down."""
+        assignment, own_bit = self.assignment, 1 << self._ballot[2]
+        if self._roster.is_quorum(self.liveness.get_promised(now)):
+            self._quorum_time = now
+        idle_seconds = now - self._progress_time if self.phase > Phase.COLLECT else 0.0
+        is_blocked = now - self._quorum_time > self._settings.heartbeat_interval / 4
+        is_blocked |= self.phase >= Phase.DISSEMINATE and idle_seconds > self._failure_timeout
+        if self._needs_higher_ballot or (self._is_outbid and is_blocked):
+            return Outcome.OUTBID
+        # A quorum that responds without promising waits for its disks, and a new ballot would add writes.
+        healthy = self.liveness.get_healthy(now)
+        quorum_timeout = (
+            self._get_stall_timeout() if self._roster.is_quorum(healthy) else self._failure_timeout
+        )
+        candidates = assignment.get_candidates(now)
+        is_excluded = own_bit & (assignment.slow_peers | assignment.faulty_peers) and not own_bit & candidates
+        is_replaceable = candidates & make_bitmap(assignment.hubs) or candidates.bit_count() >= len(
+            assignment.hubs
+        )
+        if (
+            now - self._quorum_time > quorum_timeout
+            or idle_seconds > self._get_stall_timeout()
+            or (
+                self.phase < Phase.ACCEPT
+                and (own_bit & assignment.failed_peers or (is_excluded and is_replaceable))
+            )
+        ):
+            logger.info("stepping down as coordinator of round %d", self._ledger.round + 1)
+            return Outcome.STEPPED_DOWN
+        return None
+
+    def _add_heartbeat(self, now: float, is_stepping_down: bool) -> None:
+        """A heartbeat leaves once per interval, and whenever more than its times and counts would change."""
+        last, assignment, open_time = self._heartbeat, self.assignment, self._timing.open_time
+        quorum_age = self.liveness.get_promise_age(self._roster.is_quorum, now)
+        draft = self._draft[0] if self._draft and not self._proposal else None
+        separated_peers = encode_bitmap(self.collector.separated_peers)
+        content = quorum_age is not None, self._plan_id, draft, self._proposal, separated_peers
+        is_due = is_stepping_down or now - self._heartbeat_time >= self._settings.heartbeat_interval - 0.002
+        if (
+            last
+            and not is_due
+            and content == (last.has_quorum, last.plan_id, last.draft, last.proposal, last.separated_peers)
+        ):
+            return
+        self._heartbeat_time = now
+        self._heartbeat = Heartbeat(
+            round=self._ledger.round + 1,
+            ballot=self._ballot,
+            sequence=last.sequence + 1 if last else 1,
+            has_quorum=quorum_age is not None,
+            heard_peer_count=self.liveness.get_live_peers(now).bit_count(),
+            hubs=tuple(assignment.hubs),
+            plan_id=self._plan_id,
+            open_milliseconds=math.floor(1000 * (now - open_time)) if open_time < math.inf else 0,
+            left_milliseconds=round(1000 * (self._get_close_time() - now)) if self._plan_id else 0,
+            draft=draft,
+            proposal=self._proposal,
+            is_stepping_down=is_stepping_down,
+            quorum_age_milliseconds=math.ceil(1000 * (quorum_age or 0.0)),
+            separated_peers=separated_peers,
+            excluded_peers=encode_bitmap(assignment.excluded_peers),
+            slow_peers=encode_bitmap(assignment.slow_peers),
+        )
+        self._actions.append(self._heartbeat)

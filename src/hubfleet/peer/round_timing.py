@@ -1,0 +1,82 @@
+"""When a round closes, and how long its transfers should take. No I/O. See journal/round-state-machine.md."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
+
+COMMIT_RESERVE_SECONDS = 60.0
+"""The least time that a round leaves after its close, under promise P5."""
+TRANSFER_MARGIN = 1.5
+DEGRADED_BYTES_PER_SECOND = 1.25e6
+"""Every uplink may fall to this rate during a round, which no stated or earlier rate predicts."""
+
+
+@dataclass
+class RoundTiming:
+    ledger: Ledger
+    open_time: float
+    """When the round first opened, or will open, under any coordinator (rule S5). Infinite while unknown."""
+    commit_time: float
+    """Of the previous round, or minus infinity if this peer has not seen it."""
+    dissemination_seconds: float
+    """From the draft to the commit of the last round with updates, or infinity if this peer has not seen one."""
+    early_close_time: float = math.inf
+    """Set for a roster change or a fenced peer, which wait for the commit."""
+    plan_time: float = -math.inf
+    """When the senders were last asked to submit again."""
+    resend_seconds: float = 0.0
+    """How long they need for that."""
+
+    def get_close_time(self, hubs: Sequence[int]) -> float:
+        """Return the end of the collect timeout, or of the time for resending if that is later.
+
+        Promise P5 can bring both forward. The first must leave time to lose all hubs, and the second to commit.
+        """
+        settings = self.ledger.roster.settings
+        start_time = max(self.commit_time, self.open_time - settings.round_period * bool(self.ledger.round))
+        timeout_time, resend_time = (
+            self.open_time + settings.collect_timeout,
+            self.plan_time + self.resend_seconds,
+        )
+        # Peers always get as long after a commit as they do when every round lasts until its timeout.
+        min_time = start_time + max(settings.round_period, settings.collect_timeout)
+        commit_limit = start_time + COMMIT_INTERVAL_SECONDS
+        if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) < commit_limit:  # Else P5 is out of reach.
+            commit_seconds = TRANSFER_MARGIN * self.estimate_dissemination_seconds(hubs, 0.0)
+            close_limit = (
+                commit_limit - max(COMMIT_RESERVE_SECONDS, commit_seconds) - settings.failure_timeout
+            )
+            failover_seconds = max(
+                self.estimate_resend_seconds(hubs, 1.0) + commit_seconds,
+                2 * self.ledger.record.body.model.size / DEGRADED_BYTES_PER_SECOND,
+            )
+            if self.commit_time > -math.inf:
+                timeout_time = min(timeout_time, max(min_time, close_limit - failover_seconds))
+            resend_time = min(resend_time, max(close_limit, self.plan_time + settings.request_timeout))
+        return min(max(timeout_time, resend_time), self.early_close_time)
+
+    def estimate_resend_seconds(self, hubs: Sequence[int], share: float) -> float:
+        """Return how long all sites need to send this share of their batches at once, by the stated rates."""
+        roster, size = self.ledger.roster, self.ledger.record.body.model.size
+        hub_rate = min(roster.by_id[hub].downlink_bytes_per_second for hub in hubs)
+        seconds = max(
+            len(roster.by_site) * size / len(hubs) / hub_rate,
+            share * size / roster.slowest_uplink_bytes_per_second,
+            # A site of one peer can lose its second copy with a hub, and then sends the whole update again.
+            size / roster.slowest_lone_uplink_bytes_per_second,
+        )
+        return min(
+            roster.settings.collect_timeout, roster.settings.request_timeout + TRANSFER_MARGIN * seconds
+        )
+
+    def estimate_dissemination_seconds(self, hubs: Sequence[int], default_seconds: float) -> float:
+        """Return the time for a whole delta on the link of the slowest hub, or the measured time if longer."""
+        members = [self.ledger.roster.by_id[hub] for hub in hubs]
+        rate = min(min(item.uplink_bytes_per_second, item.downlink_bytes_per_second) for item in members)
+        measured_seconds = (
+            self.dissemination_seconds if self.dissemination_seconds < math.inf else default_seconds
+        )
+        return max(self.ledger.record.body.model.size / rate, measured_seconds)

@@ -1,0 +1,59 @@
+"""Moves the chunks of every bulk transfer, through one pacer for each direction of the LAN and of the WAN link."""
+
+from collections.abc import Callable
+
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.transport.channel import Message, ResponseT
+from hubfleet.transport.messenger import Messenger
+from hubfleet.transport.pacer import MAX_WINDOW_BYTES, Pacer, Priority
+
+
+class TransferEngine:
+    def __init__(self, messenger: Messenger, is_in_site: Callable[[int], bool], model_size: int) -> None:
+        self.lan_uplink, self.lan_downlink = Pacer(MAX_WINDOW_BYTES), Pacer(MAX_WINDOW_BYTES)
+        self.wan_uplink, self.wan_downlink = Pacer(model_size=model_size), Pacer(model_size=model_size)
+        self._messenger = messenger
+        self._is_in_site = is_in_site
+
+    def get_uplink(self, target: int) -> Pacer:
+        return self.lan_uplink if self._is_in_site(target) else self.wan_uplink
+
+    def get_downlink(self, source: int) -> Pacer:
+        return self.lan_downlink if self._is_in_site(source) else self.wan_downlink
+
+    async def send_payload(
+        self,
+        target: int,
+        request: Message,
+        response_type: type[ResponseT],
+        payload: Buffer,
+        may_forward: bool,
+    ) -> ResponseT:
+        """Raises OSError."""
+        pacer = self.get_uplink(target)
+        async with pacer.reserve(len(payload), Priority.ROUND):
+            response, _ = await self._messenger.call(
+                target,
+                request,
+                response_type,
+                payload,
+                may_forward=may_forward,
+                extra_timeout=pacer.get_extra_timeout(),
+            )
+        return response
+
+    async def fetch_payload(
+        self, source: int, request: Message, size: int, priority: Priority, may_forward: bool
+    ) -> Buffer:
+        """Return the payload of the response, which should have size bytes. Raises OSError.
+
+        Nothing detects the loss of source sooner than a timeout, but the uplink of source may be slower than any
+        measured so far, so the timeout is doubled.
+        """
+        pacer = self.get_downlink(source)
+        async with pacer.reserve(size, priority):
+            extra_timeout = self._messenger.request_timeout + pacer.get_extra_timeout()
+            _, payload = await self._messenger.call(
+                source, request, bool, may_forward=may_forward, extra_timeout=extra_timeout
+            )
+        return payload
