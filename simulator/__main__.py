@@ -1,6 +1,8 @@
-"""The command line: run a range of seeds, or replay one."""
+"""The command line: run a range of random seeds or the table of scenarios, or replay one run."""
 
+import itertools
 import os
+import re
 import statistics
 import sys
 import time
@@ -14,6 +16,9 @@ from threadpoolctl import threadpool_limits
 
 from simulator.faults.injector import list_fault_names
 from simulator.runner import CHANGE_PROBABILITY, MAINTENANCE_PROBABILITY, SeedResult, run_seed
+from simulator.scenarios.known_failures import KNOWN_FAILURES
+from simulator.scenarios.runner import ScenarioResult, run_scenario, summarize_results
+from simulator.scenarios.table import SCENARIOS
 
 MAX_VIOLATION_CHARACTERS = 300
 MIN_PEER_COUNT = 4
@@ -43,9 +48,7 @@ def run_seeds(
     only: OnlyOption = "",
 ) -> None:
     """Run many seeds, print each violation and a summary, and exit with 1 if there was a violation."""
-    seed_range = range(*_parse_range(seeds, "--seeds"))
-    if not seed_range:
-        raise typer.BadParameter(f"{seeds!r} is an empty range", param_hint="--seeds")
+    seed_range = _parse_seed_range(seeds)
     run_one_seed = partial(
         run_seed,
         peer_range=_parse_peer_range(peers),
@@ -93,6 +96,71 @@ def replay_seed(
     print(f"trace digest: {result.trace_digest}")
     print(result.violation or "no violation")
     raise typer.Exit(int(result.violation is not None))
+
+
+@app.command("scenarios")
+def run_scenarios(
+    only: Annotated[str, typer.Option(metavar="PATTERN", help="A regular expression for the names.")] = "",
+    seeds: Annotated[str, typer.Option(help="FIRST:END. By default, each scenario's seed in pytest.")] = "",
+    jobs: Annotated[int, typer.Option(min=1, help="The number of processes.")] = os.cpu_count() or 1,
+) -> None:
+    """Run the table of scenarios, and exit with 1 if one fails that is no known failure."""
+    seed_range = _parse_seed_range(seeds) if seeds else None
+    seeds_by_name = {name: seed_range or [SCENARIOS[name].test_seed] for name in _match_scenarios(only)}
+    runs = [(name, seed) for name, seed_list in seeds_by_name.items() for seed in seed_list]
+    name_width = max(map(len, seeds_by_name))
+    start_time, cpu_seconds, failed_names = time.monotonic(), 0.0, set()
+    with ProcessPoolExecutor(jobs, initializer=threadpool_limits, initargs=(1,)) as executor:
+        all_results = executor.map(_run_named_scenario, *zip(*runs, strict=True))
+        for name, seed_list in seeds_by_name.items():
+            results = list(itertools.islice(all_results, len(seed_list)))
+            cpu_seconds += sum(result.cpu_seconds for result in results)
+            if any(result.failures for result in results):
+                failed_names.add(name)
+            suffix = "  (known failure)" if name in KNOWN_FAILURES else ""
+            print(f"{name:<{name_width}} {summarize_results(results)}{suffix}", flush=True)
+    print(
+        f"scenarios: {len(seeds_by_name)}, failed: {len(failed_names)}, "
+        f"of which known: {len(failed_names & KNOWN_FAILURES)}, "
+        f"CPU: {cpu_seconds:.0f} s, wall time: {time.monotonic() - start_time:.0f} s"
+    )
+    raise typer.Exit(int(bool(failed_names - KNOWN_FAILURES)))
+
+
+@app.command("replay-scenario")
+def replay_scenario(
+    name: str,
+    seed: int,
+    log: Annotated[bool, typer.Option("--log", help="Also print the peers' log lines.")] = False,
+) -> None:
+    """Run one scenario with one seed, and print its steps, faults, commits and measurements."""
+    if name not in SCENARIOS:
+        similar_names = ", ".join(_match_scenarios(re.escape(name)))
+        raise typer.BadParameter(f"{name!r} is no scenario; these contain it: {similar_names}")
+    result = run_scenario(SCENARIOS[name], seed, sys.stdout, log)
+    print("\n".join(result.failures) or "passed")
+    raise typer.Exit(int(bool(result.failures)))
+
+
+def _run_named_scenario(name: str, seed: int) -> ScenarioResult:
+    return run_scenario(SCENARIOS[name], seed)
+
+
+def _match_scenarios(pattern: str) -> list[str]:
+    try:
+        names = list(filter(re.compile(pattern).search, SCENARIOS))
+    except re.error as error:
+        raise typer.BadParameter(f"{pattern!r} is no regular expression: {error}") from error
+    if not names:
+        raise typer.BadParameter(f"{pattern!r} matches no scenario")
+    return names
+
+
+def _parse_seed_range(text: str) -> range:
+    seed_range = range(*_parse_range(text, "--seeds"))
+    if not seed_range:
+        raise typer.BadParameter(f"{text!r} is an empty range", param_hint="--seeds")
+    return seed_range
 
 
 def _parse_range(text: str, option: str) -> tuple[int, int]:

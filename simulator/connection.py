@@ -48,6 +48,7 @@ class VirtualConnection:
         self._network = network
         self._scheduler = network.scheduler
         self._latency = network.get_latency(self._local_id, peer_id)
+        self._port = network.peer_ports[self._local_id]
         self._links = network.get_links(self._local_id, peer_id)
         self._counters = network.get_counters(self._local_id, peer_id)
         self._last_arrival_time = 0.0
@@ -160,6 +161,7 @@ class VirtualConnection:
     def _propagate(self, frame: Frame) -> None:
         network = self._network
         time = self._scheduler.now + self._latency * (1.0 + network.jitter * network.rng.random())
+        time += self._port.send_delay
         if time > self._last_arrival_time:
             self._last_arrival_time = time
         if size := frame[2]:

@@ -48,6 +48,11 @@ class VirtualDisk:
         """The mean time that one run call takes."""
         self.extra_latency = 0.0
         """Added to latency. Once it is 0 again, no call that it delayed waits much longer."""
+        self.get_write_seconds: Callable[[str, int], float] = lambda path, size: 0.0
+        """The device time of one write. A run call that writes returns after all earlier writes and its own."""
+        self._write_seconds = 0.0
+        self._idle_time = 0.0
+        self._idle_time_loop: asyncio.AbstractEventLoop | None = None
         self.is_full = False
         self.free_bytes = DEFAULT_FREE_BYTES
         """The result of get_free_bytes unless is_full. Writes neither reduce it nor fail because of it."""
@@ -151,6 +156,7 @@ class VirtualDisk:
                 raise make_os_error(errno.ENOSPC, path)
         self.files.write(path, offset, data)
         self.on_write(path, len(data))
+        self._write_seconds += self.get_write_seconds(path, len(data))
 
     def read(self, path: str, offset: int = 0, size: int | None = None) -> bytes:
         self._begin_read()
@@ -231,6 +237,7 @@ class VirtualDisk:
             future.get_loop().call_later(delay, self._execute_function, function, future)
 
     def _execute_function(self, function: Callable[[], Any], future: asyncio.Future[Any]) -> None:
+        self._write_seconds = 0.0
         try:
             result = self.run_now(function)
         except _ProcessCrash:
@@ -241,5 +248,19 @@ class VirtualDisk:
             if not future.done():
                 future.set_exception(error)
         else:
-            if not future.done():
-                future.set_result(result)
+            if self._write_seconds:
+                self._queue_writes(future, result)
+            else:
+                _resolve_future(future, result)
+
+    def _queue_writes(self, future: asyncio.Future[Any], result: object) -> None:
+        loop = future.get_loop()
+        if loop is not self._idle_time_loop:  # Each process has a clock of its own.
+            self._idle_time, self._idle_time_loop = 0.0, loop
+        self._idle_time = max(self._idle_time, loop.time()) + self._write_seconds
+        loop.call_at(self._idle_time, _resolve_future, future, result)
+
+
+def _resolve_future(future: asyncio.Future[Any], result: object) -> None:
+    if not future.done():
+        future.set_result(result)

@@ -50,6 +50,7 @@ class Scheduler:
         self._max_events_per_second = max_events_per_second
         self._event_count = 0
         self._count_start_time = 0.0
+        self._deadline = 0.0
 
     def call_at(self, time: float, function: Callable[..., object], *args: Any) -> None:
         event, bucket = (time, next(self._sequence), function, args), int(time * BUCKETS_PER_SECOND)
@@ -69,8 +70,13 @@ class Scheduler:
         if self.violation is None:
             self.violation = Violation(checker, message, self.now)
 
+    def interrupt(self) -> None:
+        """Make run_until return after the events of the current instant."""
+        self._deadline = self.now
+
     def run_until(self, deadline: float) -> None:
-        """Run all events up to deadline. Raises Violation."""
+        """Run all events up to deadline, or up to a call of interrupt. Raises Violation."""
+        self._deadline = deadline
         events, runnable_loops = self._events, self.runnable_loops
         try:
             while True:
@@ -82,7 +88,7 @@ class Scheduler:
                     self._current_bucket = heappop(self._later_buckets)
                     events += self._later_events.pop(self._current_bucket)
                     heapify(events)
-                if not events or events[0][0] > deadline:
+                if not events or events[0][0] > self._deadline:
                     break
                 self.now, _, function, args = heappop(events)
                 function(*args)
@@ -91,7 +97,7 @@ class Scheduler:
                     self._check_event_rate()
         finally:
             _set_running_loop(None)
-        self.now = max(self.now, deadline)
+        self.now = max(self.now, self._deadline)
 
     def _check_event_rate(self) -> None:
         if (seconds := self.now - self._count_start_time) < 1.0:

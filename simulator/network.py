@@ -39,6 +39,8 @@ class Port:
     wan_sent: Counter = field(default_factory=Counter)
     wan_received: Counter = field(default_factory=Counter)
     """For a peer, the part of sent and received that crosses its site's link."""
+    send_delay: float = 0.0
+    """For a peer, the seconds that are added to the latency of each frame that it sends."""
 
 
 class VirtualNetwork:
@@ -59,6 +61,10 @@ class VirtualNetwork:
         """The part of blocked that small packets do not reach either."""
         self.addresses: dict[int, str] = {}
         """The peers that have moved, and can be dialled only at this address."""
+        self.rejected_dials: set[tuple[int, int]] = set()
+        """The (source id, destination id) pairs whose new connections a firewall refuses."""
+        self.dropped_dials: set[tuple[int, int]] = set()
+        """The pairs whose SYNs are dropped, as by a NAT. A connection in the other direction works."""
         self.on_change: Callable[[], None] = lambda: None
         self.peer_ports = [self._create_port(config.lan_mbit, config.lan_mbit) for _ in self.blocked]
         self.site_ports = [self._create_port(site.uplink_mbit, site.downlink_mbit) for site in config.sites]
@@ -224,11 +230,14 @@ class NetworkInterface:
         network = self.network
         for retry_delay in SYN_RETRY_SECONDS:
             await asyncio.sleep(2 * network.get_latency(self.peer_id, peer_id))
-            if network.can_send(self.peer_id, peer_id) and network.can_send(peer_id, self.peer_id):
+            is_routed = network.can_send(self.peer_id, peer_id) and network.can_send(peer_id, self.peer_id)
+            if is_routed and (self.peer_id, peer_id) not in network.dropped_dials:
                 break
             await asyncio.sleep(retry_delay)
         else:
             raise TimeoutError(f"connect to {address} timed out")
+        if (self.peer_id, peer_id) in network.rejected_dials:
+            raise ConnectionRefusedError(f"a firewall rejects connections to {address}")
         target = network.interfaces.get(peer_id)
         if target is None or (address and network.addresses.get(peer_id, address) != address):
             raise ConnectionRefusedError(f"nothing listens on {address}")

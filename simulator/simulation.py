@@ -73,10 +73,14 @@ class Simulation(Fleet):
     def run_for(self, seconds: float) -> None:
         deadline = self.now + seconds
         while self.now < deadline:
-            self.scheduler.run_until(min(deadline, self.now + 10.0))
-            if self.scheduler.step_count >= self._collection_step_count + STEPS_PER_COLLECTION:
-                self._collection_step_count = self.scheduler.step_count
-                gc.collect()
+            self.advance_time(min(deadline, self.now + 10.0))
+
+    def advance_time(self, deadline: float) -> None:
+        """Run until deadline, or until a call of scheduler.interrupt."""
+        self.scheduler.run_until(deadline)
+        if self.scheduler.step_count >= self._collection_step_count + STEPS_PER_COLLECTION:
+            self._collection_step_count = self.scheduler.step_count
+            gc.collect()
 
     def run_until(self, predicate: Callable[[], object], timeout: float, description: str) -> float:
         """Run until predicate holds, polled 20 times per heartbeat, and return the time that this took."""

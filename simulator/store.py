@@ -36,6 +36,11 @@ def parse_model_path(path: str) -> tuple[int, str] | None:
     return (int(match[1]), match[2]) if match else None
 
 
+def has_model_sized_content(path: str) -> bool:
+    """Return whether path is a model or a vector, whose true size FleetConfig.byte_scale gives."""
+    return path.startswith(VECTOR_PREFIXES) or ".safetensors" in path
+
+
 def list_state_inodes(files: FileSystem) -> list[Inode]:
     """Return the state file, and its predecessor until the peer has retired that."""
     return [inode for path, inode in files.get_files().items() if path.startswith(STATE_PATH)]

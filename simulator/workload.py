@@ -25,6 +25,10 @@ class Workload:
         has a sample_count that is a million times too large."""
         self.scale = 1.0
         """The magnitude of every host's updates."""
+        self.fixed_training_times: dict[Host, float] = {}
+        """Replaces the random training time of a host, from its next training on."""
+        self.submit_delays: dict[Host, float] = {}
+        """Added once, after the current or next training of a host."""
         self._fleet = fleet
         self._checker = checker
         self._rng = fleet.create_rng("workload")
@@ -32,7 +36,8 @@ class Workload:
         self._training_times = [
             fleet.config.training_time * self._rng.uniform(0.3, 1.7) for _ in fleet.all_hosts
         ]
-        self._sample_counts = [1 + int(self._rng.lognormvariate(5.0, 1.5)) for _ in fleet.all_hosts]
+        self.sample_counts = [1 + int(self._rng.lognormvariate(5.0, 1.5)) for _ in fleet.all_hosts]
+        """The mean sample_count, by peer id."""
         self._unacknowledged: dict[Host, Submission] = {}
         fleet.start_callbacks.append(lambda host: host.loop.spawn_task(self._run_trainer(host), "trainer"))
 
@@ -43,6 +48,8 @@ class Workload:
             if (interrupted := self._unacknowledged.pop(host, None)) and self._rng.random() < 0.7:
                 await self._submit_with_retries(host, interrupted)
             await asyncio.sleep(self._draw_training_time(host))
+            if delay := self.submit_delays.pop(host, 0.0):
+                await asyncio.sleep(delay)
             is_skipped = not self.is_submitting or self._draw_irregularity()
             is_stale = not is_skipped and base_round > 0 and self._draw_irregularity()
             if not is_skipped:
@@ -61,6 +68,8 @@ class Workload:
         return self.is_submitting and self._rng.random() < self._fleet.config.irregular_update_probability
 
     def _draw_training_time(self, host: Host) -> float:
+        if host in self.fixed_training_times:
+            return self.fixed_training_times[host]
         if self._draw_irregularity() and self._rng.random() < 0.3:
             return self._fleet.settings.collect_timeout * self._rng.uniform(0.8, 2.5)
         return self._training_times[host.id] * self._rng.uniform(0.7, 1.3)
@@ -73,7 +82,7 @@ class Workload:
         if submissions:
             sample_count = submissions[-1].sample_count + 1
         else:
-            sample_count = self._rng.randint(1, 2 * self._sample_counts[host.id])
+            sample_count = self._rng.randint(1, 2 * self.sample_counts[host.id])
         value = self._rng.choice((-1, 1)) * self._rng.randint(8, 16) / 8 * self.scale
         submission = Submission(
             host.name, base_round, sample_count, next(self._coordinates), value, self._fleet.now
