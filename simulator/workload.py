@@ -25,6 +25,8 @@ class Workload:
         has a sample_count that is a million times too large."""
         self.scale = 1.0
         """The magnitude of every host's updates."""
+        self.waits_for_settlement = True
+        """If False, a trainer starts on each new round although its last update is unsettled, as a Client loop does."""
         self.fixed_training_times: dict[Host, float] = {}
         """Replaces the random training time of a host, from its next training on."""
         self.submit_delays: dict[Host, float] = {}
@@ -44,7 +46,10 @@ class Workload:
     async def _run_trainer(self, host: Host) -> None:
         base_round = -1
         while True:
-            base_round = await host.peer.wait_for_training(base_round)
+            if self.waits_for_settlement:
+                base_round = await host.peer.wait_for_training(base_round)
+            else:
+                base_round = await host.peer.wait_for_round(base_round + 1)
             if (interrupted := self._unacknowledged.pop(host, None)) and self._rng.random() < 0.7:
                 await self._submit_with_retries(host, interrupted)
             await asyncio.sleep(self._draw_training_time(host))

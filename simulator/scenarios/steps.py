@@ -335,6 +335,14 @@ class UseEvenSampleCounts(Step):
 
 
 @expression
+class UseClientLoops(Step):
+    """Train on each new round, without waiting for the previous update to settle."""
+
+    def execute(self, context: Context) -> None:
+        context.simulation.workload.waits_for_settlement = False
+
+
+@expression
 class StopTraining(Step):
     def execute(self, context: Context) -> None:
         context.simulation.workload.is_submitting = False

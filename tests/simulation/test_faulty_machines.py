@@ -13,7 +13,8 @@ from hubfleet.ledger.roster import Settings
 from hubfleet.model import quantization
 from hubfleet.model.files import decode_file
 from simulator import FleetConfig, Simulation, Site, create_sites
-from tests.simulation.test_data_path import create_config, list_site_tree, run_to_round
+from tests.simulation.fleets import create_config, run_to_round
+from tests.simulation.internals import list_site_tree
 
 DATA_PATH_PREFIXES = ("scratch/", "updates/")
 

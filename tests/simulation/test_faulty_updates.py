@@ -11,12 +11,8 @@ from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.size_history import SizeHistory
 from simulator import Simulation, Site, create_sites
 from simulator.traffic import record_frames
-from tests.simulation.test_data_path import (
-    create_config,
-    list_offers,
-    list_site_tree,
-    run_to_round,
-)
+from tests.simulation.fleets import create_config, run_to_round
+from tests.simulation.internals import list_offers, list_site_tree
 
 
 def list_included_names(view):

@@ -1,14 +1,10 @@
 """A peer whose downlink needs many rounds for one model."""
 
-from collections import Counter
-
-import msgspec
 import pytest
 
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.record import USUAL_CHUNK_BYTES
 from hubfleet.ledger.roster import Settings
-from hubfleet.transport.channel import Envelope
 from simulator import FleetConfig, Simulation, Site, create_sites
 
 CONFIG = FleetConfig(
@@ -32,53 +28,6 @@ def simulation():
         simulation.network.site_ports[-1].downlink.set_rate(0.05)
         simulation.run_for(40)
         yield simulation
-
-
-def count_received_heartbeats(simulation, seconds):
-    """Return the number of heartbeats on each link to the lagging peer, in increasing order."""
-    counts = Counter()
-
-    def count_frame(source_id, destination_id, header, payload):
-        if (
-            destination_id == LAGGING_ID
-            and msgspec.msgpack.decode(header, type=Envelope).type_name == "Heartbeat"
-        ):
-            counts[source_id] += 1
-
-    simulation.network.taps.append(count_frame)
-    simulation.run_for(seconds)
-    return sorted(counts.values())
-
-
-def test_downloads_finish_although_each_outlasts_the_cache_of_commits(simulation):
-    for _ in range(3):
-        round_number = simulation.history.latest_round
-        simulation.run_for(40)
-        assert simulation.hosts[LAGGING_ID].get_status().round >= round_number
-
-
-def test_all_links_but_one_are_throttled_until_the_peer_has_caught_up(simulation):
-    *throttled_counts, unthrottled_count = count_received_heartbeats(simulation, 24)
-    assert len(throttled_counts) >= 3
-    assert max(throttled_counts) <= 10
-    assert unthrottled_count >= 24
-    assert simulation.hosts[LAGGING_ID].get_status().state == "active"
-
-    simulation.network.site_ports[-1].downlink.set_rate(100.0)
-    simulation.run_for(10)
-    assert not any(
-        link.is_throttled for host in simulation.hosts for link in host.peer.components.links.channels
-    )
-
-
-def test_other_peers_archive_the_skipped_rounds_until_the_peer_has_caught_up(simulation):
-    simulation.run_for(30)
-    assert len(simulation.hosts[0].peer.components.store.recent_rounds) < 12
-
-    skipped_rounds = set(range(simulation.history.latest_round))
-    simulation.network.site_ports[-1].downlink.set_rate(100.0)
-    store = simulation.hosts[LAGGING_ID].peer.components.store
-    simulation.run_until(lambda: skipped_rounds <= store.archived_rounds.keys(), 120, "a copy in each site")
 
 
 def test_small_model_of_an_earlier_release_gets_small_chunks(monkeypatch):

@@ -5,21 +5,15 @@ import hashlib
 
 import pytest
 
-from hubfleet.aggregation.site_wait import IsContributing
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Settings
-from hubfleet.overlay.election import Election
-from simulator import FleetConfig, Simulation, Site, create_sites, store
+from simulator import Simulation, create_sites, store
 from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS
-from simulator.traffic import record_frames
-from tests.simulation.test_data_path import (
+from tests.simulation.fleets import (
     assert_round_includes_every_peer,
     create_config,
-    delay_next_update,
-    list_site_tree,
     run_to_round,
-    wait_for_held_keys,
 )
 
 SEEDS = range(2)
@@ -112,53 +106,6 @@ def test_lost_and_found_directory_does_not_fence_a_new_peer():
         simulation.finish()
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_no_slow_peer_becomes_a_hub_after_the_coordinator_is_killed(seed):
-    config = create_config(
-        (Site(2, 500.0, 500.0),) * 4 + (Site(2, 10.0, 20.0),) * 6,
-        settings=Settings(round_period=0.0, collect_timeout=180.0, hub_count=3),
-        training_time=10.0,
-    )
-    with Simulation(config, seed) as simulation:
-        slow_names = {host.name for host in simulation.hosts[8:]}
-        for round_number in (1, 3, 5):
-            run_to_round(simulation, round_number)
-            simulation.run_for(3.0)
-            (coordinator,) = simulation.find_hosts_with_role("coordinator")
-            coordinator.kill()
-            simulation.wait_for_round(round_number + 1)
-        simulation.finish()
-        assert not slow_names & {name for view in simulation.history.views.values() for name in view.hubs}
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_relay_whose_own_update_went_to_a_remote_holder_does_not_wait_for_the_collect_deadline(seed):
-    with Simulation(create_config(create_sites(3, 2, 2), training_time=3.0), seed) as simulation:
-        run_to_round(simulation, 1)
-        root, *others = list_site_tree(simulation, "s0", base_round=1)
-        for host in others:
-            delay_next_update(host, 40.0)
-        cut_id = simulation.partition([root], others)
-        acknowledgements = simulation.monitor.exactly_once.acknowledgements.values()
-
-        def list_holders():
-            return [
-                host
-                for item in acknowledgements
-                if (item.submission.peer, item.submission.base_round) == (root.name, 1)
-                for host in item.damage_counts
-            ]
-
-        simulation.run_until(list_holders, 38, f"the acknowledgement of the update of {root}")
-        assert not set(list_holders()) & set(others)
-        simulation.heal_partition(cut_id)
-
-        assert_round_includes_every_peer(simulation, 2)
-        last_time = max(item.time for item in acknowledgements if item.submission.base_round == 1)
-        assert simulation.history.reports[2].time - last_time <= simulation.settings.failure_timeout
-        simulation.finish()
-
-
 @pytest.mark.parametrize("seed", SEEDS)
 def test_unused_bundle_is_fenced_when_only_a_voted_record_lists_it_as_started(seed):
     with Simulation(create_config(create_sites(*[1] * 5), training_time=3.0), seed) as simulation:
@@ -203,51 +150,3 @@ def test_fenced_peer_whose_highest_round_is_the_open_round_reports_within_60_sec
         )
         assert wiped.peer.components.state.fence.highest_round == wiped.get_status().round == 1
         simulation.finish()
-
-
-@pytest.mark.parametrize("seed", range(8))
-def test_relay_forwards_although_its_route_to_a_hub_ends_in_a_cut_link(seed):
-    with Simulation(create_config(create_sites(7, 2, 2)), seed) as simulation:
-        run_to_round(simulation, 1)
-        frames = record_frames(simulation)
-        root, *others = list_site_tree(simulation, "s0", base_round=1)
-        delay_next_update(simulation.hosts[-1], 100.0)
-        wait_for_held_keys(simulation, frames, root, base_round=1)
-        simulation.partition([root], others)
-        simulation.run_for(50.0)
-
-        for hub in simulation.find_hosts_with_role("hub"):
-            if hub is not root:
-                simulation.call_peer(
-                    root,
-                    lambda peer, hub=hub: peer._context.messenger.call(
-                        hub.id, IsContributing(1), bool, may_forward=True
-                    ),
-                )
-        assert_round_includes_every_peer(simulation, 2)
-        simulation.finish()
-
-
-def test_one_late_update_does_not_make_the_following_ones_late():
-    settings = Settings(round_period=10.0, collect_timeout=8.0)
-    config = FleetConfig(create_sites(4, 3, 2), settings, irregular_update_probability=0.0)
-    with Simulation(config) as simulation:
-        simulation.start_all()
-        simulation.wait_for_round(2, simulation.hosts)
-        cut_id = simulation.partition(simulation.hosts[:7], simulation.hosts[7:])
-        simulation.wait_for_round(6)
-        simulation.heal_partition(cut_id)
-        simulation.wait_for_round(14, simulation.hosts)
-        assert [update.base_round for update in simulation.history.views[13].updates] == [12] * 9
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_slow_peer_that_elects_itself_leaves_the_round_to_a_fast_one(seed, monkeypatch):
-    """In a start of thousands of peers, a few have an election result before they have any neighbour's cache."""
-    run_cycle = Election.run_cycle
-    monkeypatch.setattr(Election, "run_cycle", lambda election, caches, now: run_cycle(election, [], now))
-    sites = (Site(1, 500.0, 500.0),) * 2 + (Site(2, 15.0, 100.0),) * 6
-    with Simulation(FleetConfig(sites), seed) as simulation:
-        simulation.start_all()
-        simulation.wait_for_round(1, simulation.hosts)
-        assert simulation.history.views[1].hubs[0] in ("p0", "p1")

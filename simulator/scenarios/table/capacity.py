@@ -26,6 +26,8 @@ from simulator.scenarios.steps import (
     SetTrainingTime,
     Sleep,
     Stall,
+    Step,
+    UseClientLoops,
     WaitForRound,
 )
 from simulator.scenarios.table.common import MODEL_BYTES, compute_transfer_seconds, create_config
@@ -68,13 +70,14 @@ def list_scenarios() -> Iterator[Scenario]:
     )
 
 
-def _create_throughput_scenario(name: str, config: FleetConfig, round_count: int) -> Scenario:
+def _create_throughput_scenario(name: str, config: FleetConfig, round_count: int, *setup: Step) -> Scenario:
     """The links allow one update per peer in each round period or link bound, whichever is longer."""
     round_seconds = max(config.settings.round_period, compute_link_bound(config))
     return Scenario(
         name,
         config,
         [
+            *setup,
             Apply(Host.start),
             WaitForRound(1),
             Mark(),
@@ -89,13 +92,13 @@ def _create_throughput_scenario(name: str, config: FleetConfig, round_count: int
 def _list_throughput_scenarios() -> Iterator[Scenario]:
     for name, rate_mbit, model_bytes, settings, training_time, round_count in (
         ("H1-overload", 20.0, 8e5, Settings(round_period=6.0, collect_timeout=3.6), 2.0, 12),
-        ("H1-overload-default-timing", 2.0, 4e6, Settings(), 100.0, 2),
+        ("H1-overload-default-timing", 2.0, 4e6, Settings(), 100.0, 3),
     ):
         config = create_config(
             (Site(2, rate_mbit, rate_mbit),) * 20, settings, chunk_count=16, scaled_model_bytes=model_bytes
         )
-        scenario = _create_throughput_scenario(name, config, round_count)
-        yield replace(scenario, steps=[SetTrainingTime(ALL, training_time), *scenario.steps])
+        setup = UseClientLoops(), SetTrainingTime(ALL, training_time)
+        yield _create_throughput_scenario(name, config, round_count, *setup)
 
     settings = Settings(round_period=30.0, collect_timeout=18.0)
     config = create_config(
@@ -105,7 +108,10 @@ def _list_throughput_scenarios() -> Iterator[Scenario]:
     for percent in (400, 200, 140, 100, 70, 50, 35, 25):
         uplink_mbit = needed_mbit * percent / 100
         sites = (Site(2, uplink_mbit, 3 * uplink_mbit),) * 8
-        yield _create_throughput_scenario(f"sweep-{percent}-percent", replace(config, sites=sites), 8)
+        name, config = f"sweep-{percent}-percent", replace(config, sites=sites)
+        yield _create_throughput_scenario(name, config, 8)
+        if percent in (100, 25):
+            yield _create_throughput_scenario(f"{name}-client-loops", config, 8, UseClientLoops())
 
 
 def _list_reference_scenarios() -> Iterator[Scenario]:

@@ -291,7 +291,7 @@ def _list_fast_round_scenarios() -> Iterator[Scenario]:
             *lag,
             Mark(),
             Sleep(24.0),
-            Expect(ControlByteRate(peer) <= 1e9),
+            Expect(ControlByteRate(peer) <= 2500),  # 40% of its downlink.
             Expect(HostCount(peer & WithStatus("state", "active")) == 1, "active peers"),
             repair_link,
             Sleep(10.0),

@@ -40,6 +40,7 @@ from simulator.scenarios.metrics import (
 from simulator.scenarios.runner import Scenario
 from simulator.scenarios.steps import (
     Apply,
+    DisableChecker,
     Expect,
     ExpectThroughout,
     ExpectWithin,
@@ -51,6 +52,7 @@ from simulator.scenarios.steps import (
     Select,
     SetDiskLatency,
     SetFirewall,
+    SetLinkRate,
     Sleep,
     Stall,
     Step,
@@ -334,23 +336,32 @@ def _list_reachability_scenarios() -> Iterator[Scenario]:
             Expect(LateUpdateCount(hosts, Relative(3)) == 0),
         ]
 
-    yield Scenario(
-        "H2-fastest-sites-cut-from-each-other",
-        config,
-        [*start_fleet(2), Partition(ALL[:3], ALL[3:6]), *expect_rounds(ALL, 1), Finish()],
-    )
-    yield Scenario(
-        "H3-hubs-cannot-receive",
-        config,
-        [
-            *start_fleet(2),
-            Sleep(5.0),
-            Select(TARGET, HUBS, host_count=2),
-            Partition(ALL - TARGET, TARGET, is_one_way=True),
-            *expect_rounds(ALL - TARGET, 2),
-            Finish(),
-        ],
-    )
+    slow_sites = (Site(3, 500.0, 500.0),) * 2 + (Site(3, 20.0, 20.0),) * 6
+    for name, fleet in (
+        ("fast", config),
+        ("slow", replace(config, sites=slow_sites, scaled_model_bytes=10e6)),
+    ):
+        yield Scenario(
+            f"H2-fastest-sites-cut-others-{name}",
+            fleet,
+            [*start_fleet(2), Partition(ALL[:3], ALL[3:6]), *expect_rounds(ALL, 1), Finish()],
+        )
+    for name, fault in (
+        ("nothing", [Partition(ALL - TARGET, TARGET, is_one_way=True)]),
+        # One model needs 53 minutes at that rate, which is outside promise P4.
+        ("only-heartbeats", [SetLinkRate(TARGET, "downlink", 0.01, is_lan=True), DisableChecker("P4")]),
+    ):
+        yield Scenario(
+            f"H3-hubs-receive-{name}",
+            replace(config, lan_mbit=1000.0),
+            [
+                *start_fleet(2),
+                Sleep(5.0),
+                Select(TARGET, HUBS, host_count=2),
+                *fault,
+                *expect_rounds(ALL - TARGET, 2),
+            ],
+        )
     yield Scenario(
         "H4-three-of-four-sites-only-dial-out",
         replace(config, sites=(Site(3, 100.0, 100.0),) * 4),
