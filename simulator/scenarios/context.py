@@ -95,9 +95,13 @@ class Context:
         last_number = self.history.latest_round if last is None else self.resolve_round(last)
         return [self.get_view(number) for number in range(self.resolve_round(first), last_number + 1)]
 
-    def poll(self, predicate: Callable[[], object], timeout: float) -> float:
-        """Return the seconds until predicate holds, or infinity after timeout."""
+    def poll(self, predicate: Callable[[], object], timeout: float, follows_traffic: bool = False) -> float:
+        """Return the seconds until predicate holds, or infinity after timeout.
+
+        With follows_traffic, predicate is also evaluated at each transfer, before that has used any link time.
+        """
         simulation = self.simulation
+        self.observer.interrupts_on_transfer = follows_traffic
         start_time, interval = simulation.now, simulation.settings.heartbeat_interval / POLLS_PER_HEARTBEAT
         while not predicate():
             if simulation.now >= start_time + timeout:
@@ -105,8 +109,10 @@ class Context:
             simulation.advance_time(min(start_time + timeout, simulation.now + interval))
         return simulation.now - start_time
 
-    def wait_until(self, predicate: Callable[[], object], timeout: float, description: str) -> None:
-        if self.poll(predicate, timeout) == math.inf:
+    def wait_until(
+        self, predicate: Callable[[], object], timeout: float, description: str, follows_traffic: bool = True
+    ) -> None:
+        if self.poll(predicate, timeout, follows_traffic) == math.inf:
             raise Violation("timeout", f"waited {timeout:g} s for {description}", self.simulation.now)
 
     def record_measurement(self, measurement: Measurement) -> None:

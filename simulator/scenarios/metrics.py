@@ -115,7 +115,7 @@ class RoundsBehind(Metric):
         round_number = context.resolve_round(self.round_number)
         if self.hosts is None or context.history.latest_round < round_number:
             return max(0, round_number - context.history.latest_round)
-        held_rounds = [host.get_status().round or 0 for host in select_some(context, self.hosts)]
+        held_rounds = [host.reported_round_since_start or 0 for host in select_some(context, self.hosts)]
         return max(0, round_number - min(held_rounds))
 
 

@@ -33,13 +33,14 @@ class Plan(NamedTuple):
 
 
 class Observer(Checker):
-    """Interrupts the scheduler at each transfer, stored model and new round of a peer, so that triggers are exact."""
+    """Interrupts the scheduler at each stored model and each new round of a peer, so that triggers are exact."""
 
     name = "scenario"
 
     def __init__(self, simulation: Simulation) -> None:
         super().__init__(simulation)
         self.transfers: list[Transfer] = []
+        self.interrupts_on_transfer = False
         self.control_bytes: Counter[Host] = Counter()
         """By destination, the bytes of the frames without a payload from other sites."""
         self.model_times: dict[tuple[int, str], float] = {}
@@ -79,7 +80,8 @@ class Observer(Checker):
         if len(payload):
             size = len(payload) / (4 * fleet.config.coordinate_count)
             self.transfers.append(Transfer(fleet.now, source, destination, size))
-            fleet.scheduler.interrupt()
+            if self.interrupts_on_transfer:
+                fleet.scheduler.interrupt()
         elif source.site != destination.site:
             self.control_bytes[destination] += len(header)
 

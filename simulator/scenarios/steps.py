@@ -32,6 +32,7 @@ class Sleep(Step):
     seconds: float
 
     def execute(self, context: Context) -> None:
+        context.observer.interrupts_on_transfer = False
         context.simulation.run_for(self.seconds)
 
 
@@ -57,7 +58,8 @@ class WaitForRound(Step):
     def execute(self, context: Context) -> None:
         round_count = max(1, context.resolve_round(self.round_number) - context.history.latest_round)
         timeout = round_count * (MAX_COMMIT_GAP_SECONDS + CATCH_UP_TIMEOUT_SECONDS)
-        WaitUntil(RoundsBehind(self.round_number, self.hosts) == 0, timeout).execute(context)
+        metric = RoundsBehind(self.round_number, self.hosts)
+        context.wait_until(lambda: not metric.measure(context), timeout, str(self), follows_traffic=False)
 
 
 @expression

@@ -4,7 +4,7 @@ from hubfleet.distribution import archive_space
 from hubfleet.ledger.roster import Settings
 from hubfleet.storage.spare_files import MIN_FREE_BYTES
 from simulator import FleetConfig, Simulation, create_sites
-from tests.simulation.test_data_path import list_site_tree
+from tests.simulation.internals import list_site_tree
 from tests.simulation.test_membership import PERIODIC
 
 
