@@ -1,7 +1,9 @@
-"""What every part of one peer shares: its identity, its runtime and the latest ledger that it knows."""
+"""What every component of one peer shares: its identity, its runtime and the latest ledger that it knows."""
 
 import random
 from collections.abc import Callable
+
+import msgspec
 
 from hubfleet.integrity.faults import FaultTable
 from hubfleet.ledger.change import SIGNATURE_PURPOSE, SignedChange
@@ -16,8 +18,13 @@ from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.network import Network
 
+NO_TIMELINE_ID = b"none"
+"""No timeline has this id, so a peer that awaits it never adopts another round."""
+
 
 class PeerContext:
+    """Implements admission.MemberDirectory."""
+
     def __init__(
         self,
         peer_id: int,
@@ -32,6 +39,8 @@ class PeerContext:
         """Known to be committed, though possibly not yet on this peer's disk."""
         self.branches: Branches = ()
         """The sides of a fork that no recovery has settled yet (rule S11)."""
+        self.awaited_timeline_id: bytes | None = None
+        """Set while the peer is frozen for a recovery: it adopts only a ledger of this timeline."""
         self.ledger_changed = Signal()
         self.roster_changed = Signal()
         """Notified after ledger_changed, if the ledger has a new roster version."""
@@ -44,14 +53,7 @@ class PeerContext:
         self.rng = rng
         self.keyring = keyring
         self.tasks = TaskOwner()
-        self.messenger = Messenger(
-            peer_id, network, self.tasks, self._get_address, self.settings.request_timeout, keyring
-        )
-        self.is_halted: Callable[[], bool] = lambda: False
-        """Whether a recovery has removed this peer, whose rounds may then belong to an abandoned history."""
-        self.messenger.admission.get_access = self._get_access
-        self.messenger.black_holes.is_in_site = self.is_in_site
-        self.messenger.black_holes.get_name = lambda peer_id: self.roster.get_name(peer_id)
+        self.messenger = Messenger(peer_id, network, self.tasks, self, self.settings.request_timeout, keyring)
         self.roster_changed.subscribe(self.messenger.admission.close_unauthorized)
 
     @property
@@ -78,6 +80,11 @@ class PeerContext:
     @property
     def is_removed(self) -> bool:
         return not self.is_enrolled and self.peer_id in self.ledger.roster.all_by_id
+
+    @property
+    def is_halted(self) -> bool:
+        """Whether a recovery has removed this peer, whose rounds may then belong to an abandoned history."""
+        return self.awaited_timeline_id == NO_TIMELINE_ID
 
     @property
     def is_stopped_by_fork(self) -> bool:
@@ -114,14 +121,23 @@ class PeerContext:
             if is_roster_changed:
                 self.roster_changed.notify()
 
-    def _get_access(self, peer_id: int, key_generation: int) -> Access:
+    def get_access(self, peer_id: int, key_generation: int) -> Access:
         roster = self.ledger.roster
-        if self.is_halted():
+        if self.is_halted:
             return Access.UNKNOWN  # A wiped member could not tell this peer's ledger from the fleet's.
         if peer_id in roster.by_id:
             return Access.MEMBER if key_generation >= roster.get_key_generation(peer_id) else Access.DENIED
         return Access.DENIED if peer_id < roster.id_count else Access.UNKNOWN
 
-    def _get_address(self, peer_id: int) -> str | None:
+    def get_name(self, peer_id: int) -> str:
+        return self.roster.get_name(peer_id)
+
+    def get_removal_proof(self, peer_id: int) -> bytes:
+        """Return the encoded SignedChange of the recovery that removed peer_id, or b"" if none did."""
+        removal_round = self.roster.find_removal_round(peer_id)
+        recoveries = (entry for entry in self.ledger.recoveries.values() if entry.round == removal_round)
+        return next((msgspec.msgpack.encode(entry.signed) for entry in recoveries), b"")
+
+    def get_address(self, peer_id: int) -> str | None:
         member = self.roster.by_id.get(peer_id)
         return member.address if member else None

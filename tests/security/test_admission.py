@@ -13,7 +13,7 @@ from hubfleet.transport.channel import BusyError, Channel, Message, RefusedError
 from hubfleet.transport.credentials import CertificateKeyring
 from hubfleet.transport.forwarding import Forward, ForwardReply, ForwardSigner
 from hubfleet.transport.messenger import Messenger
-from tests.unit.tls_support import Fleet, run_on_uvloop, wait_until
+from tests.unit.tls_support import Fleet, PermissiveDirectory, run_on_uvloop, wait_until
 
 
 class Echo(Message, frozen=True):
@@ -24,7 +24,7 @@ class Note(Message, frozen=True):
     pass
 
 
-class Node:
+class Node(PermissiveDirectory):
     """A messenger whose roster is accepted_generations. Ids from id_count on are unknown to it."""
 
     def __init__(self, fleet, peer_id, key_generation):
@@ -33,9 +33,8 @@ class Node:
         self.senders, self.notes = [], []
         keyring = CertificateKeyring(fleet.authority.certificate, endpoint.credentials)
         self.signer = ForwardSigner(peer_id, keyring, self.get_access)
-        self.messenger = Messenger(peer_id, endpoint.network, TaskOwner(), self.get_address, 30.0, keyring)
+        self.messenger = Messenger(peer_id, endpoint.network, TaskOwner(), self, 30.0, keyring)
         self.admission = self.messenger.admission
-        self.admission.get_access = self.get_access
         self.messenger.serve(Echo, self.serve_echo)
         self.messenger.subscribe(Note, lambda channel, _: self.notes.append(channel.peer_id))
         endpoint.network.on_accept = self.messenger.get_channel
@@ -116,8 +115,8 @@ async def test_lock_out_closes_every_open_connection_and_refuses_new_ones(fleet,
 async def test_removed_peer_receives_a_large_proof_and_nothing_else(fleet):
     server, client, _ = await start_nodes(fleet)
     proof, received = bytes(admission.MAX_PROOF_BYTES), []
-    server.admission.get_removal_proof = lambda peer_id: proof
-    client.admission.on_removal_proof = received.append
+    server.get_removal_proof = lambda peer_id: proof
+    client.admission.denial_callbacks.append(lambda denied: received.append(denied.proof))
     lock_out(server, 1, "removed")
     with pytest.raises(ConnectionError):
         await client.call(0)

@@ -24,6 +24,7 @@ from hubfleet.transport.tls import TlsNetwork
 from tests.api.support import send_request
 from tests.compatibility.stored_fleet import FIXTURE_DIRECTORY, SITE_BY_PEER, copy_fixture, open_fleet
 from tests.launcher.support import TIMEOUT_SECONDS, assert_error_line, run_command, run_fleet, wait_until
+from tests.unit.tls_support import PermissiveDirectory
 
 DUE_METRIC = "hubfleet_certificate_renewal_due_timestamp_seconds"
 
@@ -48,7 +49,9 @@ def can_read_record(credentials_path, target_path):
             f"127.0.0.1:{port}", directory.ca_path, directory.certificate_path, directory.key_path
         )
         keyring = directory.read_keyring()
-        messenger = Messenger(-1, network, TaskOwner(), lambda _: target.listen_address, 30.0, keyring)
+        messenger = Messenger(
+            -1, network, TaskOwner(), PermissiveDirectory(target.listen_address), 30.0, keyring
+        )
         await network.listen(messenger)
         try:
             return bool(await messenger.call(target.peer_id, GetCommit(Branch(0, None, b"")), msgspec.Raw))

@@ -76,6 +76,11 @@ def test_component_imports_no_higher_layer(imports_by_component, component):
     assert list_violations(component, imports_by_component[component]) == []
 
 
+def test_consensus_uses_only_the_records_and_the_round_store_of_distribution(imports_by_component):
+    modules = {name.split(".")[2] for name in imports_by_component["consensus"] if ".distribution." in name}
+    assert modules <= {"records", "round_store"}
+
+
 def test_components_form_no_cycle(imports_by_component):
     graph = {
         component: set(map(get_component, names)) - {component, None}

@@ -7,6 +7,7 @@ import socket
 import uvloop
 
 from hubfleet.provisioning.credentials import CertificateAuthority
+from hubfleet.transport.admission import Access
 from hubfleet.transport.tls import TlsNetwork
 from hubfleet.transport.tls_identity import create_context
 
@@ -34,6 +35,28 @@ class Endpoint:
         """Return a blocking TLS socket, for tests that control the bytes on the stream."""
         context = create_context(*self.paths, is_server=False)
         return context.wrap_socket(socket.create_connection(("127.0.0.1", other.port), timeout=30))
+
+
+class PermissiveDirectory:
+    """An admission.MemberDirectory that accepts every certificate, with every peer at address."""
+
+    def __init__(self, address):
+        self.address = address
+
+    def get_access(self, peer_id, key_generation):
+        return Access.MEMBER
+
+    def get_address(self, peer_id):
+        return self.address
+
+    def get_name(self, peer_id):
+        return str(peer_id)
+
+    def get_removal_proof(self, peer_id):
+        return b""
+
+    def is_in_site(self, peer_id):
+        return False
 
 
 class Fleet:

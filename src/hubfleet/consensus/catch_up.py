@@ -3,12 +3,12 @@
 import logging
 import math
 
+from hubfleet.consensus.model_holder import ModelHolder
 from hubfleet.consensus.quorum_read import QuorumRead
 from hubfleet.consensus.quorum_read_tally import Answer, QuorumReadResult, StoreKind
 from hubfleet.consensus.registry import Incarnation, Registry, get_listed_peers, is_unfounded
 from hubfleet.consensus.state import DurableState, Fence
 from hubfleet.context import PeerContext
-from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import PeerId
@@ -29,7 +29,7 @@ class Incarnations(Message, frozen=True):
 
 class StartupCatchUp:
     def __init__(
-        self, context: PeerContext, links: Links, state: DurableState, disseminator: ModelDisseminator
+        self, context: PeerContext, links: Links, state: DurableState, disseminator: ModelHolder
     ) -> None:
         self.quorum_read = QuorumRead(context, links, self._get_answer)
         self.has_read_quorum = False

@@ -70,7 +70,6 @@ class State(msgspec.Struct, frozen=True):
     acceptor: Acceptor
     held_round: int
     awaited_timeline_id: bytes | None = msgspec.field(default=None, name="awaited_lineage_id")
-    """Set while the peer is frozen for a recovery: it adopts only a ledger of this timeline."""
     branches: Branches = ()
     first_abandoned_round: int | None = None
     """Set from learning that a recovery abandoned snapshot, until the files of those rounds are moved aside."""
@@ -118,7 +117,6 @@ class DurableState:
         self.saved: State | None = None
         """The latest value that is known to be durable."""
         self.held_round = -1
-        self.awaited_timeline_id: bytes | None = None
         self.first_abandoned_round: int | None = None
         self.storage_error: str | None = None
         self.changed = Signal()
@@ -175,7 +173,7 @@ class DurableState:
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
-        self.held_round, self.awaited_timeline_id = state.held_round, state.awaited_timeline_id
+        self.held_round, context.awaited_timeline_id = state.held_round, state.awaited_timeline_id
         context.branches, self.first_abandoned_round = state.branches, state.first_abandoned_round
         if not is_original:
             self._fence_lost_store("the store is a restored copy")
@@ -299,7 +297,7 @@ class DurableState:
             ledger.to_snapshot(ledger.ancestry.tail_round),
             self.acceptor,
             self.held_round,
-            self.awaited_timeline_id,
+            context.awaited_timeline_id,
             context.branches,
             self.first_abandoned_round,
             is_moved=self.is_moved,

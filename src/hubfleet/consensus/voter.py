@@ -6,11 +6,10 @@ from collections.abc import Callable
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Notice
+from hubfleet.consensus.model_holder import ModelHolder
 from hubfleet.consensus.paxos import Acceptor, Ballot, Vote
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive import Archive
-from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.records import RecordExchange
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.record import EncodedRecord
@@ -26,9 +25,10 @@ class Voter:
         catch_up: StartupCatchUp,
         records: RecordExchange,
         store: RoundStore,
-        disseminator: ModelDisseminator,
-        archive: Archive,
+        disseminator: ModelHolder,
         *,
+        is_disk_full: Callable[[], bool],
+        list_archived_rounds: Callable[[], tuple[int, ...]],
         is_site_slow: Callable[[], bool],
         list_lagging_hubs: Callable[[], tuple[int, ...]],
         list_owners: Callable[[int], tuple[int, ...]],
@@ -42,7 +42,8 @@ class Voter:
         self._records = records
         self._store = store
         self._disseminator = disseminator
-        self._archive = archive
+        self._is_disk_full = is_disk_full
+        self._list_archived_rounds = list_archived_rounds
         self._is_site_slow = is_site_slow
         self._list_lagging_hubs = list_lagging_hubs
         self._list_owners = list_owners
@@ -62,7 +63,6 @@ class Voter:
             context.faults.changed,
         )
         follower.heartbeat_received.subscribe(self._on_heartbeat)
-        archive.confirmed_changed.subscribe(self.report_changes)
 
     async def run(self) -> None:
         while True:
@@ -208,7 +208,7 @@ class Voter:
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
             | Flag.STAGED * (has_promised and self._has_staged(heartbeat))
-            | Flag.FULL * self._archive.space.is_full
+            | Flag.FULL * self._is_disk_full()
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
         # Two faulty peers would otherwise depose every coordinator. A restart erases the fault table, but a wrong
@@ -225,7 +225,7 @@ class Voter:
             latest_vote=self._durable_acceptor.vote if has_promised else None,
             higher_ballot=None if acceptor.can_accept(heartbeat.ballot) else acceptor.promised,
             open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
-            archived_rounds=tuple(self._archive.confirmed_rounds),
+            archived_rounds=self._list_archived_rounds(),
             slow_peers=(self._context.peer_id,) if self._is_site_slow() else (),
             expiring_owners=self._list_expiring_owners(heartbeat),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,

@@ -77,7 +77,6 @@ class History:
         self._cached_bytes = 0
         self._verification_lock = asyncio.Lock()
         context.messenger.serve(GetCommit, self._serve_commit)
-        store.is_conflicting = lambda commit: context.ledger.is_conflicting(commit.round, commit.record.hash)
         context.messenger.serve(ConfirmRound, self._serve_confirmation, VERIFY_SLOT_COUNT)
         context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
 

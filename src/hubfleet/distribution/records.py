@@ -52,8 +52,8 @@ class GetRecord(Message, frozen=True):
 class RecordExchange:
     def __init__(self, context: PeerContext, links: Links, store: RoundStore) -> None:
         self.changed = Signal(context.ledger_changed)
-        self.on_conflict: Callable[[Channel], None] = Channel.close
-        """Must end the link to a neighbour that may be on another branch."""
+        self.conflict_callbacks: list[Callable[[Channel], None]] = []
+        """Called with the link to a neighbour that may be on another branch. One subscriber must retire it."""
         self._context = context
         self._store = store
         self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
@@ -170,7 +170,7 @@ class RecordExchange:
 
     async def _fetch_ledger(self, source: Channel) -> None:
         context, ledger = self._context, self._context.ledger
-        end_link = self.on_conflict
+        end_link: Callable[[Channel], None] = self._report_conflict
         try:
             context.adopt(await self._transfer.fetch_ledger(source))
         except OSError:
@@ -179,6 +179,10 @@ class RecordExchange:
         finally:
             if context.ledger is ledger:
                 end_link(source)  # It announced a later round and did not deliver it.
+
+    def _report_conflict(self, channel: Channel) -> None:
+        for callback in self.conflict_callbacks:
+            callback(channel)
 
     def _is_conflicting(self, channel: Channel) -> bool:
         """Of two neighbours, the one that is not behind can tell whether they are on one branch."""
@@ -202,7 +206,7 @@ class RecordExchange:
         self._requested_hash = None
         self._store.remember_commit(self._context.ledger.commit)
         for channel in list(filter(self._is_conflicting, self._latest_hashes)):
-            self.on_conflict(channel)
+            self._report_conflict(channel)
         announcement = self._build_announcement()
         for channel, round_number in self._latest_rounds.items():
             if round_number < announcement.round:
@@ -213,7 +217,7 @@ class RecordExchange:
             self._latest_rounds[channel], self._latest_hashes[channel] = message.round, message.record_hash
             self._offered_hashes[channel] = []
             if self._is_conflicting(channel):
-                self.on_conflict(channel)
+                self._report_conflict(channel)
                 return
             self.commit(message.record_hash, decode_bitmap(message.voters))
             if message.round > self._context.ledger.round:

@@ -13,11 +13,12 @@ import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
+from hubfleet.context import PeerContext
 from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
-from hubfleet.storage.disk import Disk, ResultT
+from hubfleet.storage.disk import ResultT
 from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
@@ -47,7 +48,7 @@ def _name_model(round_number: int, sha256: bytes) -> str:
 
 
 class RoundStore:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, context: PeerContext, report_error: Callable[[OSError], None]) -> None:
         self.changed = Signal()
         self.recent_rounds: dict[int, None] = {}
         """The rounds with any file in rounds/, or with a failed write that may have left one."""
@@ -59,10 +60,9 @@ class RoundStore:
         self.pinned_round: int | None = None
         """The round whose commit stays in the cache, however many rounds commit during its download."""
         self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
-        self.report_error: Callable[[OSError], None] = lambda error: None
-        self.is_conflicting: Callable[[Commit], bool] = lambda commit: False
-        """Whether the ledger has another record in the round of commit."""
-        self._disk = disk
+        self._context = context
+        self._report_error = report_error
+        self._disk = disk = context.disk
         self._spare_files = SpareFiles(disk, RECENT_DIRECTORY, max_count=1)
         self._records: set[int] = set()
         self._models: dict[int, list[bytes]] = {}
@@ -106,6 +106,9 @@ class RoundStore:
         for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
             with suppress(FileNotFoundError):
                 self._disk.sync_directory(directory)
+
+    def is_conflicting(self, commit: Commit) -> bool:
+        return self._context.ledger.is_conflicting(commit.round, commit.record.hash)
 
     def has_record(self, round_number: int) -> bool:
         return round_number in self._records
@@ -151,7 +154,7 @@ class RoundStore:
                 if is_damage(error):
                     raise
                 self.read_error_time = get_time()
-                self.report_error(error)
+                self._report_error(error)
             await asyncio.sleep(READ_RETRY_SECONDS)
 
     async def read_commit(self, round_number: int, *, use_cache: bool = True) -> Commit | None:

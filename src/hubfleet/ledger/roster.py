@@ -3,6 +3,7 @@
 import bisect
 import math
 import statistics
+from collections.abc import Iterable
 from functools import cached_property
 from typing import Annotated, Literal, TypeAlias
 
@@ -147,6 +148,12 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         """Return the name of an enrolled or removed peer, or a placeholder for a newer one."""
         member = self.all_by_id.get(peer_id)
         return member.name if member else f"#{peer_id}"
+
+    def list_names(self, peer_ids: Iterable[int]) -> list[str]:
+        return [self.get_name(peer_id) for peer_id in peer_ids]
+
+    def find_removal_round(self, peer_id: int) -> int | None:
+        return next((item.last_round for item in self.former_members if item.member.id == peer_id), None)
 
     def get_key_generation(self, peer_id: int) -> int:
         return self.key_generations.get(peer_id, 0)

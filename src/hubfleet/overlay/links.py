@@ -41,16 +41,16 @@ class Unlink(Message, frozen=True):
 
 
 class Links:
-    def __init__(self, context: PeerContext) -> None:
+    def __init__(self, context: PeerContext, has_quorum_contact: Callable[[], bool]) -> None:
         self.channels: dict[Channel, bool] = {}
         """The links, oldest first, and whether this peer dialled each."""
         self.up_callbacks: list[Callable[[Channel], None]] = []
         self.down_callbacks: list[Callable[[Channel], None]] = []
-        self.has_quorum_contact: Callable[[], bool] = lambda: True
         self.throttle = LinkThrottle(
             context, self.channels, lambda channel, is_throttled: channel.send(Link(is_throttled))
         )
         self._context = context
+        self.has_quorum_contact = has_quorum_contact
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self._search = PeerSearch(context)
@@ -98,7 +98,7 @@ class Links:
         context = self._context
         redraw_time = search_time = self._start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
-        while not context.is_removed and not context.is_halted():
+        while not context.is_removed and not context.is_halted:
             self._check_isolation()
             self._check_links()
             self.throttle.update_requests()

@@ -108,7 +108,7 @@ class BranchComparison:
         if branch is None and (record_hash := await self.fetch_own_hash(first_round)):
             branch = Branch(first_round, first_round, record_hash, encode_bitmap(1 << context.peer_id))
         recoveries = tuple(entry.signed for entry in ledger.recoveries.values())
-        is_frozen = self._components.state.awaited_timeline_id is not None
+        is_frozen = self._context.awaited_timeline_id is not None
         return BranchReport(self._get_latest_round(), branch, recoveries, is_frozen)
 
     async def _serve_branch(self, sender: int, request: GetBranch, payload: Buffer) -> Reply:

@@ -34,9 +34,9 @@ class PeerComponents:
     def __init__(self, context: PeerContext, layout: Layout, fleet_id: bytes) -> None:
         self.context = context
         self.layout = layout
-        self.store = store = RoundStore(context.disk)
+        self.store = store = RoundStore(context, lambda error: state.report_error(error))
         self.state = state = DurableState(context, store, fleet_id)
-        self.links = links = Links(context)
+        self.links = links = Links(context, self._has_quorum_contact)
         self.current_plan = current_plan = CurrentPlan()
 
         self.inbox = inbox = Inbox(context, layout, current_plan, state.report_error, state.request_save)
@@ -85,7 +85,8 @@ class PeerComponents:
             records,
             store,
             disseminator,
-            archive,
+            is_disk_full=lambda: archive.space.is_full,
+            list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
             is_site_slow=elevator.is_site_slow,
             list_lagging_hubs=uploader.list_lagging_hubs,
             list_owners=inbox.list_owners,
@@ -97,14 +98,16 @@ class PeerComponents:
         self.outcomes = UpdateOutcomes(context, store, self.history)
         self.expiry_log = ExpiryLog(context, inbox, self.history, self.outcomes)
 
+        archive.confirmed_changed.subscribe(self.voter.report_changes)
         inbox.changed.subscribe(self.voter.report_expiring_updates)
 
         # Each of these calls a part that is constructed from it.
         transfers.wait_for_download = disseminator.wait_for_download
         transfers.takes_originals = lambda: catch_up.has_joined and not self.drain.is_active
-        store.report_error = state.report_error
         links.throttle.is_lagging = lambda: disseminator.is_lagging
-        links.has_quorum_contact = lambda: follower.is_connected() or catch_up.is_quorum_read_recent()
+
+    def _has_quorum_contact(self) -> bool:
+        return self.follower.is_connected() or self.catch_up.is_quorum_read_recent()
 
     def _can_lead(self) -> bool:
         """A peer that is several rounds behind needs its link for the catch-up."""

@@ -7,7 +7,7 @@ is known and reported, and a restart in between repeats the report.
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 import msgspec
 
@@ -50,7 +50,8 @@ class ExpiryLog:
     def __init__(
         self, context: PeerContext, inbox: Inbox, history: History, outcomes: UpdateOutcomes
     ) -> None:
-        self.on_expired: Callable[[], None] = lambda: None
+        self.expired = Signal()
+        """Notified once for each update that is added to the log."""
         self._context = context
         self._inbox = inbox
         self._history = history
@@ -93,7 +94,7 @@ class ExpiryLog:
             oldest_id = next(iter(self._expiries))
             del self._expiries[oldest_id], self._report_times[oldest_id]
         self._is_saved = False
-        self.on_expired()
+        self.expired.notify()
         self._changed.notify()
 
     async def run(self) -> None:

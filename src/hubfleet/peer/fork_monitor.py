@@ -17,6 +17,7 @@ from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.views import BranchView, ForkView
 from hubfleet.runtime.tasks import Debouncer
+from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import Channel, Message
 
 logger = logging.getLogger(__name__)
@@ -50,13 +51,13 @@ class ForkMonitor:
         self._compared_channels: set[Channel] = set()
         self._gossip_timer = Debouncer(lambda: components.links.broadcast(self._build_gossip()))
         self._timeline_id = context.ledger.timeline_id
-        components.records.on_conflict = lambda channel: self._start_comparison(channel, is_requested=False)
+        components.records.conflict_callbacks.append(self._start_comparison)
         components.links.up_callbacks.append(self._send_branches)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.subscribe(CompareBranches, lambda channel, _: self._start_comparison(channel, True))
         context.messenger.subscribe(KnownBranches, self._on_known_branches)
         context.messenger.admission.get_removal_branch = self._encode_removal_branch
-        context.messenger.admission.on_removal_branch = self._on_removal_branch
+        context.messenger.admission.denial_callbacks.append(self._on_denied)
 
     def get_view(self) -> ForkView | None:
         context = self._context
@@ -76,7 +77,7 @@ class ForkMonitor:
         is_stopped = context.is_stopped_by_fork
         return ForkView(first_round, views, is_stopped, _describe_fork(first_round, views, is_stopped))
 
-    def _start_comparison(self, channel: Channel, is_requested: bool) -> None:
+    def _start_comparison(self, channel: Channel, is_requested: bool = False) -> None:
         if channel not in self._compared_channels:
             self._compared_channels.add(channel)
             self._components.links.retire(channel)
@@ -98,7 +99,7 @@ class ForkMonitor:
             await self._handle_divergence(divergence)
 
     async def _handle_divergence(self, divergence: Divergence) -> None:
-        ledger, awaited_id = self._context.ledger, self._components.state.awaited_timeline_id
+        ledger, awaited_id = self._context.ledger, self._context.awaited_timeline_id
         own_ids, other_ids = [b"", *ledger.recoveries], [b"", *divergence.other_timeline_ids]
         first_round = divergence.own_branch.first_round
         if awaited_id is not None:
@@ -149,26 +150,23 @@ class ForkMonitor:
     def _encode_removal_branch(self, peer_id: int) -> bytes:
         """A removed peer is served nothing, so it is told which record removed it."""
         context, ledger = self._context, self._context.ledger
-        last_round = next(
-            (item.last_round for item in ledger.roster.former_members if item.member.id == peer_id), 0
-        )
+        last_round = ledger.roster.find_removal_round(peer_id)
         branch = Branch.from_ledger(ledger, last_round, context.peer_id) if last_round else None
-        if branch is None or self._components.state.awaited_timeline_id is not None:
+        if branch is None or self._context.awaited_timeline_id is not None:
             return b""
         return msgspec.msgpack.encode(KnownBranches(ledger.timeline_id, (branch,)))
 
-    def _on_removal_branch(self, data: bytes) -> None:
+    def _on_denied(self, denied: Denied) -> None:
         """The removal was committed by a quorum of the other branch, so this peer's branch must stop."""
         context, ledger = self._context, self._context.ledger
+        if not denied.branch:
+            return
         try:
-            message = msgspec.msgpack.decode(data, type=KnownBranches)
+            message = msgspec.msgpack.decode(denied.branch, type=KnownBranches)
         except (ValueError, msgspec.DecodeError) as error:
             logger.debug("ignoring the invalid branch of a removal: %s", error)
             return
-        if (
-            message.timeline_id != ledger.timeline_id
-            or self._components.state.awaited_timeline_id is not None
-        ):
+        if message.timeline_id != ledger.timeline_id or context.awaited_timeline_id is not None:
             return
         for other in message.branches:
             own = Branch.from_ledger(ledger, other.first_round, context.peer_id)

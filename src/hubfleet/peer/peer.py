@@ -71,7 +71,8 @@ class Peer:
         self._fork_monitor = ForkMonitor(components, comparison, self.recovery_participant)
         self._updates = Updates(components)
         self.founding = Founding(components)
-        self.on_acknowledged: Callable[[str, float], None] = lambda update_id, submit_time: None
+        self.acknowledgement_callbacks: list[Callable[[str, float], None]] = []
+        """Called with the id of each acknowledged update and the time of its submit_update call."""
         self._is_started = False
         self._has_quorum_read_timed_out = False
         self._skipped_round = -1
@@ -367,7 +368,8 @@ class Peer:
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
-        self.on_acknowledged(update_id, submit_time)
+        for callback in self.acknowledgement_callbacks:
+            callback(update_id, submit_time)
         return update_id
 
     async def _check_base_round(self, base_round: int, max_lead: int) -> None:

@@ -12,6 +12,7 @@ import logging
 import msgspec
 
 from hubfleet.consensus.paxos import Vote
+from hubfleet.context import NO_TIMELINE_ID
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Checkpoint
 from hubfleet.ledger.ledger import Ledger
@@ -22,14 +23,13 @@ from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_plan import FreezeOrder, StoreReport, build_recovered_ledger
 from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
 logger = logging.getLogger(__name__)
 
 FROZEN_REASON = "frozen by `hubfleet recover`; if this lasts, run the command again"
-NO_TIMELINE_ID = b"none"
-"""No timeline has this id, so a peer that awaits it never adopts another round."""
 SAVE_TIMEOUT_FACTOR = 4  # In request timeouts.
 
 
@@ -72,13 +72,11 @@ class RecoveryParticipant:
         self._state = components.state
         self._permitted: Ledger | None = None
         context.may_adopt = self._may_adopt
-        context.is_halted = lambda: self._state.awaited_timeline_id == NO_TIMELINE_ID
         context.roster_changed.subscribe(self._end_freeze)
         context.messenger.serve(ReportStore, self._serve_report, slot_count=2)
         context.messenger.serve(GetParent, self._serve_parent, slot_count=2)
         context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
-        context.messenger.admission.get_removal_proof = self._get_removal_proof
-        context.messenger.admission.on_removal_proof = self._on_removal_proof
+        context.messenger.admission.denial_callbacks.append(self._on_denied)
 
     def _may_adopt(self, ledger: Ledger) -> bool:
         current, timeline = self._context.ledger, ledger.roster.timeline
@@ -86,14 +84,14 @@ class RecoveryParticipant:
             held.round, held.record.hash
         ):
             return False  # After damage to the state file, only the stored rounds show this peer's branch.
-        if (awaited_id := self._state.awaited_timeline_id) is not None:
+        if (awaited_id := self._context.awaited_timeline_id) is not None:
             return ledger is self._permitted or awaited_id in ledger.recoveries
         # Into another timeline, only from a round that the two have in common.
         return timeline == current.roster.timeline or current.round < _get_first_round(timeline)
 
     def _freeze(self, timeline_id: bytes, reason: str) -> None:
-        if self._state.awaited_timeline_id != timeline_id:
-            self._state.awaited_timeline_id = timeline_id
+        if self._context.awaited_timeline_id != timeline_id:
+            self._context.awaited_timeline_id = timeline_id
             self._components.catch_up.set_fence(reason)
 
     async def abandon_rounds(self, first_round: int, timeline_id: bytes) -> None:
@@ -121,10 +119,10 @@ class RecoveryParticipant:
 
     def _end_freeze(self) -> None:
         """The peer has not acted in the new timeline, so no vote that it may have forgotten matters."""
-        state, timeline, catch_up = self._state, self._context.roster.timeline, self._components.catch_up
-        if timeline and state.awaited_timeline_id in self._context.ledger.recoveries:
+        context, state, catch_up = self._context, self._state, self._components.catch_up
+        if (timeline := context.roster.timeline) and context.awaited_timeline_id in context.ledger.recoveries:
             logger.warning("the fleet was recovered with round %d", timeline.first_round)
-            state.awaited_timeline_id = None
+            context.awaited_timeline_id = None
             # Any other reason arose later: this may be a restored copy of the frozen store.
             if state.fence and state.fence.reason == FROZEN_REASON:
                 state.fence = None
@@ -143,13 +141,10 @@ class RecoveryParticipant:
         if order := request.order:
             if not order.is_signed(context.keyring):
                 raise RefusedError("the freeze order is not signed with this fleet's admin key")
-            if (
-                order.is_current(context.ledger, context.branches)
-                and state.awaited_timeline_id != NO_TIMELINE_ID
-            ):
+            if order.is_current(context.ledger, context.branches) and not context.is_halted:
                 self._freeze(order.timeline_id, FROZEN_REASON)
                 await self._save_state()
-        if state.awaited_timeline_id == NO_TIMELINE_ID:
+        if context.is_halted:
             raise RefusedError("an earlier recovery has removed this peer")
         own_hash = await self._comparison.fetch_own_hash(request.round)
         ledger, held = context.ledger, self._components.disseminator.held
@@ -163,7 +158,7 @@ class RecoveryParticipant:
             roster_version=ledger.roster.version,
             timeline=ledger.roster.timeline,
             is_intact=state.fence is None and state.storage_error is None and not state.is_unclaimed,
-            awaited_timeline_id=state.awaited_timeline_id,
+            awaited_timeline_id=context.awaited_timeline_id,
             is_on_other_branch=own_hash not in (None, request.record_hash),
             vote=vote,
             held_round=held.round if held and is_held else None,
@@ -207,7 +202,7 @@ class RecoveryParticipant:
             raise RefusedError(str(error)) from error
         timeline = ledger.roster.timeline
         if not timeline or (timeline.id, timeline.first_round) != (
-            self._state.awaited_timeline_id,
+            self._context.awaited_timeline_id,
             ledger.round,
         ):
             raise RefusedError("this peer is not frozen for this recovery")
@@ -219,24 +214,12 @@ class RecoveryParticipant:
         await self._save_state()
         return ledger.round, b""
 
-    def _get_removal_proof(self, peer_id: int) -> bytes:
-        """Return the recovery that removed peer_id, if one did."""
-        roster = self._context.roster
-        if roster.timeline:
-            last_round = next(
-                (item.last_round for item in roster.former_members if item.member.id == peer_id), None
-            )
-            for entry in self._context.ledger.changes:
-                if entry.round == last_round and entry.signed.decode().timeline:
-                    return msgspec.msgpack.encode(entry.signed)
-        return b""
-
-    def _on_removal_proof(self, proof: bytes) -> None:
+    def _on_denied(self, denied: Denied) -> None:
         context = self._context
-        if self._state.awaited_timeline_id == NO_TIMELINE_ID:
+        if not denied.proof or context.is_halted:
             return
         try:
-            signed = msgspec.msgpack.decode(proof, type=SignedChange)
+            signed = msgspec.msgpack.decode(denied.proof, type=SignedChange)
             context.verify_change(signed)
             change = signed.decode()
         except ValueError as error:

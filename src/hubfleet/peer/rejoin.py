@@ -31,7 +31,7 @@ async def finish_abandonment(components: PeerComponents) -> None:
     while (first_round := state.first_abandoned_round) is not None:
         try:
             await context.disk.run(
-                partial(_move_files, context.disk, first_round, state.awaited_timeline_id or b"")
+                partial(_move_files, context.disk, first_round, context.awaited_timeline_id or b"")
             )
             state.first_abandoned_round = None
         except OSError as error:

@@ -26,8 +26,8 @@ class UpdateTracker:
         self._arrivals: deque[tuple[int, float]] = deque(maxlen=_ARRIVAL_HISTORY_LENGTH)
         """Each round that the peer reported, with the time."""
         self._round_arrived = asyncio.Event()
-        peer.on_acknowledged = self._add_update
-        peer.components.expiry_log.on_expired = metrics.rejected_updates.labels("expired").inc
+        peer.acknowledgement_callbacks.append(self._add_update)
+        peer.components.expiry_log.expired.subscribe(metrics.rejected_updates.labels("expired").inc)
 
     async def run(self) -> None:
         # Two tasks, since finding an outcome in a skipped round waits for other peers.

@@ -5,7 +5,7 @@ import enum
 import logging
 import math
 from collections.abc import Awaitable, Callable
-from typing import Annotated
+from typing import Annotated, Protocol
 
 import msgspec
 
@@ -46,24 +46,35 @@ class Denied(Message, frozen=True):
     """Identifies the record of the removal, so that the receiver can tell if it is on another branch."""
 
 
+class MemberDirectory(Protocol):
+    """The transport's view of the current roster."""
+
+    def get_access(self, peer_id: int, key_generation: int) -> Access:
+        """Called for every frame, with the identity in the sender's certificate."""
+
+    def get_address(self, peer_id: int) -> str | None:
+        """Return None if peer_id is not enrolled."""
+
+    def get_name(self, peer_id: int) -> str: ...
+
+    def get_removal_proof(self, peer_id: int) -> bytes:
+        """Return the value for Denied.proof."""
+
+    def is_in_site(self, peer_id: int) -> bool: ...
+
+
 class Admission:
-    def __init__(self, tasks: TaskOwner, get_address: Callable[[int], str | None]) -> None:
-        self.get_access: Callable[[int, int], Access] = lambda peer_id, key_generation: (
-            Access.DENIED if get_address(peer_id) is None else Access.MEMBER
-        )
-        """Takes a certificate's peer id and key generation. It is called for every frame."""
+    def __init__(self, tasks: TaskOwner, directory: MemberDirectory) -> None:
+        self.denial_callbacks: list[Callable[[Denied], None]] = []
         self.on_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
         """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
-        self.get_removal_proof: Callable[[int], bytes] = lambda peer_id: b""
-        self.on_removal_proof: Callable[[bytes], None] = lambda proof: None
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
-        self.on_removal_branch: Callable[[bytes], None] = lambda branch: None
         self.key_generation = 0
         """That of this peer's current certificate."""
         self.denied_connection_count = 0
         self.rate_limited_message_count = 0
         self._tasks = tasks
-        self._get_address = get_address
+        self._directory = directory
         self._channels: dict[int, list[Channel]] = {}
         self._rate_limiter = RateLimiter(MESSAGES_PER_SECOND, MESSAGE_BURST_SIZE)
         self._unknown_channel: Channel | None = None
@@ -92,7 +103,7 @@ class Admission:
     def check_channel(self, channel: Channel) -> bool:
         """Return whether the other end is a member. Otherwise the channel closes, at once if it is DENIED."""
         key_generation = channel.connection.key_generation
-        access = self.get_access(channel.peer_id, key_generation)
+        access = self._directory.get_access(channel.peer_id, key_generation)
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open
         if access is Access.DENIED:
@@ -107,12 +118,12 @@ class Admission:
     def _deny_channel(self, channel: Channel, key_generation: int) -> None:
         self.denied_connection_count += 1
         peer_id, proof = channel.peer_id, b""
-        if self._get_address(peer_id) is not None:
+        if self._directory.get_address(peer_id) is not None:
             reason = "this peer's certificate was superseded by a later one"
         else:
             reason = "this peer was removed from the roster"
             if peer_id not in self._proof_receivers:
-                proof = self.get_removal_proof(peer_id)
+                proof = self._directory.get_removal_proof(peer_id)
         channel.send(Denied(reason, key_generation, proof, self.get_removal_branch(peer_id)))
         if proof:
             # Closing aborts what is unsent. Nothing else passes meanwhile, and the receiver closes first.
@@ -145,10 +156,8 @@ class Admission:
             logger.error("locked out by peer %d: %r", channel.peer_id, message.reason)
             self._denial = message.reason, get_time()
         channel.close()
-        if message.proof:
-            self.on_removal_proof(message.proof)
-        if message.branch:
-            self.on_removal_branch(message.branch)
+        for callback in self.denial_callbacks:
+            callback(message)
 
     async def _ask_unknown_peer(self, channel: Channel, ask: Callable[[Channel], Awaitable[None]]) -> None:
         try:

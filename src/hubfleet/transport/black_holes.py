@@ -21,6 +21,7 @@ import msgspec
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
+from hubfleet.transport.admission import MemberDirectory
 from hubfleet.transport.channel import Channel, Message, RefusedError
 
 logger = logging.getLogger(__name__)
@@ -54,6 +55,7 @@ class BlackHoleDetector:
     def __init__(
         self,
         tasks: TaskOwner,
+        directory: MemberDirectory,
         channels: Collection[Channel],
         dial_peer: Callable[[int, bool], Awaitable[Channel]],
         get_timeout: Callable[[], float],
@@ -62,9 +64,8 @@ class BlackHoleDetector:
 
         dial_peer takes a peer id and has_small_packets of Network.connect, and has no timeout.
         """
-        self.is_in_site: Callable[[int], bool] = lambda peer_id: False
-        self.get_name: Callable[[int], str] = str
         self._tasks = tasks
+        self._directory = directory
         self._channels = channels
         self._dial_peer = dial_peer
         self._get_timeout = get_timeout
@@ -143,7 +144,7 @@ class BlackHoleDetector:
             return
         self._verification_time = get_time()
         for channel in self._channels if message.is_for_site else ():
-            if channel.is_link and channel is not source and self.is_in_site(channel.peer_id):
+            if channel.is_link and channel is not source and self._directory.is_in_site(channel.peer_id):
                 channel.send(message)
 
     # Diagnosis
@@ -190,7 +191,7 @@ class BlackHoleDetector:
         if message.is_for_site:
             logger.warning(
                 "only small packets pass between this peer and %s: check the MTU of the path",
-                self.get_name(control.peer_id),
+                self._directory.get_name(control.peer_id),
             )
             self._start_verification(control, message)
 

@@ -11,7 +11,7 @@ import msgspec
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
-from hubfleet.transport.admission import Admission, Denied
+from hubfleet.transport.admission import Admission, Denied, MemberDirectory
 from hubfleet.transport.black_holes import BlackHoleDetector, Probe, VerifyConnections, serve_probe
 from hubfleet.transport.channel import (
     BUSY_REASON,
@@ -70,13 +70,12 @@ class Messenger:
         peer_id: int,
         network: Network,
         tasks: TaskOwner,
-        get_address: Callable[[int], str | None],
+        directory: MemberDirectory,
         request_timeout: float,
         keyring: Keyring,
     ) -> None:
-        """get_address returns None for a peer that is not enrolled."""
         self.counters = TrafficCounters()
-        self.admission = admission = Admission(tasks, get_address)
+        self.admission = admission = Admission(tasks, directory)
         self.is_started = False
         self.request_timeout = request_timeout
         self.find_next_hop: Callable[[int], int | None] = lambda target: None
@@ -84,7 +83,7 @@ class Messenger:
         self._peer_id = peer_id
         self._network = network
         self._tasks = tasks
-        self._get_address = get_address
+        self._get_address = directory.get_address
         self._channels: dict[Connection, Channel] = {}
         self._pool: dict[int, Channel] = {}
         self._dials: dict[int, tuple[asyncio.Task[Channel | None], float]] = {}
@@ -94,11 +93,11 @@ class Messenger:
         ] = {}
         self._services: dict[str, _Service] = {}
         self._envelope_decoder = msgspec.msgpack.Decoder(Envelope)
-        self._signer = ForwardSigner(peer_id, keyring, lambda *identity: admission.get_access(*identity))
+        self._signer = ForwardSigner(peer_id, keyring, directory.get_access)
         self.serve(Forward, self._serve_forward)
         self.subscribe(Denied, admission.on_denied)
         self.black_holes = BlackHoleDetector(
-            tasks, self._channels.values(), self._open_unverified, lambda: self.request_timeout
+            tasks, directory, self._channels.values(), self._open_unverified, lambda: self.request_timeout
         )
         self.serve(Probe, serve_probe)
         self.subscribe(VerifyConnections, self.black_holes.on_verify_connections)

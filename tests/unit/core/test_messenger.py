@@ -10,6 +10,7 @@ from hubfleet.transport import messenger as messenger_module
 from hubfleet.transport.channel import Envelope, Kind, Message, encode_header
 from hubfleet.transport.messenger import CONGESTED_REPLY_COUNT, Messenger
 from simulator.keyring import SimulatedKeyring
+from tests.unit.tls_support import PermissiveDirectory
 
 
 class Read(Message, frozen=True):
@@ -47,7 +48,7 @@ def test_slow_replies_make_only_a_load_shedding_service_busy(monkeypatch, sheds_
         return True, b"data"
 
     async def send_requests():
-        messenger = Messenger(0, None, TaskOwner(), lambda _: "peer:1", 5.0, SimulatedKeyring(0))
+        messenger = Messenger(0, None, TaskOwner(), PermissiveDirectory("peer:1"), 5.0, SimulatedKeyring(0))
         sent_kinds = []
         connections = {sender: BlockedConnection(sender, sent_kinds) for sender in senders}
         messenger.serve(Read, serve_read, sheds_load=sheds_load)
