@@ -1,6 +1,5 @@
 """The recover command: continue one branch of a fork, or the history of a majority that is lost for good."""
 
-import itertools
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -19,6 +18,7 @@ from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.runtime.text import format_list
 
 REQUEST_TIMEOUT_SECONDS = 900.0
 """A survey waits for the timeout of every lost member, 256 at a time."""
@@ -167,5 +167,4 @@ def _describe_fork(fork: ForkPlan, survivors: Sequence[int], roster: Roster) -> 
 
 
 def _format_list(items: Sequence[object]) -> str:
-    more = f" and {len(items) - MAX_LISTED_COUNT} more" if len(items) > MAX_LISTED_COUNT else ""
-    return ", ".join(map(str, itertools.islice(items, MAX_LISTED_COUNT))) + more
+    return format_list(items, MAX_LISTED_COUNT)

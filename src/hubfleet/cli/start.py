@@ -1,10 +1,11 @@
 """The start command: found a fleet without waiting for its absent peers."""
 
 from hubfleet.api.founding_client import FoundingClient
-from hubfleet.api.monitoring.diagnosis import format_count, format_names
+from hubfleet.api.monitoring.diagnosis import format_count
 from hubfleet.cli.changes import AdminDirectoryOption, open_admin_directory
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json
 from hubfleet.peer.founding import StartResult, sign_start_order
+from hubfleet.runtime.text import format_list
 
 REQUEST_TIMEOUT_SECONDS = 900.0
 """A survey waits for the timeout of every absent member, 256 at a time."""
@@ -29,4 +30,4 @@ def start_fleet(
     else:
         print(f"Founded the fleet with {format_count(len(result.founders), 'peer')}.")
         if result.absent:
-            print(escape_text(f"These peers join when they start: {format_names(result.absent)}."))
+            print(escape_text(f"These peers join when they start: {format_list(result.absent)}."))

@@ -10,7 +10,6 @@ from hubfleet.consensus.registry import Incarnation, Registry, get_listed_peers,
 from hubfleet.consensus.state import DurableState, Fence
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
-from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time
@@ -66,9 +65,8 @@ class StartupCatchUp:
         result, fence = self.quorum_read.result, self._state.fence
         if result is None or not self.has_read_quorum:
             return False
-        return self._disseminator.held_round >= max(
-            result.committed_round, (fence and fence.highest_round) or 0
-        )
+        min_round = max(result.committed_round, (fence and fence.highest_round) or 0)
+        return self._disseminator.held_round >= min_round
 
     @property
     def vote_delay(self) -> float:
@@ -87,8 +85,8 @@ class StartupCatchUp:
     def known_started(self) -> int:
         """Bitmap of the peers that this one knows to have started."""
         started = self._state.registry.bitmap | self._context.ledger.started
-        if voted_record := self._state.acceptor.voted_record:  # The ledger may never hold this record.
-            started |= decode_bitmap(EncodedRecord.decode(voted_record).body.started)
+        if record := self._state.acceptor.decode_voted_record():  # It may never be committed.
+            started |= decode_bitmap(record.body.started)
         return started
 
     @property
@@ -137,12 +135,8 @@ class StartupCatchUp:
 
     def on_model_lost(self, round_number: int, sha256: bytes) -> None:
         """Rule S3: a vote stands for a copy of the model, so losing that copy is losing the vote."""
-        record = self._state.acceptor.voted_record
-        if (
-            record
-            and (body := EncodedRecord.decode(record).body).round == round_number
-            and body.model.sha256 == sha256
-        ):
+        record = self._state.acceptor.decode_voted_record()
+        if record and (record.round, record.body.model.sha256) == (round_number, sha256):
             self.set_fence(f"the model voted for in round {round_number} is damaged")
 
     def _get_answer(self, registry: Registry) -> Answer:
@@ -151,9 +145,8 @@ class StartupCatchUp:
         known = state.registry.add_started(self.known_started)
         if state.is_claim_saved and state.incarnation:
             known = known.merge(Registry.from_incarnations({self._context.peer_id: state.incarnation}))
-        elif (
-            state.fence and state.incarnation == 0 and known.bitmap
-        ):  # The origin registers only intact peers.
+        elif state.fence and state.incarnation == 0 and known.bitmap:
+            # The origin registers only intact peers.
             known = known.add_started(1 << self._context.peer_id)
         return Answer(self._get_store_kind(registry), self.highest_round, known)
 
@@ -233,12 +226,9 @@ class StartupCatchUp:
         self._check_store()
         state, ledger, result = self._state, self._context.ledger, self.quorum_read.result
         state.set_held_round(self._disseminator.held_round)
-        if (
-            state.fence
-            and state.fence.highest_round is not None
-            and state.fence.roster_version < ledger.roster.version
-        ):
-            state.fence = Fence(state.fence.reason)
+        fence = state.fence
+        if fence and fence.highest_round is not None and fence.roster_version < ledger.roster.version:
+            state.fence = Fence(fence.reason)
             state.request_save()
         if result is None or ledger.round < result.committed_round:
             return
@@ -270,12 +260,9 @@ class StartupCatchUp:
                 state.fence = Fence(state.fence.reason, result.highest_round, result.roster_version)
             state.request_save()
             self.changed.notify()
-        if (
-            state.fence
-            and state.fence.highest_round is not None
-            and self._disseminator.held_round > state.fence.highest_round
-        ):
-            logger.info("the fence ends with round %d", self._disseminator.held_round)
+        fence, held_round = state.fence, self._disseminator.held_round
+        if fence and fence.highest_round is not None and held_round > fence.highest_round:
+            logger.info("the fence ends with round %d", held_round)
             state.fence = None
             state.request_save()
             self.changed.notify()

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import operator
 from collections.abc import Callable
 
 from hubfleet.consensus.broadcast_tree import BroadcastTree
@@ -21,6 +22,9 @@ MAX_TIMEOUT_FACTOR = 4.0
 SUSPECTED_TIMEOUT_SHARE = (
     0.45  # About 1.5 heartbeats, so a live coordinator's next heartbeat is still in time.
 )
+
+
+_get_order = operator.attrgetter("round", "ballot", "sequence")
 
 
 class Follower:
@@ -77,13 +81,9 @@ class Follower:
         """When the coordinator is presumed dead, unless another heartbeat arrives."""
         heartbeat, suspicion = self.heartbeat, self._suspicion
         # One later heartbeat may have been in flight when the coordinator ended.
-        if (
-            heartbeat
-            and suspicion
-            and heartbeat.ballot == suspicion.ballot
-            and heartbeat.sequence <= suspicion.sequence + 1
-        ):
-            return self.heartbeat_time + SUSPECTED_TIMEOUT_SHARE * self.timeout
+        if heartbeat and suspicion and heartbeat.ballot == suspicion.ballot:
+            is_suspected = heartbeat.sequence <= suspicion.sequence + 1
+            return self.heartbeat_time + self.timeout * (SUSPECTED_TIMEOUT_SHARE if is_suspected else 1)
         return self.heartbeat_time + self.timeout
 
     @property
@@ -93,6 +93,10 @@ class Follower:
             and not self.heartbeat.is_stepping_down
             and get_time() < self.expiry_time
         )
+
+    @property
+    def live_heartbeat(self) -> Heartbeat | None:
+        return self.heartbeat if self.is_live else None
 
     @property
     def parent(self) -> Channel | None:
@@ -158,11 +162,7 @@ class Follower:
                 self._tree.record_heartbeat_sender(channel, heartbeat.sequence == self.heartbeat.sequence)
         elif heartbeat.round > self._round:
             early = self._early_heartbeat[1] if self._early_heartbeat else None
-            if early is None or (heartbeat.round, heartbeat.ballot, heartbeat.sequence) > (
-                early.round,
-                early.ballot,
-                early.sequence,
-            ):
+            if early is None or _get_order(heartbeat) > _get_order(early):
                 self._early_heartbeat = channel, heartbeat
 
     def _process_heartbeat(self, channel: Channel | None, heartbeat: Heartbeat) -> None:

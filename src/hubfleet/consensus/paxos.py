@@ -4,7 +4,7 @@ from typing import Self, TypeAlias
 
 import msgspec
 
-from hubfleet.ledger.record import Digest, RoundNumber
+from hubfleet.ledger.record import Digest, EncodedRecord, RoundNumber
 from hubfleet.ledger.roster import PeerId, Roster
 
 Ballot: TypeAlias = tuple[RoundNumber, int, PeerId, int]
@@ -28,6 +28,9 @@ class Acceptor(msgspec.Struct, frozen=True):
     vote: Vote | None = None
     voted_record: bytes | None = None
     """The record that vote names, so that any later quorum contains a peer that can serve it (rule S3)."""
+
+    def decode_voted_record(self) -> EncodedRecord | None:
+        return EncodedRecord.decode(self.voted_record) if self.voted_record else None
 
     def can_accept(self, ballot: Ballot) -> bool:
         return self.promised is None or self.promised <= ballot

@@ -6,6 +6,7 @@ and so have the full blocks of the ancestry.
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -231,6 +232,15 @@ class DurableState:
         self.storage_error = str(error)
         self.request_save()  # The next success clears the error.
         self.changed.notify()
+
+    async def retry_disk_operation(self, operation: Callable[[], Awaitable[None]]) -> None:
+        """Run operation once per heartbeat_interval until it succeeds. Each OSError sets storage_error."""
+        while True:
+            try:
+                return await operation()
+            except OSError as error:
+                self.report_error(error)
+                await asyncio.sleep(self._context.heartbeat_interval)
 
     def set_held_round(self, round_number: int) -> None:
         """Some write must follow a new round, or a hard-link backup from before it has the current state file."""

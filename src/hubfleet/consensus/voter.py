@@ -129,9 +129,8 @@ class Voter:
         if (vote := self._state.acceptor.vote) and vote.ballot == self._abandoned_ballot:
             # Reporting this vote would bind the fleet to a model behind this site's slow link, so others go first.
             await self._context.ledger_changed.wait(self._context.heartbeat_interval)
-        if voted_record := self._state.acceptor.voted_record:
+        if record := self._state.acceptor.decode_voted_record():
             # The promise reports this vote, so its model must still be here. If not, the peer is fenced.
-            record = EncodedRecord.decode(voted_record)
             if not await self._store.verify_model(record.round, record.body.model.sha256):
                 self._catch_up.on_model_lost(record.round, record.body.model.sha256)
             elif record.round == self._context.ledger.round + 1:

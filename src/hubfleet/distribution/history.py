@@ -22,6 +22,7 @@ from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import Commit, RoundNumber
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.lru_cache import LruCache
 from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message, RefusedError, ResponseT
 from hubfleet.transport.messenger import Reply
@@ -73,8 +74,8 @@ class History:
         self._store = store
         self._disseminator = disseminator
         self._placement = placement
-        self._cache: dict[int, Commit] = {}  # The least recently used comes first.
-        self._cached_bytes = 0
+        self._cache = LruCache[int, Commit](CACHE_BYTES, lambda commit: len(commit.record.data))
+        """Clients query the updates of a round one by one, and each query reads the same record."""
         self._verification_lock = asyncio.Lock()
         context.messenger.serve(GetCommit, self._serve_commit)
         context.messenger.serve(ConfirmRound, self._serve_confirmation, VERIFY_SLOT_COUNT)
@@ -145,16 +146,8 @@ class History:
             or await self._store.read_commit(round_number)
             or await self._fetch_remote_commit(round_number, hints)
         )
-        self._cache_commit(commit)
+        self._cache.put(round_number, commit)
         return commit
-
-    def _cache_commit(self, commit: Commit) -> None:
-        """The states of a round's updates are asked for one by one, and each needs the same record."""
-        if self._cache.pop(commit.round, None) is None:
-            self._cached_bytes += len(commit.record.data)
-        self._cache[commit.round] = commit
-        while self._cached_bytes > CACHE_BYTES:
-            self._cached_bytes -= len(self._cache.pop(next(iter(self._cache))).record.data)
 
     async def _fetch_remote_commit(self, round_number: int, hints: Sequence[int]) -> Commit:
         async def ask_for_commit(peer_id: int) -> Commit | None:

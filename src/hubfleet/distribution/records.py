@@ -112,12 +112,10 @@ class RecordExchange:
                     # One round behind is the usual lag of a moment. Further behind, a whole site may be.
                     is_far = max(self._latest_rounds.values()) > context.ledger.round + 1
                     key = context.ledger.record.hash
-                    if not (
-                        is_far
-                        and await self._wait_for_site_source(
-                            key, self._list_later_sources, CATCH_UP_HEARTBEATS
-                        )
-                    ):
+                    has_waited = is_far and await self._wait_for_site_source(
+                        key, self._list_later_sources, CATCH_UP_HEARTBEATS
+                    )
+                    if not has_waited:
                         await self._fetch_ledger(self._choose_source(sources))
                 elif (record_hash := self._requested_hash) and (sources := self._list_sources(record_hash)):
                     list_sources = partial(self._list_sources, record_hash)

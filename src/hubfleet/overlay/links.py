@@ -119,9 +119,8 @@ class Links:
             ):
                 search_time = get_time()
                 self._dial_in_turn(self._search.list_absent_peers(), SEARCH_WIDTH)
-            if (
-                context.is_stopped_by_fork
-            ):  # Each link to the other branch ends at once, and must not cause the next.
+            if context.is_stopped_by_fork:
+                # A link to the other branch is retired at once, so waking on _changed would dial in a busy loop.
                 await asyncio.sleep(context.heartbeat_interval / 2)
             else:
                 await self._changed.wait(context.heartbeat_interval / 2)

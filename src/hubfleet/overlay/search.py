@@ -26,11 +26,8 @@ class PeerSearch:
         dial a member that it does not know. So the newest members look for every absent peer, and other
         added or moved ones for those that they have not seen since.
         """
-        context, roster, live_peers = (
-            self._context,
-            self._context.roster,
-            self._context.ledger.record.live_peers,
-        )
+        context = self._context
+        roster, live_peers = context.roster, context.ledger.record.live_peers
         is_newest = context.peer_id >= max(roster.id_count - NEWEST_COUNT, roster.epochs[0].id_count)
         # The liveness check of the round that enrols a member cannot list it.
         if not (is_newest or has_bit(live_peers, context.peer_id)) or not context.is_enrolled:

@@ -1,6 +1,6 @@
 """What a roster change would lose, and the refusal that names it. No I/O."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from hubfleet.distribution.placement import MIN_COPY_COUNT
@@ -8,6 +8,7 @@ from hubfleet.ledger.change import Change
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.round_ranges import build_ranges, contains_round, format_ranges, list_abandoned_ranges
+from hubfleet.runtime.text import format_list
 
 MAX_LISTED_COUNT = 10
 
@@ -85,8 +86,8 @@ def _describe_loss(ledger: Ledger, loss: Loss, unavailable_rounds: Collection[in
         clauses.append(f"a leaving peer cannot read the deferred updates of {keys}")
     if loss.unverified_owners:
         clauses.append(
-            f"{_format_list(_list_names(ledger, loss.unverified_owners))} may have acknowledged updates "
-            "whose two copies are on peers that did not answer"
+            f"{format_list(_list_names(ledger, loss.unverified_owners), MAX_LISTED_COUNT)} may have "
+            "acknowledged updates whose two copies are on peers that did not answer"
         )
     return clauses
 
@@ -96,15 +97,9 @@ def _list_names(ledger: Ledger, peer_ids: Collection[int]) -> list[str]:
 
 
 def _format_keys(ledger: Ledger, keys: Collection[UpdateKey]) -> str:
-    return _format_list(
-        [f"{ledger.roster.get_name(peer)} (base round {base})" for peer, base in sorted(keys)]
-    )
+    items = [f"{ledger.roster.get_name(peer)} (base round {base})" for peer, base in sorted(keys)]
+    return format_list(items, MAX_LISTED_COUNT)
 
 
 def _format_rounds(rounds: Collection[int]) -> str:
     return f"round{'s' * (len(rounds) > 1)} {format_ranges(build_ranges(rounds))}"
-
-
-def _format_list(items: Sequence[str]) -> str:
-    omitted_count = len(items) - MAX_LISTED_COUNT
-    return ", ".join(items[:MAX_LISTED_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")

@@ -6,6 +6,7 @@ the client can ask again, through any peer.
 
 import math
 from dataclasses import dataclass, field
+from functools import partial
 
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
@@ -14,7 +15,7 @@ from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Roster
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.member_drain import DRAIN_STEP, DrainService, MemberDrain
+from hubfleet.peer.member_drain import DRAIN_STEP, MemberDrain, PrepareChange, serve_preparation
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.peer.views import ChangeView
 from hubfleet.runtime.tasks import Signal, get_time
@@ -43,7 +44,7 @@ class Changes:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
         self._context = context = components.context
-        self._drain_service = DrainService(components)
+        context.messenger.serve(PrepareChange, partial(serve_preparation, components), slot_count=4)
         self._attempts: dict[SignedChange, _Attempt] = {}
         self._changed = Signal(context.ledger_changed, components.follower.heartbeat_received)
         self._ended = Signal(context.ledger_changed)
@@ -129,12 +130,8 @@ class Changes:
             )
 
     def _find_heartbeat(self) -> Heartbeat | None:
-        follower = self._components.follower
-        return (
-            follower.heartbeat
-            if follower.is_live and follower.heartbeat and follower.heartbeat.has_quorum
-            else None
-        )
+        heartbeat = self._components.follower.live_heartbeat
+        return heartbeat if heartbeat and heartbeat.has_quorum else None
 
     def _explain_stall(self, cause: str) -> str:
         if self._context.is_stopped_by_fork:

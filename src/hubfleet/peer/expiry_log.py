@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Iterable
+from functools import partial
 
 import msgspec
 
@@ -18,7 +19,7 @@ from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.record import RoundNumber, Update
 from hubfleet.peer.update_outcomes import UpdateOutcomes
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
+from hubfleet.runtime.tasks import Signal, collect_responses, get_time
 from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum, is_damage, replace_file
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
@@ -140,19 +141,10 @@ class ExpiryLog:
 
     async def fetch_expiries(self, peer_ids: Iterable[int]) -> list[Expiry]:
         """Return the logs of this peer and of the reachable ones of peer_ids, with each update once."""
-        slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
-        expiries = dict(self._expiries)
-
-        async def fetch_log(peer_id: int) -> None:
-            try:
-                async with slots:
-                    log, _ = await self._history.call(peer_id, ListExpiries(), list[Expiry])
-            except OSError:
-                return
-            expiries.update((expiry.update_id, expiry) for expiry in log)
-
-        await run_concurrently(map(fetch_log, peer_ids))
-        return list(expiries.values())
+        fetch_log = partial(self._history.call, request=ListExpiries(), response_type=list[Expiry])
+        replies = await collect_responses(peer_ids, fetch_log, MAX_CONCURRENT_REQUESTS)
+        remote = {expiry.update_id: expiry for log, _ in replies.values() for expiry in log}
+        return list((self._expiries | remote).values())
 
     async def _serve_list(self, sender: int, request: ListExpiries, payload: Buffer) -> Reply:
         return list(self._expiries.values()), b""

@@ -17,13 +17,13 @@ from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.views import BranchView, ForkView
 from hubfleet.runtime.tasks import Debouncer
+from hubfleet.runtime.text import format_list
 from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import Channel, Message
 
 logger = logging.getLogger(__name__)
 
 GOSSIP_DELAY_HEARTBEATS = 0.1
-MAX_LISTED_NAME_COUNT = 5
 
 
 class CompareBranches(Message, frozen=True):
@@ -67,7 +67,7 @@ class ForkMonitor:
             BranchView(
                 branch.round,
                 branch.record_hash.hex(),
-                sorted(map(context.roster.get_name, list_bits(decode_bitmap(branch.peers)))),
+                sorted(context.roster.list_names(list_bits(decode_bitmap(branch.peers)))),
                 branch.has_quorum,
                 branch.contains(context.ledger),
             )
@@ -175,14 +175,10 @@ class ForkMonitor:
 
 
 def _describe_fork(first_round: int, branches: list[BranchView], is_stopped: bool) -> str:
-    sides = []
-    for branch in branches:
-        omitted_count = len(branch.peers) - MAX_LISTED_NAME_COUNT
-        names = ", ".join(branch.peers[:MAX_LISTED_NAME_COUNT])
-        names += f" and {omitted_count:,} more" if omitted_count > 0 else ""
-        sides.append(
-            f"record {branch.record_hash[:8]} on {names}{' (a quorum)' if branch.has_quorum else ''}"
-        )
+    sides = [
+        f"record {branch.record_hash[:8]} on {format_list(branch.peers)}{' (a quorum)' * branch.has_quorum}"
+        for branch in branches
+    ]
     return (
         f"the history has forked in round {first_round}: {' against '.join(sides)}; "
         f"{'this peer keeps its data and does not vote; ' if is_stopped else ''}"

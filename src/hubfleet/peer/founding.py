@@ -5,8 +5,6 @@ answered, and each founder claims its store. Only then are they registered, so a
 command can be repeated or every founder is durable.
 """
 
-import asyncio
-import logging
 from collections.abc import Callable, Mapping
 from typing import Annotated, TypeAlias
 
@@ -20,12 +18,10 @@ from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId
 from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.runtime.tasks import collect_responses
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.keyring import SIGNATURE_BYTES
 from hubfleet.transport.messenger import Reply
-
-logger = logging.getLogger(__name__)
 
 START_PURPOSE = "fleet-start"
 PROCESS_ID_BYTES = 16
@@ -68,6 +64,10 @@ def sign_start_order(start_status: StartStatus, sign: Callable[[str, bytes], byt
     return StartOrder({key: sign(START_PURPOSE, value) for key, value in start_status.process_ids.items()})
 
 
+def _select_voters(reports: Mapping[int, StartReport]) -> int:
+    return make_bitmap(key for key, report in reports.items() if report.can_vote and report.is_claimed)
+
+
 class Founding:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
@@ -92,9 +92,7 @@ class Founding:
                 "the order is not signed with this fleet's admin key for the process that runs now"
             )
         reports = await self._collect_reports(order.signatures)
-        founders = make_bitmap(
-            key for key, report in reports.items() if report.can_vote and report.is_claimed
-        )
+        founders = _select_voters(reports)
         if not self._is_running(reports):
             self._check_founders(founders)
             catch_up.merge_registry(Registry(encode_bitmap(founders)))
@@ -102,7 +100,9 @@ class Founding:
             lambda: catch_up.has_read_quorum, 2 * context.settings.failure_timeout
         ):
             raise UnavailableError("the founders have not formed a quorum yet; see `hubfleet status`")
-        return StartResult(self._list_names(founders), self._list_names(context.roster.bitmap & ~founders))
+        roster = context.roster
+        absent = roster.bitmap & ~founders
+        return StartResult(roster.list_names(list_bits(founders)), roster.list_names(list_bits(absent)))
 
     def _is_running(self, reports: Mapping[int, StartReport]) -> bool:
         """Return whether the fleet is founded. Raises ConflictError if it is, and lacks a quorum of started peers."""
@@ -112,7 +112,7 @@ class Founding:
         highest_round = max((report.highest_round for report in reports.values()), default=0)
         if is_unfounded(ledger, started, highest_round):
             return False
-        voters = make_bitmap(key for key, report in reports.items() if report.can_vote and report.is_claimed)
+        voters = _select_voters(reports)
         if ledger.roster.is_quorum(voters):
             return True
         raise ConflictError(
@@ -131,26 +131,16 @@ class Founding:
         if not has_bit(founders, context.peer_id):
             raise ConflictError("this peer is fenced or its disk fails; ask another peer")
 
-    def _list_names(self, peers: int) -> list[str]:
-        return [self._context.roster.get_name(peer_id) for peer_id in list_bits(peers)]
-
     async def _collect_reports(self, signatures: Mapping[int, bytes | None]) -> dict[int, StartReport]:
-        context, slots = self._context, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        context = self._context
 
-        async def fetch_report(peer_id: int) -> StartReport | None:
-            for attempt in range(ATTEMPT_COUNT):
-                # A process that has just started answers its API before it listens for peers.
-                await asyncio.sleep(attempt * context.heartbeat_interval)
-                try:
-                    async with slots:
-                        request = ReportStart(signatures[peer_id])
-                        return (await context.messenger.call(peer_id, request, StartReport))[0]
-                except OSError as error:
-                    logger.debug("peer %d sent no start report: %s", peer_id, error)
-            return None
+        async def fetch_report(peer_id: int) -> StartReport:
+            return (await context.messenger.call(peer_id, ReportStart(signatures[peer_id]), StartReport))[0]
 
-        reports = await run_concurrently(map(fetch_report, signatures))
-        return {peer_id: report for peer_id, report in zip(signatures, reports, strict=True) if report}
+        # The retries are delayed because a starting process serves its API before it listens for peers.
+        return await collect_responses(
+            signatures, fetch_report, MAX_CONCURRENT_REQUESTS, ATTEMPT_COUNT, context.heartbeat_interval
+        )
 
     def _is_signed(self, signature: bytes) -> bool:
         return self._context.keyring.verify_admin(START_PURPOSE, self._process_id, signature)

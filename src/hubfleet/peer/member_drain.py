@@ -5,7 +5,6 @@ report their updates, and the leaving peers are drained, which stops them from a
 does not answer, the staying peers replace its copies instead.
 """
 
-import asyncio
 import enum
 import math
 from collections.abc import Collection
@@ -21,7 +20,7 @@ from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_r
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.update_drain import OFFER_TIMEOUT_FACTOR
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import get_time, run_concurrently
+from hubfleet.runtime.tasks import collect_responses, get_time
 from hubfleet.transport.channel import BusyError, Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
@@ -49,32 +48,29 @@ class PreparationState(Message, frozen=True):
     """The updates that the peer cannot hand over. They are not in pending_count."""
 
 
-class DrainService:
-    def __init__(self, components: PeerComponents) -> None:
-        self._components = components
-        components.context.messenger.serve(PrepareChange, self._serve_request, slot_count=4)
-
-    async def _serve_request(self, sender: int, request: PrepareChange, payload: Buffer) -> Reply:
-        context, drain, lease_id = self._components.context, self._components.drain, (sender, request.change)
-        if request.step == Step.CANCEL:
-            drain.end_lease(lease_id)
-            return PreparationState(0), b""
-        try:
-            context.verify_change(request.change)
-            change = request.change.decode()
-        except ValueError as error:
-            raise RefusedError(str(error)) from error
-        pending_count, unreadable = 0, []
-        if context.roster.version != change.base_version:
-            pending_count = 1  # Asked again until one of the two peers has caught up.
-        elif request.step == Step.DRAIN:
-            pending = await drain.renew_lease(lease_id, frozenset(change.removed))
-            unreadable = [entry for entry in pending if entry.is_unreadable]
-            pending_count = len(pending) - len(unreadable)
-        elif request.step == Step.REPLACE_COPIES:
-            pending_count = await drain.replace_copies(frozenset(change.removed))
-        entries = self._components.inbox.list_complete(Purpose.ORIGINAL)
-        return PreparationState(pending_count, _list_keys(entries), _list_keys(unreadable)), b""
+async def serve_preparation(
+    components: PeerComponents, sender: int, request: PrepareChange, payload: Buffer
+) -> Reply:
+    context, drain, lease_id = components.context, components.drain, (sender, request.change)
+    if request.step == Step.CANCEL:
+        drain.end_lease(lease_id)
+        return PreparationState(0), b""
+    try:
+        context.verify_change(request.change)
+        change = request.change.decode()
+    except ValueError as error:
+        raise RefusedError(str(error)) from error
+    pending_count, unreadable = 0, []
+    if context.roster.version != change.base_version:
+        pending_count = 1  # Asked again until one of the two peers has caught up.
+    elif request.step == Step.DRAIN:
+        pending = await drain.renew_lease(lease_id, frozenset(change.removed))
+        unreadable = [entry for entry in pending if entry.is_unreadable]
+        pending_count = len(pending) - len(unreadable)
+    elif request.step == Step.REPLACE_COPIES:
+        pending_count = await drain.replace_copies(frozenset(change.removed))
+    entries = components.inbox.list_complete(Purpose.ORIGINAL)
+    return PreparationState(pending_count, _list_keys(entries), _list_keys(unreadable)), b""
 
 
 def _list_keys(entries: Collection[Entry]) -> tuple[UpdateKey, ...]:
@@ -154,20 +150,16 @@ class MemberDrain:
 
     async def _request_step(self, peer_ids: Collection[int], step: Step) -> dict[int, PreparationState]:
         """Return the answers, without the peers that cannot be reached."""
-        slots, request = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS), PrepareChange(self._signed, step)
+        request = PrepareChange(self._signed, step)
 
-        async def ask_peer(peer_id: int) -> PreparationState | None:
+        async def fetch_state(peer_id: int) -> PreparationState:
             try:
-                async with slots:
-                    return (await self._components.history.call(peer_id, request, PreparationState))[0]
-            except BusyError:
+                return (await self._components.history.call(peer_id, request, PreparationState))[0]
+            except BusyError:  # Any other refusal may come from a forwarding peer that cannot reach peer_id.
                 return PreparationState(1)
-            except OSError:  # A refusal, too, may be a detour's report that the peer is unreachable.
-                return None
 
         peer_ids = [peer_id for peer_id in peer_ids if peer_id not in self._skipped]
-        states = await run_concurrently(map(ask_peer, peer_ids))
-        return {peer_id: state for peer_id, state in zip(peer_ids, states, strict=True) if state}
+        return await collect_responses(peer_ids, fetch_state, MAX_CONCURRENT_REQUESTS)
 
     async def _check_loss(self, rounds: Loss, states: dict[int, PreparationState]) -> None:
         """Raise ChangeRefusedError unless the change accepts the loss of rounds, and that of updates by states."""

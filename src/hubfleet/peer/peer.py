@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Literal
 
 import msgspec
@@ -126,11 +126,8 @@ class Peer:
     def _get_reported(self) -> Commit | None:
         """Return the round that rules S7 and S8 let this peer report."""
         components = self.components
-        if components.catch_up.is_caught_up or (
-            self._has_quorum_read_timed_out and components.state.fence is None
-        ):
-            return components.disseminator.held
-        return None
+        is_isolated = self._has_quorum_read_timed_out and components.state.fence is None
+        return components.disseminator.held if components.catch_up.is_caught_up or is_isolated else None
 
     def _get_published(self) -> Commit | None:
         """An intact store needs no quorum. Any other may hold less than the box has published before."""
@@ -176,9 +173,6 @@ class Peer:
             is_able and not pending and self._skipped_round < base_round >= components.disseminator.held_round
         )
 
-    def _get_names(self, peer_ids: Iterable[int]) -> list[str]:
-        return [self._context.roster.get_name(peer_id) for peer_id in peer_ids]
-
     def get_status(self) -> StatusView:
         context, components = self._context, self.components
         reported = self._get_reported()
@@ -187,7 +181,7 @@ class Peer:
             state = (
                 "active" if self._has_quorum_contact() and components.catch_up.is_caught_up else "isolated"
             )
-        heartbeat = components.follower.heartbeat if components.follower.is_live else None
+        heartbeat = components.follower.live_heartbeat
         hubs = list(
             heartbeat.hubs if heartbeat else components.elevator.current.hubs if self._is_started else ()
         )
@@ -210,7 +204,7 @@ class Peer:
             is_voter=components.catch_up.is_voter,
             round=reported.round if reported else None,
             model_hash=reported.record.body.model.sha256.hex() if reported else None,
-            hubs=self._get_names(hubs),
+            hubs=context.roster.list_names(hubs),
             coordinator=None if coordinator is None else context.roster.get_name(coordinator),
             roles=[role for role, is_held in roles.items() if is_held],
             held_update_count=len(
@@ -237,9 +231,9 @@ class Peer:
         )
 
     def get_overlay(self) -> OverlayView:
-        hubs = self.components.elevator.current.hubs if self._is_started else {}
-        frequencies = [HubFrequency(*item) for item in zip(self._get_names(hubs), hubs.values(), strict=True)]
-        return OverlayView(self._get_names(self.components.links.get_peer_ids()), frequencies)
+        hubs, roster = self.components.elevator.current.hubs if self._is_started else {}, self._context.roster
+        frequencies = [HubFrequency(roster.get_name(hub), frequency) for hub, frequency in hubs.items()]
+        return OverlayView(roster.list_names(self.components.links.get_peer_ids()), frequencies)
 
     def get_traffic(self) -> TrafficView:
         counters = self._context.messenger.counters
@@ -285,8 +279,8 @@ class Peer:
             record_hash=commit.record.hash.hex(),
             parent_hash=body.parent_hash.hex(),
             model_hash=body.model.sha256.hex(),
-            hubs=self._get_names(body.hubs),
-            voters=self._get_names(list_bits(commit.voters)),
+            hubs=roster.list_names(body.hubs),
+            voters=roster.list_names(list_bits(commit.voters)),
             metrics=body.metrics,
             updates=[
                 IncludedUpdate(
@@ -319,20 +313,18 @@ class Peer:
     async def get_holders(self, round_number: int) -> list[str]:
         """Raises NotFoundError or UnavailableError."""
         await self._check_committed(round_number)
-        return self._get_names(await self.components.history.find_holders(round_number))
+        holders = await self.components.history.find_holders(round_number)
+        return self._context.roster.list_names(holders)
 
     async def _wait_for_ledger(self) -> None:
         """After a start, the stored ledger may be far behind, and answers from it would mislead."""
+        catch_up = self.components.catch_up
 
         def is_current() -> bool:
-            return self.components.catch_up.has_read_quorum or self._has_quorum_read_timed_out
+            return catch_up.has_read_quorum or self._has_quorum_read_timed_out
 
         if not await self._changed.wait_until(is_current, self._context.settings.request_timeout):
-            cause = (
-                "its fleet has not started"
-                if self.components.catch_up.is_unfounded
-                else "no quorum has answered"
-            )
+            cause = "its fleet has not started" if catch_up.is_unfounded else "no quorum has answered"
             raise UnavailableError(
                 self.components.state.storage_error
                 or f"the peer is recovering, since {cause}; see `hubfleet status`"

@@ -16,7 +16,7 @@ from hubfleet.context import NO_TIMELINE_ID
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Checkpoint
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber
+from hubfleet.ledger.record import Commit, Digest, ModelManifest, RoundNumber
 from hubfleet.ledger.roster import Timeline
 from hubfleet.peer.branch_comparison import BranchComparison
 from hubfleet.peer.components import PeerComponents
@@ -80,9 +80,8 @@ class RecoveryParticipant:
 
     def _may_adopt(self, ledger: Ledger) -> bool:
         current, timeline = self._context.ledger, ledger.roster.timeline
-        if (held := self._components.disseminator.held) and ledger.is_conflicting(
-            held.round, held.record.hash
-        ):
+        held = self._components.disseminator.held
+        if held and ledger.is_conflicting(held.round, held.record.hash):
             return False  # After damage to the state file, only the stored rounds show this peer's branch.
         if (awaited_id := self._context.awaited_timeline_id) is not None:
             return ledger is self._permitted or awaited_id in ledger.recoveries
@@ -170,21 +169,19 @@ class RecoveryParticipant:
     async def _verify_vote(self) -> Vote | None:
         """Return the vote in the next round, if its model is intact."""
         acceptor = self._state.acceptor
-        if acceptor.voted_record is None:
-            return None
-        body = EncodedRecord.decode(acceptor.voted_record).body
+        record, store = acceptor.decode_voted_record(), self._components.store
         return (
             acceptor.vote
-            if await self._components.store.verify_model(body.round, body.model.sha256)
+            if record and await store.verify_model(record.round, record.body.model.sha256)
             else None
         )
 
     def _get_parent(self, record_hash: bytes | None) -> Ledger:
-        ledger, acceptor = self._context.ledger, self._state.acceptor
+        ledger = self._context.ledger
         if record_hash in (None, ledger.record.hash):
             return ledger
-        if acceptor.vote and acceptor.voted_record and acceptor.vote.record_hash == record_hash:
-            return ledger.advance(Commit(EncodedRecord.decode(acceptor.voted_record), 0))
+        if (record := self._state.acceptor.decode_voted_record()) and record.hash == record_hash:
+            return ledger.advance(Commit(record, 0))
         raise RefusedError("this peer no longer has the record that it reported")
 
     async def _serve_parent(self, sender: int, request: GetParent, payload: Buffer) -> Reply:
@@ -201,10 +198,7 @@ class RecoveryParticipant:
         except ValueError as error:
             raise RefusedError(str(error)) from error
         timeline = ledger.roster.timeline
-        if not timeline or (timeline.id, timeline.first_round) != (
-            self._context.awaited_timeline_id,
-            ledger.round,
-        ):
+        if not timeline or (timeline.id, timeline.first_round) != (context.awaited_timeline_id, ledger.round):
             raise RefusedError("this peer is not frozen for this recovery")
         if parent is not context.ledger:
             self._permitted = parent

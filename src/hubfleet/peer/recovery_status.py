@@ -1,7 +1,6 @@
 """The part in a recovery of the peer that the operator talks to: it asks every member directly."""
 
-import asyncio
-import logging
+from functools import partial
 
 import msgspec
 
@@ -22,10 +21,8 @@ from hubfleet.peer.recovery_plan import (
     create_plan,
     is_compatible,
 )
-from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.runtime.tasks import collect_responses
 from hubfleet.transport.channel import Message, ResponseT
-
-logger = logging.getLogger(__name__)
 
 MAX_CONCURRENT_REQUESTS = 256
 REPORT_ATTEMPT_COUNT = 2
@@ -50,9 +47,7 @@ async def collect_recovery_status(
 ) -> RecoveryStatus:
     """Freeze the reachable members if there is an order, and plan a recovery from their reports."""
     context = components.context
-    ledger, slots = context.ledger, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
-
-    branches = context.branches
+    ledger, branches = context.ledger, context.branches
     own = find_own_branch(branches, ledger)
     if branches and own is None:
         raise ConflictError(
@@ -63,17 +58,12 @@ async def collect_recovery_status(
         order, *((own.round, own.record_hash) if own else (ledger.round, ledger.record.hash))
     )
 
-    async def ask_for_report(peer_id: int) -> StoreReport | None:
-        async with slots:
-            for _ in range(REPORT_ATTEMPT_COUNT):
-                try:
-                    return (await context.messenger.call(peer_id, request, StoreReport))[0]
-                except OSError as error:
-                    logger.debug("peer %d sent no store report: %s", peer_id, error)
-        return None
-
-    reports = list(filter(None, await run_concurrently(map(ask_for_report, ledger.roster.by_id))))
-    if context.peer_id not in (report.peer_id for report in reports):
+    fetch_report = partial(context.messenger.call, request=request, response_type=StoreReport)
+    replies = await collect_responses(
+        ledger.roster.by_id, fetch_report, MAX_CONCURRENT_REQUESTS, REPORT_ATTEMPT_COUNT
+    )
+    reports = [report for report, _ in replies.values()]
+    if context.peer_id not in replies:
         raise ConflictError("this peer is not enrolled, or cannot save its state; ask another survivor")
     rejoining = [report for report in reports if _is_on_other_branch(report, ledger, branches)]
     fork = _plan_fork(branches, ledger, reports, rejoining) if own else None

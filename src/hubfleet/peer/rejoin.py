@@ -1,6 +1,5 @@
 """Moves the files of rounds that a recovery has abandoned out of the store, without deleting them."""
 
-import asyncio
 import contextlib
 import re
 from functools import partial
@@ -15,9 +14,7 @@ ABANDONED_DIRECTORY = "abandoned"
 _ROUND_PATTERNS = {
     RECENT_DIRECTORY: re.compile(r"(\d+)[.-]"),
     ARCHIVE_DIRECTORY: re.compile(r"(\d+)[.-]"),
-    ORIGINAL_DIRECTORY: re.compile(
-        r"\d+-(\d+)-"
-    ),  # An update is a delta against the model of its base round.
+    ORIGINAL_DIRECTORY: re.compile(r"\d+-(\d+)-"),  # Captures the update's base_round.
 }
 
 
@@ -28,15 +25,10 @@ class RestartRequiredError(Exception):
 async def finish_abandonment(components: PeerComponents) -> None:
     """Move the files that the loaded state marks as abandoned, if any. Waits while the disk fails."""
     context, state = components.context, components.state
-    while (first_round := state.first_abandoned_round) is not None:
-        try:
-            await context.disk.run(
-                partial(_move_files, context.disk, first_round, context.awaited_timeline_id or b"")
-            )
-            state.first_abandoned_round = None
-        except OSError as error:
-            state.report_error(error)
-            await asyncio.sleep(context.heartbeat_interval)
+    if (first_round := state.first_abandoned_round) is not None:
+        move_files = partial(_move_files, context.disk, first_round, context.awaited_timeline_id or b"")
+        await state.retry_disk_operation(lambda: context.disk.run(move_files))
+        state.first_abandoned_round = None
 
 
 def _move_files(disk: Disk, first_round: int, timeline_id: bytes) -> None:

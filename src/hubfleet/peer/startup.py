@@ -1,12 +1,10 @@
 """Opens the store, and fences it if it is missing, damaged or restored (rule S7)."""
 
-import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.ledger.genesis import UNUSED_MARKER
-from hubfleet.ledger.record import EncodedRecord
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.rejoin import finish_abandonment
 
@@ -24,28 +22,19 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
         must_save = True
     components.store.on_model_lost = components.catch_up.on_model_lost
     # The state file names the held round, so the files of that round must be durable first.
-    await _retry_disk_step(components, lambda: context.disk.run(components.store.sync_directories))
+    await state.retry_disk_operation(lambda: context.disk.run(components.store.sync_directories))
     context.tasks.spawn(state.run())
     if must_save:
         await state.save()
-    await _retry_disk_step(components, lambda: _prepare_files(components, read_initial_model))
+    await state.retry_disk_operation(lambda: _prepare_files(components, read_initial_model))
     components.store.remember_commit(context.ledger.commit)
     state.add_commit(context.ledger.commit)
     await _replay_records(components)
 
 
-async def _retry_disk_step(components: PeerComponents, run_step: Callable[[], Awaitable[None]]) -> None:
-    while True:
-        try:
-            return await run_step()
-        except OSError as error:
-            components.state.report_error(error)
-            await asyncio.sleep(components.context.heartbeat_interval)
-
-
 async def _find_damage(components: PeerComponents) -> str | None:
     """Verify every file that this peer may vote on or report, and find the round that it holds."""
-    store, state = components.store, components.state
+    store, state, disseminator = components.store, components.state, components.disseminator
     damaged_round = -1
     # state.held_round is saved late, and a newer round may have moved to the archive meanwhile.
     archived_round = max(store.archived_rounds, default=-1)
@@ -54,25 +43,18 @@ async def _find_damage(components: PeerComponents) -> str | None:
             if not await store.verify_model(round_number, sha256):
                 damaged_round = max(damaged_round, round_number)
     for round_number in store.list_complete_rounds():
-        if components.disseminator.held is None:
+        if disseminator.held is None:
             models = store.list_models(round_number)
-            components.disseminator.held = await components.history.verify_round(round_number)
+            disseminator.held = await components.history.verify_round(round_number)
             # Without damage, the check fails only for a round whose stored models are candidates that lost.
             if not store.has_record(round_number) or store.list_models(round_number) != models:
                 damaged_round = max(damaged_round, round_number)
     # An older copy stands for no vote and no report, so losing it needs no fence.
     latest_round = max(state.held_round, damaged_round, archived_round)
-    damage = (
-        f"round {latest_round} is missing or damaged"
-        if components.disseminator.held_round < latest_round
-        else None
-    )
-    if state.acceptor.voted_record:
-        record = EncodedRecord.decode(state.acceptor.voted_record)
+    damage = f"round {latest_round} is missing or damaged" if disseminator.held_round < latest_round else None
+    if record := state.acceptor.decode_voted_record():
         # Once a commit of that or a later round is stored, the vote is obsolete and its model may be gone.
-        is_obsolete = components.disseminator.held_round >= record.round or await store.read_commit(
-            record.round
-        )
+        is_obsolete = disseminator.held_round >= record.round or await store.read_commit(record.round)
         if not is_obsolete and not store.has_model(record.round, record.body.model.sha256):
             damage = damage or f"the model voted for in round {record.round} is missing"
     return damage
@@ -108,5 +90,5 @@ async def _replay_records(components: PeerComponents) -> None:
         context.adopt(context.ledger.advance(commit))
         if context.ledger.round < commit.round:
             break
-    if voted_record := components.state.acceptor.voted_record:
-        components.records.add_candidate(EncodedRecord.decode(voted_record))
+    if record := components.state.acceptor.decode_voted_record():
+        components.records.add_candidate(record)

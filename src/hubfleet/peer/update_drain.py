@@ -102,9 +102,8 @@ class UpdateDrain:
         ]
         tasks = []
         for entry in entries:
-            is_foreign = (
-                entry.manifest.updates[0].peer != context.peer_id
-            )  # The replicator copies an own update.
+            # UpdateReplicator copies this peer's own updates.
+            is_foreign = entry.manifest.updates[0].peer != context.peer_id
             copying = self._repair.ensure_other_copy(entry, leaving, may_copy=is_foreign)
             tasks.append(context.tasks.spawn(self._inbox.run_while_present(entry, copying)))
         if tasks:
@@ -146,11 +145,10 @@ class UpdateDrain:
         async with self._marker_lock:
             if (is_active := self.is_active) != self._has_marker:
                 with suppress(OSError):
-                    await disk.run(
-                        lambda: (
-                            replace_file(disk, MARKER_PATH, b"") if is_active else disk.remove(MARKER_PATH)
-                        )
-                    )
+                    if is_active:
+                        await disk.run(lambda: replace_file(disk, MARKER_PATH, b""))
+                    else:
+                        await disk.run(lambda: disk.remove(MARKER_PATH))
                     self._has_marker = is_active
 
     async def _drain_entry(self, entry: Entry, leaving: frozenset[int]) -> None:

@@ -16,6 +16,7 @@ from hubfleet.ledger.record import EncodedRecord, RoundNumber, UpdateKey
 from hubfleet.ledger.round_ranges import contains_round, list_abandoned_ranges
 from hubfleet.peer.views import UpdateView
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.lru_cache import LruCache
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
@@ -45,8 +46,7 @@ class UpdateOutcomes:
         self._context = context
         self._store = store
         self._history = history
-        self._cache: dict[GetKeyIndex, KeyIndex] = {}  # The least recently used comes first.
-        self._cached_bytes = 0
+        self._cache = LruCache[GetKeyIndex, KeyIndex](CACHE_BYTES, _estimate_size)
         context.messenger.serve(GetKeyIndex, self._serve_index)
 
     async def find_outcome(self, update_id: str, key: UpdateKey, open_round: int = 0) -> UpdateView:
@@ -88,15 +88,8 @@ class UpdateOutcomes:
                 if contains_round(list_abandoned_ranges(self._context.ledger.changes), round_number):
                     return None
                 raise
-        self._cache_index(request, index)
+        self._cache.put(request, index)
         return index
-
-    def _cache_index(self, request: GetKeyIndex, index: KeyIndex) -> None:
-        if self._cache.pop(request, None) is None:
-            self._cached_bytes += _estimate_size(index)
-        self._cache[request] = index
-        while self._cached_bytes > CACHE_BYTES:
-            self._cached_bytes -= _estimate_size(self._cache.pop(next(iter(self._cache))))
 
     async def _read_index(self, round_number: int) -> KeyIndex | None:
         ledger = self._context.ledger

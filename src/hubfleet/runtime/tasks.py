@@ -1,9 +1,12 @@
 """Task ownership and change notification. Iteration order is deterministic, for the simulator."""
 
 import asyncio
+import logging
 import math
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
+
+logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -55,6 +58,35 @@ async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -
     finally:
         for task in tasks:
             task.cancel()
+
+
+async def collect_responses(
+    peer_ids: Iterable[int],
+    fetch_response: Callable[[int], Awaitable[ResultT]],
+    max_concurrency: int,
+    attempt_count: int = 1,
+    retry_delay: float = 0.0,
+) -> dict[int, ResultT]:
+    """Return fetch_response(peer_id) in the order of peer_ids, except where every attempt raised OSError.
+
+    Retry number n starts n * retry_delay seconds after the previous failure.
+    """
+    slots, peer_ids = asyncio.Semaphore(max_concurrency), list(peer_ids)
+    responses: dict[int, ResultT] = {}
+
+    async def store_response(peer_id: int) -> None:
+        for attempt in range(attempt_count):
+            if attempt:
+                await asyncio.sleep(attempt * retry_delay)
+            try:
+                async with slots:
+                    responses[peer_id] = await fetch_response(peer_id)
+                return
+            except OSError as error:
+                logger.debug("a request to peer %d failed: %s", peer_id, error)
+
+    await run_concurrently(map(store_response, peer_ids))
+    return {peer_id: responses[peer_id] for peer_id in peer_ids if peer_id in responses}
 
 
 async def run_until_first(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:

@@ -3,9 +3,10 @@
 import asyncio
 import logging
 
-from hubfleet.api.monitoring.diagnosis import format_names, list_absent_sites
+from hubfleet.api.monitoring.diagnosis import list_absent_sites
 from hubfleet.api.monitoring.monitor import FleetMonitor
 from hubfleet.peer.peer import Peer
+from hubfleet.runtime.text import format_list
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +60,7 @@ class EventLogger:
             (logging.INFO, "sites_returned", "are back in", sorted(returned_sites)),
         ):
             if sites:
-                message = f"sites {text} the liveness check of round {ledger.round}: {format_names(sites)}"
+                message = f"sites {text} the liveness check of round {ledger.round}: {format_list(sites)}"
                 logger.log(
                     level, "%s", message, extra={"event": event, "round": ledger.round, "sites": sites}
                 )

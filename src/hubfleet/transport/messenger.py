@@ -53,15 +53,10 @@ class _Service:
 
     def is_busy(self, sender: int) -> bool:
         """Further replies would only make the slow ones time out. Slow replies to few peers blame their downlinks."""
-        oldest_time, replies = (
-            get_time() - CONGESTION_SECONDS,
-            self.draining_replies if self.sheds_load else (),
-        )
-        receivers = [peer_id for peer_id, time in replies if time < oldest_time]
-        return (
-            self.free_slot_count == 0
-            or max(len(set(receivers)), receivers.count(sender)) >= CONGESTED_REPLY_COUNT
-        )
+        oldest_time = get_time() - CONGESTION_SECONDS
+        receivers = [peer_id for peer_id, time in self.draining_replies if time < oldest_time]
+        is_congested = max(len(set(receivers)), receivers.count(sender)) >= CONGESTED_REPLY_COUNT
+        return self.free_slot_count == 0 or (self.sheds_load and is_congested)
 
 
 class Messenger:

@@ -1,7 +1,7 @@
 """Explains in one line what the open round is waiting for, and what is wrong. No I/O."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -16,8 +16,8 @@ from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster
 from hubfleet.peer.views import StatusView
+from hubfleet.runtime.text import format_list
 
-MAX_LISTED_NAME_COUNT = 5
 MAX_COMMIT_GAP_SECONDS = 600.0  # Promise P5.
 CONDITION_LABELS = {
     Condition.FENCED: "fenced",
@@ -38,12 +38,6 @@ _STALLED_PHASES = (
     "too_few_voters",
     "archive_full",
 )
-
-
-def format_names(names: Sequence[str]) -> str:
-    omitted_count = len(names) - MAX_LISTED_NAME_COUNT
-    listed = ", ".join(names[:MAX_LISTED_NAME_COUNT])
-    return f"{listed} and {omitted_count:,} more" if omitted_count > 0 else listed
 
 
 def format_count(count: int, noun: str) -> str:
@@ -172,7 +166,7 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
     if observation.status.fork and observation.status.fork.is_stopped:
         return "forked", "this peer is stopped by a fork"
     if observation.status.is_fleet_unfounded:
-        names = format_names(observation.awaited_peers) or "every peer"
+        names = format_list(observation.awaited_peers) or "every peer"
         return (
             "waiting_for_start",
             f"the fleet waits for {names}, or for `hubfleet start` if no peer has ever trained",
@@ -205,7 +199,7 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         return "waiting_for_period", f"{name} opens in {format_duration(-open_seconds)}, and has {updates}"
     time_left = format_duration(heartbeat.left_milliseconds / 1000 - observation.heartbeat_age)
     if awaited := observation.list_names(observation.decode_peers(fleet_status.awaited)):
-        subject = f"updates from {format_count(len(awaited), 'peer')} ({format_names(awaited)})"
+        subject = f"updates from {format_count(len(awaited), 'peer')} ({format_list(awaited)})"
         return "waiting_for_updates", f"{name} waits at most {time_left} more for {subject}"
     return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}"
 
@@ -217,7 +211,7 @@ def _explain_missing_voters(observation: Observation) -> list[str]:
     fenced, failing = by_condition[Condition.FENCED], by_condition[Condition.STORAGE_ERROR]
     eligible = observation.decode_peers(observation.fleet_status.eligible)
     waiting = observation.list_names(observation.live_peers - eligible - fenced - failing)
-    clauses = [f"waiting for a quorum of started peers: {format_names(waiting)}"] if waiting else []
+    clauses = [f"waiting for a quorum of started peers: {format_list(waiting)}"] if waiting else []
     steps = ["repair the disks"] if failing else []
     if len(observation.live_peers) < len(observation.ledger.roster.members):
         steps.append("start the unreachable peers")
@@ -249,7 +243,7 @@ def _list_own_problems(status: Status) -> list[str]:
 
 def _list_limited_peers(observation: Observation) -> list[str]:
     return [
-        f"{label}: {format_names(names)}"
+        f"{label}: {format_list(names)}"
         for label, names in (
             ("sample count capped", observation.capped_peers),
             ("oversized update clipped", observation.clipped_peers),
@@ -262,10 +256,10 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
     if observation.fleet_status is None:
         return []
     roster, sites = observation.ledger.roster, observation.unreachable_sites
-    problems = [f"unreachable sites: {format_names(sites)}"] if sites else []
+    problems = [f"unreachable sites: {format_list(sites)}"] if sites else []
     in_unreachable_sites = (roster.by_site[site] for site in sites)
     if missing := set(roster.by_id).difference(observation.live_peers, *in_unreachable_sites):
-        problems.append(f"unreachable peers: {format_names(observation.list_names(missing))}")
+        problems.append(f"unreachable peers: {format_list(observation.list_names(missing))}")
     for condition, label in CONDITION_LABELS.items():
         names = observation.list_names(observation.peers_by_condition[condition])
         is_explained = names == [observation.status.peer] and condition not in (
@@ -273,7 +267,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
             Condition.WRONG_RESULT,
         )
         if names and not is_explained:
-            problems.append(f"{label}: {format_names(names)}")
+            problems.append(f"{label}: {format_list(names)}")
     body = observation.ledger.record.body
     if body.round > 0 and not body.batches and not body.change:  # A change does not wait for updates.
         problems.append(f"round {body.round:,} included no update")

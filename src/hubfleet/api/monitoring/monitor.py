@@ -48,7 +48,7 @@ class FleetMonitor:
             status=Status.from_view(self._peer.get_status(), self._get_trainer_error()),
             ledger=components.context.ledger,
             fleet_status=fleet_status,
-            heartbeat=components.follower.heartbeat if components.follower.is_live else None,
+            heartbeat=components.follower.live_heartbeat,
             heartbeat_age=get_time() - components.follower.heartbeat_time,
             idle_seconds=self._round_log.get_idle_seconds(),
         )

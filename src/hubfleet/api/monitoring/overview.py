@@ -2,13 +2,14 @@
 
 from collections.abc import Iterable
 
-from hubfleet.api.monitoring.diagnosis import CONDITION_LABELS, Observation, diagnose_fleet, format_names
+from hubfleet.api.monitoring.diagnosis import CONDITION_LABELS, Observation, diagnose_fleet
 from hubfleet.api.monitoring.round_log import MAX_ISSUE_COUNT, RoundLog
 from hubfleet.api.monitoring.views import HubView, Overview, SiteState, SiteView, UpdateIssue
 from hubfleet.consensus.messages import Condition
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import UpdateKey
+from hubfleet.runtime.text import format_list
 
 
 def build_overview(observation: Observation, round_log: RoundLog, held_keys: Iterable[UpdateKey]) -> Overview:
@@ -52,7 +53,7 @@ def _list_sites(observation: Observation) -> list[SiteView]:
             for condition, label in CONDITION_LABELS.items()
         }
         problems = [
-            f"{label}: {format_names(observation.list_names(group))}"
+            f"{label}: {format_list(observation.list_names(group))}"
             for label, group in groups.items()
             if group
         ]
