@@ -121,7 +121,7 @@ def test_whole_fleet_restart_keeps_rounds_and_pending_updates(create_workload: W
 
 
 def test_simultaneous_restarts_start_no_message_storm(create_workload: WorkloadFactory) -> None:
-    """Peers that restart together start competing polls, whose floods must end."""
+    """Peers that restart together start competing quorum reads, whose floods must end."""
     workload = create_workload(peer_count=12, site_count=12, round_period=0.5, collect_timeout=0.5)
     fleet, rng = workload.fleet, random.Random(0)
     observer, *others = fleet.names

@@ -1,4 +1,4 @@
-"""Whom a messenger serves, directly and through detours, on real TLS connections."""
+"""Whom a messenger serves, directly and by forwarding, on real TLS connections."""
 
 import asyncio
 from unittest import mock

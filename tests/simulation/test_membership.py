@@ -133,7 +133,7 @@ def test_update_of_a_dead_peer_is_included_after_its_removal():
 
 @pytest.mark.parametrize("stop", [Host.kill, Host.lose_power])
 def test_box_that_has_just_died_is_replaced_without_waiting_for_it(stop):
-    """The last liveness check lists it, so the request to hand over takes a detour, which another peer refuses."""
+    """record.live_peers lists it, so the drain request is forwarded, and the forwarding peer refuses it."""
     with run_fleet(4, 3, spares=(0,), settings=PERIODIC) as simulation:
         via, dead, *_ = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))
         stop(dead)

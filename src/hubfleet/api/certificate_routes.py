@@ -38,7 +38,7 @@ class CertificateRoutes:
         return create_json_response(outcomes)
 
     async def _call_member(self, request: RenewCertificate) -> Outcome:
-        """A member of the latest liveness check gets a detour and retries: a renewal itself closes connections."""
+        """Forward and retry the request for a member in record.live_peers: a renewal itself closes connections."""
         context = self._context
         is_present = has_bit(context.ledger.record.live_peers, request.peer_id)
         async with self._call_slots:

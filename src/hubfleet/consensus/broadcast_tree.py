@@ -1,4 +1,4 @@
-"""The tree on which heartbeats travel from the coordinator, and reports merge on the way back.
+"""The spanning tree that carries heartbeats from the coordinator, and merges the responses on the way back.
 
 The first heartbeat of a ballot floods every link, and its paths form a tree. Later heartbeats follow that tree at
 once and the other links after a delay, which repairs the tree wherever it has failed or become slow.
@@ -30,18 +30,18 @@ class BroadcastTree:
     def __init__(
         self, context: PeerContext, links: Links, deliver_response: Callable[[HeartbeatResponse], None]
     ) -> None:
-        """deliver_response receives the reports at the root."""
+        """deliver_response receives the merged responses at the root."""
         self._context = context
         self._links = links
         self._routes: dict[int, int] = {}
-        """For each peer below this one, the neighbour that forwarded its report."""
+        """For each descendant's peer id, the id of the child that forwarded its response."""
         self._heartbeats = LazyBroadcast(context, links, LAZY_BROADCAST_HEARTBEATS)
         self._lazy_links: set[Channel] = set()
-        """The links whose other end has another parent: it sent a heartbeat of this ballot after its last report."""
+        """Links to non-children: the other end sent a heartbeat of this ballot after its last response."""
         self._children: set[Channel] = set()
-        """The links on which a report has arrived since the latest heartbeat."""
+        """The links on which a response has arrived since the latest heartbeat."""
         self._awaited_children: set[Channel] = set()
-        """Those of the heartbeat before that have not reported again. One routine report can then carry all."""
+        """The previous heartbeat's _children that have not responded again. Waiting merges their responses."""
         self._convergecast = Convergecast(merge_heartbeat_responses, deliver_response)
         links.down_callbacks.append(self._lazy_links.discard)
 
@@ -51,7 +51,7 @@ class BroadcastTree:
         return self._convergecast.parent
 
     def start_ballot(self) -> None:
-        """Discard the previous ballot's tree and its unsent report."""
+        """Discard the previous ballot's tree and its unsent response."""
         self._convergecast.clear()
         self._routes.clear()
         self._lazy_links.clear()
@@ -61,7 +61,7 @@ class BroadcastTree:
         self._heartbeats.clear()
 
     def forward_heartbeat(self, parent: Channel | None, heartbeat: Heartbeat, is_routine: bool) -> None:
-        """Send on a new heartbeat that arrived on parent. If is_routine, the next report waits for the children."""
+        """Forward a heartbeat that arrived on parent. If is_routine, the next response waits for the children."""
         is_flood = heartbeat.is_stepping_down or parent is not self.parent
         self._awaited_children = self._children if is_routine else set()
         self._children = set()
@@ -88,7 +88,7 @@ class BroadcastTree:
         self._convergecast.add(response, delay)
 
     def find_next_hop(self, target: int) -> int | None:
-        """Route down the branch from which target reported, or else up towards the coordinator."""
+        """Return the child that forwarded the response of target, or else the parent."""
         parent = self.parent
         neighbours = [peer_id for peer_id in self._links.get_peer_ids() if peer_id != target]
         for next_hop in (self._routes.get(target), parent.peer_id if parent else None):

@@ -70,7 +70,7 @@ class StartupCatchUp:
 
     @property
     def vote_delay(self) -> float:
-        """Rule S8: let the others form the quorum in any round that a traceless rollback may have hidden."""
+        """Rule S8: seconds to delay a promise or vote in a round that an undetectable rollback may have erased."""
         result = self.quorum_read.result
         if result and self._disseminator.held_round > result.highest_round:
             return 0.0
@@ -121,7 +121,7 @@ class StartupCatchUp:
         self._state.set_fence(reason)
 
     def claim_as_founder(self) -> None:
-        """Obey `hubfleet start`, unless this peer knows that the fleet has started."""
+        """Claim an unused store for `hubfleet start`, unless this peer knows that the fleet has started."""
         if self._state.is_unused and self.is_unfounded:
             self._state.is_unused = False
             self._state.request_save()
@@ -134,7 +134,7 @@ class StartupCatchUp:
             self._check_store()
 
     def on_model_lost(self, round_number: int, sha256: bytes) -> None:
-        """Rule S3: a vote stands for a copy of the model, so losing that copy is losing the vote."""
+        """Rule S3: a vote certifies a stored model, so fence the store if the lost model is that of the vote."""
         record = self._state.acceptor.decode_voted_record()
         if record and (record.round, record.body.model.sha256) == (round_number, sha256):
             self.set_fence(f"the model voted for in round {round_number} is damaged")
@@ -195,7 +195,7 @@ class StartupCatchUp:
     def _may_claim_store(self, result: QuorumReadResult) -> bool:
         ledger = self._context.ledger
         if self._superseded_round is not None:
-            # Two running copies would displace each other without end, so this one waits until the other is absent.
+            # Two running copies would supersede each other forever, so wait until live_peers omits the other.
             is_absent = not has_bit(ledger.record.live_peers, self._context.peer_id)
             return is_absent and ledger.round > self._superseded_round + 1
         return not self._state.is_unused or self._disseminator.held_round >= result.committed_round
@@ -209,10 +209,10 @@ class StartupCatchUp:
         )
 
     def _is_outdated(self, result: QuorumReadResult) -> bool:
-        """Rule S6: a newer roster may have gone on without any of the peers that answered.
+        """Rule S6: a roster after result.roster_version may have committed rounds without any responding peer.
 
-        A fenced peer must quorum read every newer roster (see spec/), and so must one that no record lists as started.
-        Any other need not quorum read a roster that was installed after the rounds which its quorum read showed.
+        A fenced peer must repeat the read for every newer roster (see spec/), and so must one that no record lists
+        as started. Any other peer repeats it only for a roster that was installed by result.highest_round.
         """
         ledger = self._context.ledger
         newer = ledger.changes[result.roster_version :]
@@ -255,7 +255,7 @@ class StartupCatchUp:
                 self.quorum_read.ask_again()
                 return
             self.has_read_quorum, self._quorum_read_time = True, get_time()
-            # A stored H stands: the peer has not acted since, and a new H at each restart could keep it fenced.
+            # Keep a stored H: the peer has not voted since, and a new H at each restart could keep it fenced.
             if state.fence and state.fence.highest_round is None:
                 state.fence = Fence(state.fence.reason, result.highest_round, result.roster_version)
             state.request_save()

@@ -1,4 +1,4 @@
-"""Chooses the coordinator to follow, times it out, and tallies the votes that pass (rules S4 and S5)."""
+"""Selects the coordinator to follow, detects its failure, and tallies the forwarded votes (rules S4 and S5)."""
 
 import asyncio
 import math
@@ -19,9 +19,7 @@ OVERDUE_PROMISE_HEARTBEATS = 1.75
 MAX_KNOWN_BALLOT_COUNT = 256
 TIMEOUT_GROWTH = 1.25
 MAX_TIMEOUT_FACTOR = 4.0
-SUSPECTED_TIMEOUT_SHARE = (
-    0.45  # About 1.5 heartbeats, so a live coordinator's next heartbeat is still in time.
-)
+SUSPECTED_TIMEOUT_SHARE = 0.45  # Of timeout: about 1.5 heartbeat intervals, which a live coordinator meets.
 
 
 _get_order = operator.attrgetter("round", "ballot", "sequence")
@@ -33,7 +31,7 @@ class Follower:
         """The latest heartbeat of the coordinator followed in the open round. See is_live."""
         self.heartbeat_time = -math.inf
         self.quorum_time = -math.inf
-        """When a quorum was last known to exist."""
+        """The latest time at which a quorum is known to have promised."""
         self.open_time: float | None = None
         """When the open round first opened, or will open."""
         self.commit_time = -math.inf
@@ -47,7 +45,7 @@ class Follower:
         self.suspected = Signal()
         """Notified when expiry_time moves earlier."""
         self.deliver_response: Callable[[HeartbeatResponse], None] = lambda response: None
-        """Receives the reports while this peer is the coordinator."""
+        """Receives the heartbeat responses while this peer is the coordinator."""
         self._context = context
         self._links = links
         self._records = records
@@ -72,7 +70,7 @@ class Follower:
 
     @property
     def timeout(self) -> float:
-        """The failure timeout. It grows with each coordinator lost in one round, in case the fleet is just slow."""
+        """settings.failure_timeout, multiplied by TIMEOUT_GROWTH for each further failover in the open round."""
         factor = min(MAX_TIMEOUT_FACTOR, TIMEOUT_GROWTH ** min(max(0, self._failure_count - 1), 16))
         return self._context.settings.failure_timeout * factor
 
@@ -104,20 +102,20 @@ class Follower:
         return self._tree.parent
 
     def has_quorum_contact(self) -> bool:
-        """Return whether a quorum has recently promised or voted. Fenced peers and failing disks do not count."""
+        """Return whether a quorum has promised within 2 failure timeouts, which excludes fenced peers."""
         return get_time() - self.quorum_time < 2 * self._context.settings.failure_timeout
 
     def is_connected(self) -> bool:
-        """Return whether a quorum answers the liveness check, even if slow disks keep it from promising."""
+        """Return whether a quorum has responded within 2 failure timeouts, with or without promises."""
         is_recent = get_time() - self._connected_time < 2 * self._context.settings.failure_timeout
         return is_recent or self.has_quorum_contact()
 
     def send_heartbeat(self, heartbeat: Heartbeat) -> None:
-        """Flood a heartbeat of this peer's own ballot, unless it follows a stronger coordinator."""
+        """Broadcast a heartbeat of this peer's own ballot, unless the followed ballot outranks it."""
         self._process_heartbeat(None, heartbeat)
 
     def suspect_coordinator(self, heartbeat: Heartbeat | Suspicion) -> None:
-        """Shorten the fleet's timeout after heartbeat, once per ballot so that a flapping peer cannot repeat it."""
+        """Broadcast a Suspicion, which shortens expiry_time. Once per ballot, so a flapping peer cannot repeat it."""
         followed, known = self.heartbeat, self._suspicion
         is_followed = followed and followed.ballot == heartbeat.ballot and self.parent is not None
         if is_followed and not (known and known.ballot == heartbeat.ballot):
@@ -243,11 +241,11 @@ class Follower:
 
     def _on_ledger_changed(self) -> None:
         context, now = self._context, get_time()
-        # A peer that skipped rounds does not know when the last one opened, and learns it from others.
+        # After skipping rounds, open_time is unknown until a heartbeat supplies it.
         if self.open_time is not None and context.ledger.round == self._round:
             round_period = context.settings.round_period
             if context.ledger.record.body.change and self.open_time > now:
-                # A change closed its round before that was due to open. The next one takes over its time.
+                # A roster change closed the round before open_time, so the next round inherits open_time.
                 self.open_time = min(self.open_time, now + round_period)
             else:  # A round can also close early for a change that it leaves out, or for a fenced peer.
                 self.open_time = max(now, min(now, self.open_time) + round_period)

@@ -1,4 +1,4 @@
-"""The coordinator's view of who is alive, built from reports. No I/O: time is an argument."""
+"""The coordinator's failure detector, built from heartbeat responses. No I/O: time is an argument."""
 
 from collections import deque
 from collections.abc import Callable
@@ -27,7 +27,7 @@ def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int, int]:
 
 
 class FreshSet:
-    """The peers that were added within the last timeout seconds, to the resolution of an eighth of it."""
+    """The peers that were added within the last timeout seconds, with a resolution of timeout / 8."""
 
     def __init__(self, timeout: float) -> None:
         self._timeout = timeout
@@ -62,14 +62,14 @@ class LivenessTracker:
     def __init__(self, timeout: float) -> None:
         self.ever_live_peers = 0
         self.full = 0
-        """Bitmap of the peers whose latest report has Flag.FULL."""
+        """Bitmap of the peers whose latest response has Flag.FULL."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._healthy = 0
         self._contributing = 0
 
     def add(self, entries: tuple[int, ...], now: float) -> int:
-        """Take in a report's entries, and return the bitmap of those that promised."""
+        """Record HeartbeatResponse.entries, and return the bitmap of the peers with Flag.PROMISED."""
         live_peers, healthy, contributing, promised, _ = split_entries(entries)
         self.ever_live_peers |= live_peers
         self._live_peers.add(live_peers, now)

@@ -1,4 +1,4 @@
-"""The messages of a ballot: a heartbeat floods out from the coordinator, and reports merge on the way back."""
+"""The messages of a ballot: the coordinator broadcasts heartbeats, and the responses merge on the way back."""
 
 import enum
 from typing import Annotated, TypeAlias
@@ -15,7 +15,7 @@ FLAG_BIT_COUNT = 6
 
 
 class Flag(enum.IntEnum):
-    """What a peer says of itself in a report."""
+    """A peer's state in HeartbeatResponse.entries."""
 
     HEALTHY = 1  # It has finished its quorum read and can write to its disk.
     CONTRIBUTING = 2  # The round should wait for its update.
@@ -102,21 +102,21 @@ class HeartbeatResponse(Message, frozen=True):
     latest_vote: Vote | None = None
     """The vote with the highest ballot among the peers that have promised."""
     higher_ballot: Ballot | None = None
-    """The highest ballot that keeps any of these peers from promising."""
+    """The highest promise above ballot among the responding peers."""
     open_milliseconds: int | None = None
-    """The longest that any of these peers has known the round to be open."""
+    """The maximum over the responding peers of the time since the round opened."""
     archived_rounds: tuple[RoundNumber, ...] = ()
     slow_peers: tuple[PeerId, ...] = ()
     """Peers that have measured a link too slow for a hub."""
     expiring_owners: tuple[PeerId, ...] = ()
-    """The owners of held updates that this round is the last to be able to include."""
+    """The owners of held updates that expire unless this round includes them."""
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
     notices: tuple[Notice, ...] = ()
     lagging_hubs: tuple[PeerId, ...] = ()
     """Hubs that take a slice of one of these peers far more slowly than another hub did."""
     faulty_peers: tuple[PeerId, ...] = ()
-    """Peers that any of these peers has recently found to compute or read wrongly."""
+    """Peers that a responding peer has recently found to compute or read wrongly."""
     objecting_peers: tuple[PeerId, ...] = ()
     """Peers at which the model of the heartbeat's candidate has failed a check."""
 

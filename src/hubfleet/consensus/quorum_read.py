@@ -1,8 +1,8 @@
 """The quorum read that every start begins with (rule S6).
 
-A waiting peer that hears no quorum read starts one, and the quorum read with the highest id displaces the others.
-Answers merge on the way back and carry the nonces of other waiting peers. The origin serves those in
-its next generation, which begins after it has heard them, so one quorum read serves all who asked before it began.
+A waiting peer that receives no request becomes an origin. The read with the highest id preempts the others.
+Responses merge on the way back and carry the nonces of other waiting peers. The origin serves those in its
+next generation, which begins after it has received them, so one read serves every nonce that predates it.
 
 A generation also writes a registry to the peers that answer it (rule S10). One that reveals new entries is
 followed by another, which writes those.
@@ -61,9 +61,7 @@ class QuorumRead:
         self._read_lock = asyncio.Lock()
         self._request: QuorumReadRequest | None = None
         self._request_time = -math.inf
-        self._sequences: dict[
-            int, int
-        ] = {}  # The latest message of each quorum read, so that none floods twice.
+        self._sequences: dict[int, int] = {}  # The highest sequence per read id, which suppresses duplicates.
         self._own_id: int | None = None
         self._generation = Generation(0, frozenset(), Registry())
         self._is_answer_due = False
@@ -78,7 +76,7 @@ class QuorumRead:
 
     def _reset_live_peers(self) -> None:
         self.live_peers = FreshSet(self._context.settings.failure_timeout)
-        """At the origin, the peers that response the quorum read. It is shown to operators, and never counted."""
+        """At the origin, the peers that respond. Only for monitoring: it never counts towards a quorum."""
         self.fenced = FreshSet(self._context.settings.failure_timeout)
         self.intact = FreshSet(self._context.settings.failure_timeout)
 
@@ -90,7 +88,7 @@ class QuorumRead:
     async def read_quorum(self) -> QuorumReadResult:
         """Return the result of a quorum read that begins after this call. The attribute result does not change.
 
-        A quorum read floods the fleet, so concurrent calls share one, which is requested a heartbeat after the last.
+        A read floods the fleet, so concurrent calls share one, which starts heartbeat_interval after the last.
         """
         context, earlier_read = self._context, self._read
         async with self._read_lock:
@@ -135,7 +133,7 @@ class QuorumRead:
         self._generation = Generation(1, frozenset(self._list_waiting_nonces()), registry)
         self._next_nonces = set()
         sequence, result = 0, None
-        # The endless quorum read of a stopped branch would cross each new link, and displace the other branch's.
+        # A read of a stopped branch never ends. It would cross each new link and preempt the other branch's read.
         while self._own_id == read_id and not context.is_stopped_by_fork:
             sequence += 1
             generation = self._generation
@@ -149,14 +147,14 @@ class QuorumRead:
             if generation.number == 0:
                 self._own_id = None
                 return
-            # The first floods come quickly, while the links of a starting fleet are still forming.
+            # The first requests have shorter intervals, since a starting fleet's links are still forming.
             interval = context.heartbeat_interval * min(1.0, 0.1 * sequence)
             if await self._progress.wait_until(
                 lambda: self._own_id != read_id or self._generation.is_finished(context.ledger), interval
             ):
                 if self._own_id != read_id:
                     return
-                await self.changed.wait(2 * RESPONSE_DELAY)  # Lets the nonces of the slower peers arrive.
+                await self.changed.wait(2 * RESPONSE_DELAY)  # Collects the nonces of slower peers.
             result = generation.build_result(context.ledger)
             self._advance_generation(is_served=result is not None)
 

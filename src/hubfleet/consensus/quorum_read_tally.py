@@ -1,4 +1,4 @@
-"""The messages of a quorum read, and when its answers are enough (rules S6 and S10). No I/O."""
+"""The messages of a quorum read, and the condition for its completion (rules S6 and S10). No I/O."""
 
 import enum
 from dataclasses import dataclass, field
@@ -35,7 +35,7 @@ class QuorumReadResult(Message, frozen=True):
     highest_round: RoundNumber
     """H: the highest round that any answering peer had voted in or seen committed."""
     nonces: bytes
-    """The waiting peers that asked before this generation began. Packed, since every link carries them all."""
+    """The nonces that the origin received before this generation began, concatenated to save bytes per link."""
     known: Registry
     """The merged registries of the answering peers."""
     registered: bytes
@@ -44,7 +44,7 @@ class QuorumReadResult(Message, frozen=True):
     """The roster against which the answers were counted."""
 
     def has_nonce(self, nonce: int) -> bool:
-        """A match that spans two nonces is as unlikely as two equal nonces."""
+        """The search is not aligned to NONCE_BYTES: a false match is as improbable as a nonce collision."""
         return nonce.to_bytes(NONCE_BYTES) in self.nonces
 
 
@@ -72,7 +72,7 @@ class QuorumReadResponse(Message, frozen=True):
     moved: tuple[PeerId, ...] = ()
     """An unused or moved store may be an old copy, so it is part of no quorum."""
     fenced: tuple[PeerId, ...] = ()
-    """Peers that never count. They are listed only to explain a stall."""
+    """Fenced peers count towards no quorum. Monitoring uses them to explain a stall."""
 
 
 def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) -> QuorumReadResponse:
@@ -94,7 +94,7 @@ def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) 
 
 @dataclass
 class Generation:
-    """The origin's tally. The answers count only against a ledger that is as new as any of them."""
+    """The origin's tally. It is evaluated only once ledger.round has reached every response's committed_round."""
 
     number: int
     nonces: frozenset[int]
@@ -130,7 +130,7 @@ class Generation:
         return not self.registry.includes(self.build_next_registry(ledger), ledger)
 
     def build_next_registry(self, ledger: Ledger) -> Registry:
-        """The first entries wait until every founder has saved its claim, so that a crash leaves none unused."""
+        """Add the first entries only once every founder has saved its claim, so that a crash leaves none unused."""
         known, roster = self.registry.merge(self._known), ledger.roster
         is_founded = known.bitmap or not roster.bitmap & ~self._intact
         if is_founded and roster.is_quorum(self._intact):

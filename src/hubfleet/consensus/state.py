@@ -141,7 +141,7 @@ class DurableState:
 
     @property
     def is_claim_saved(self) -> bool:
-        """Whether the state file shows the store as in use, with its present incarnation."""
+        """Whether the state file shows the store as in use, with the current incarnation."""
         saved = self.saved
         return bool(
             saved and not saved.is_unused and not saved.is_moved and saved.incarnation == self.incarnation
@@ -243,7 +243,7 @@ class DurableState:
                 await asyncio.sleep(self._context.heartbeat_interval)
 
     def set_held_round(self, round_number: int) -> None:
-        """Some write must follow a new round, or a hard-link backup from before it has the current state file."""
+        """Request a save for each new round, or a hard-link backup from before it has the current state file."""
         is_new = round_number > self.held_round
         self.held_round = max(self.held_round, round_number)
         if is_new and self._saved_generation == self._requested_generation:
@@ -255,7 +255,7 @@ class DurableState:
         return self._requested_generation
 
     async def save(self) -> None:
-        """Wait, for as long as the disk fails, until the present state is durable."""
+        """Return once the current state is durable. Failed writes are retried without limit."""
         generation = self.request_save()
         await self.changed.wait_until(lambda: self._saved_generation >= generation)
 
@@ -272,7 +272,7 @@ class DurableState:
             await self._requested.wait_until(lambda: self._saved_generation < self._requested_generation)
             if self.storage_error:
                 await asyncio.sleep(self._context.heartbeat_interval)
-            # A disk that hangs reports no error, and its peer would go on being chosen as hub and relay.
+            # A hung disk raises no error, so without this timeout the peer would stay eligible as hub and relay.
             timeout = max(
                 MIN_WRITE_TIMEOUT_SECONDS, WRITE_TIMEOUT_FACTOR * self._context.settings.failure_timeout
             )

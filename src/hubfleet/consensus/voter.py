@@ -1,4 +1,4 @@
-"""Promises and votes for the coordinator that this peer follows, and reports them once they are durable."""
+"""The Paxos acceptor: promises and votes for the followed coordinator, and responds once they are durable."""
 
 import math
 from collections.abc import Callable
@@ -48,7 +48,7 @@ class Voter:
         self._list_lagging_hubs = list_lagging_hubs
         self._list_owners = list_owners
         self._durable_acceptor = Acceptor(0)
-        """The only acceptor state that reports may show: durable, and past the delay of rule S8."""
+        """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
         self._last_response: HeartbeatResponse | None = None
         self._response_time = -math.inf
         self._abandoned_ballot: Ballot | None = None
@@ -85,7 +85,7 @@ class Voter:
                 await self._changed.wait()
 
     def confirm_proposal(self, record_hash: bytes) -> None:
-        """Note that another peer has verified this coordinator's proposal, and voted for it."""
+        """Record that another peer has verified and voted for this coordinator's proposal with record_hash."""
         self._confirmed_hash = record_hash
         self._changed.notify()
 
@@ -127,7 +127,7 @@ class Voter:
     async def _promise(self, heartbeat: Heartbeat) -> None:
         await self._wait_vote_delay()
         if (vote := self._state.acceptor.vote) and vote.ballot == self._abandoned_ballot:
-            # Reporting this vote would bind the fleet to a model behind this site's slow link, so others go first.
+            # This vote binds the next ballot to a model behind this site's slow link, so delay the promise.
             await self._context.ledger_changed.wait(self._context.heartbeat_interval)
         if record := self._state.acceptor.decode_voted_record():
             # The promise reports this vote, so its model must still be here. If not, the peer is fenced.
@@ -146,7 +146,7 @@ class Voter:
             )
 
     async def _wait_vote_delay(self) -> None:
-        """Wait out the delay of rule S8, or until the round is decided without this peer."""
+        """Wait for vote_delay (rule S8), or until the round commits without this peer."""
         context, ledger, catch_up = self._context, self._context.ledger, self._catch_up
         await self._changed.wait_until(
             lambda: context.ledger is not ledger or not catch_up.vote_delay, catch_up.vote_delay
@@ -168,7 +168,7 @@ class Voter:
             self._abandoned_ballot = heartbeat.ballot
         last = self._last_response
         if last is None or (last.round, last.ballot) != (heartbeat.round, heartbeat.ballot):
-            # One report can answer the liveness check and carry the promise, if that is about to be given.
+            # If a promise follows at once, its response also answers the liveness check.
             if heartbeat.sequence > 2 or not self._may_accept(heartbeat) or self._catch_up.vote_delay:
                 self.report_changes()
         elif get_time() - self._response_time > self._context.heartbeat_interval / 2:
@@ -183,7 +183,7 @@ class Voter:
                 self._send(response, is_urgent=True)
 
     def report_expiring_updates(self) -> None:
-        """Near the collect deadline, the next routine report would be too late to keep the round open (promise P3)."""
+        """Send new expiring_owners at once if the round closes before the next routine response (promise P3)."""
         heartbeat, last = self._follower.heartbeat, self._last_response
         if heartbeat and heartbeat.plan_id and last:
             left_seconds = self._follower.heartbeat_time + heartbeat.left_milliseconds / 1000 - get_time()
@@ -236,7 +236,7 @@ class Voter:
 
 
 def _get_content(response: HeartbeatResponse) -> tuple[object, ...]:
-    """Return the fields whose change is worth a report of its own."""
+    """Return the fields whose change triggers an urgent response."""
     faults = response.faulty_peers, response.objecting_peers
     return (
         response.round,

@@ -1,1 +1,1 @@
-"""Epidemic spread of models, and the archive of saved rounds."""
+"""Epidemic dissemination of models, and the archive of saved rounds."""

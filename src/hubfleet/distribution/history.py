@@ -34,11 +34,11 @@ SEARCH_TIMEOUT_FACTOR = 4  # A search ends after this many request timeouts.
 SEARCH_WIDTH = 8
 VERIFY_SLOT_COUNT = 16
 MIN_HASH_BYTES_PER_SECOND = 10e6
-"""Of a disk that has several verifications queued."""
+"""The read rate of a disk that has several verifications queued."""
 REPAIR_BACKOFF_FACTOR = 3
 """A repair pauses, on average, for this multiple of the time that its chunk spent behind other traffic."""
 CACHE_BYTES = 2**20
-"""Of encoded records: about 40,000 updates."""
+"""The limit on cached encoded records, which holds about 40,000 updates."""
 
 
 class Branch(msgspec.Struct, frozen=True, array_like=True):
@@ -117,7 +117,7 @@ class History:
     async def call(
         self, peer_id: int, request: Message, response_type: type[ResponseT], extra_timeout: float = 0.0
     ) -> tuple[ResponseT, Buffer]:
-        """Call a holder, waiting while it is busy. Only a peer in the latest liveness check is worth a detour."""
+        """Call peer_id, retrying BusyError for request_timeout. Forward only if it is in record.live_peers."""
         context = self._context
         deadline = get_time() + context.settings.request_timeout
         while True:
@@ -155,7 +155,7 @@ class History:
             commit = stored.to_commit()
             return commit if commit.round == round_number and not self._store.is_conflicting(commit) else None
 
-        if commits := await self._search(round_number, hints, ask_for_commit, 1):
+        if commits := await self._search_holders(round_number, hints, ask_for_commit, 1):
             return commits[0]
         self._check_record_retained(round_number)  # It may have been pruned during the search.
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
@@ -168,7 +168,7 @@ class History:
         async def ask_peer(peer_id: int) -> ResponseT:
             return (await self.call(peer_id, request, response_type))[0]
 
-        if answers := await self._search(round_number, (), ask_peer, 1):
+        if answers := await self._search_holders(round_number, (), ask_peer, 1):
             return answers[0]
         raise UnavailableError(f"no holder of the record of round {round_number} can be reached")
 
@@ -182,7 +182,7 @@ class History:
         if (model := await self._disseminator.read_model(commit.round, manifest)) is not None:
             return model
         buffer = ModelBuffer(manifest)
-        failed_holders: set[int] = set()  # Since the latest chunk arrived.
+        failed_holders: set[int] = set()  # Reset whenever a chunk arrives.
         while not buffer.is_complete:
             holder = await self._find_model_holder(commit.round, buffer, hints, failed_holders)
             chunks = buffer.chunks
@@ -208,9 +208,9 @@ class History:
             return peer_id
 
         is_slow = context.roster.is_slow_source
-        likely = [*hints, *self._select_present_holders(round_number)]
+        likely = [*hints, *self._select_live_holders(round_number)]
         hints = sorted((peer_id for peer_id in likely if peer_id != context.peer_id), key=is_slow)
-        if holders := await self._search(round_number, hints, ask_for_byte, 1):
+        if holders := await self._search_holders(round_number, hints, ask_for_byte, 1):
             return min(holders, key=is_slow)
         self.check_retained(round_number)
         raise UnavailableError(f"no holder of the model of round {round_number} can be reached")
@@ -246,7 +246,7 @@ class History:
                 get_time() - start_time - chunk_seconds - TARGET_DELAY / 2, context.settings.request_timeout
             )
             if is_repair and queue_seconds > 0 and not buffer.is_complete:
-                # Peers that paused equally long would leave the link idle, and then queue again.
+                # Without jitter, the repairs on one link would pause and resume in lockstep.
                 await asyncio.sleep(REPAIR_BACKOFF_FACTOR * queue_seconds * context.rng.uniform(0, 2))
 
     async def find_holders(self, round_number: int) -> list[int]:
@@ -262,7 +262,7 @@ class History:
             )
             return peer_id if is_verified else None
 
-        return await self._search(round_number, (), ask_to_verify, self._placement.copy_count)
+        return await self._search_holders(round_number, (), ask_to_verify, self._placement.copy_count)
 
     def is_verified(self, round_number: int, verified_since: float) -> bool:
         """Return whether a verification that began at or after verified_since has found the round intact."""
@@ -290,7 +290,7 @@ class History:
                 store.verification_times[round_number] = start_time
             return commit if not needs_model or store.has_model(round_number, sha256) else None
 
-    def _select_present_holders(self, round_number: int) -> list[int]:
+    def _select_live_holders(self, round_number: int) -> list[int]:
         live_peers = self._context.ledger.record.live_peers
         return self._placement.select_holders(round_number, lambda peer_id: has_bit(live_peers, peer_id))
 
@@ -301,7 +301,7 @@ class History:
         seen: set[int] = set()
         for peer_id in chain(
             hints,
-            self._select_present_holders(round_number),
+            self._select_live_holders(round_number),
             (item for item in placement.iterate_former_holders(round_number) if has_bit(live_peers, item)),
             [self._context.peer_id, *self._links.get_peer_ids()],
             (peer_id for peer_id in placement.iterate_peers(round_number) if has_bit(live_peers, peer_id)),
@@ -311,14 +311,14 @@ class History:
                 seen.add(peer_id)
                 yield peer_id
 
-    async def _search(
+    async def _search_holders(
         self,
         round_number: int,
         hints: Sequence[int],
         ask: Callable[[int], Awaitable[ResultT | None]],
         result_count: int,
     ) -> list[ResultT]:
-        """Ask peers, the likeliest first and then in groups, until result_count of them have answered or time is up."""
+        """Call ask in the order of _iterate_peers, in groups, until result_count results or the timeout."""
 
         async def ask_safely(peer_id: int) -> ResultT | None:
             try:

@@ -1,7 +1,7 @@
 """Keeps the latest committed model at one path, for the inference program to read.
 
-The path belongs to the user, who may map it or write to it. So each model gets a new file there, which shares
-nothing with the store. See journal/stable-path.md.
+The user may map the path or write to it. So each model gets a new file there, which shares no inode
+with the store. See journal/stable-path.md.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Copies a later ledger from another peer. A roster never travels: only the signed changes do.
+"""Fetches a later ledger from another peer. Only the signed changes are transferred, never a roster.
 
 A peer that skips rounds receives their record hashes, which prove that its own record is an ancestor (rule S11).
 """
@@ -28,7 +28,7 @@ class GetLedger(Message, frozen=True):
     must_skip: bool = False
     received_hash_count: RoundNumber = 0
     known_hash: Digest | None = None
-    """That of known_round. It spares a peer on another branch the snapshot, which it could not adopt."""
+    """The record hash of known_round. On a conflict no snapshot is sent, since it could not be adopted."""
 
 
 class LedgerUpdate(Message, frozen=True):
@@ -117,7 +117,7 @@ class LedgerTransfer:
             raise ValueError(f"peer {source.peer_id} has another record of round {ledger.round}")
 
     async def _ask_unknown_peer(self, channel: Channel) -> None:
-        """A peer that missed changes may know no live member. It trusts a newcomer that the log enrols."""
+        """Adopt the ledger of an unknown peer if its signed changes enrol that peer. No known member may be alive."""
         try:
             ledger = await self.fetch_ledger(channel, must_skip=True)
         except (ValueError, RecursionError):

@@ -65,7 +65,7 @@ def assign_holders(sites: Sequence[str]) -> list[list[int]]:
 class Placement:
     """A ring of the enrolled peers, which each round enters at a uniformly hashed peer.
 
-    A peer therefore shares all of its rounds with a few ring neighbours, and checking on them is cheap. A position
+    A peer therefore shares all of its rounds with a few ring neighbours, which are cheap to monitor. A position
     on the ring depends only on the peer's id, so a roster change moves only the copies around the peers that it
     adds or removes.
     """

@@ -1,4 +1,4 @@
-"""Spreads commits and proposed records: a peer announces what it has, and its neighbours pull it."""
+"""Disseminates commits and proposed records: a peer announces their hashes, and its neighbours pull them."""
 
 import asyncio
 import dataclasses
@@ -109,7 +109,7 @@ class RecordExchange:
         while True:
             try:
                 if sources := self._list_later_sources():
-                    # One round behind is the usual lag of a moment. Further behind, a whole site may be.
+                    # A lag of one round is transient. With a larger lag, the whole site may need the same ledger.
                     is_far = max(self._latest_rounds.values()) > context.ledger.round + 1
                     key = context.ledger.record.hash
                     has_waited = is_far and await self._wait_for_site_source(
@@ -142,7 +142,7 @@ class RecordExchange:
     async def _wait_for_site_source(
         self, record_hash: bytes, list_sources: Callable[[], list[Channel]], heartbeat_count: float
     ) -> bool:
-        """Leave the site's link to the round's importer for a moment. Return whether this waited."""
+        """Wait heartbeat_count * log2(1 + rank) heartbeats for a source in the site. Return whether this waited."""
         context, ledger = self._context, self._context.ledger
 
         def is_done() -> bool:
@@ -183,7 +183,7 @@ class RecordExchange:
             callback(channel)
 
     def _is_conflicting(self, channel: Channel) -> bool:
-        """Of two neighbours, the one that is not behind can tell whether they are on one branch."""
+        """Return whether the latest commit of channel conflicts with the ledger. A later round cannot be checked."""
         record_hash = self._latest_hashes.get(channel)
         return bool(
             record_hash and self._context.ledger.is_conflicting(self._latest_rounds[channel], record_hash)

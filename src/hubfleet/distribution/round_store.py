@@ -1,7 +1,7 @@
 """Records and models on this peer's disk.
 
 rounds/ holds recent rounds and candidates. A round moves to archive/ before this peer confirms it as
-an archive copy, so that the duty to keep it survives a restart.
+an archive copy, so that the retention obligation survives a restart.
 """
 
 import asyncio
@@ -39,11 +39,11 @@ READ_RETRY_SECONDS = 1.0
 _NAME_PATTERN = re.compile(r"(\d{10,15})(?:\.record|-([0-9a-f]{64})\.safetensors)")
 
 
-def _name_record(round_number: int) -> str:
+def _format_record_name(round_number: int) -> str:
     return f"{round_number:010d}.record"
 
 
-def _name_model(round_number: int, sha256: bytes) -> str:
+def _format_model_name(round_number: int, sha256: bytes) -> str:
     return f"{round_number:010d}-{sha256.hex()}.safetensors"
 
 
@@ -56,10 +56,11 @@ class RoundStore:
         self.verification_times: dict[int, float] = {}
         """For each round, when the latest verification that found it intact began. A loss ends it."""
         self.read_error_time = -math.inf
-        """Of the latest read that failed without showing damage, and so is being retried."""
+        """The time of the latest read error that is not damage, and is therefore retried."""
         self.pinned_round: int | None = None
         """The round whose commit stays in the cache, however many rounds commit during its download."""
-        self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
+        self.model_lost_callbacks: list[Callable[[int, bytes], None]] = []
+        """Called with the round and the SHA-256 of each model that is found damaged."""
         self._context = context
         self._report_error = report_error
         self._disk = disk = context.disk
@@ -146,7 +147,7 @@ class RoundStore:
             return self._disk.read(f"{ARCHIVE_DIRECTORY}/{name}", offset, size)
 
     async def _retry_read(self, read: Callable[[], ResultT]) -> ResultT:
-        """Raise only an error that shows damage. Any other must not cost a copy or cause a fence."""
+        """Retry read until it succeeds or is_damage holds. A transient error must not discard a copy or set a fence."""
         while True:
             try:
                 return await self._disk.run(read)
@@ -158,13 +159,13 @@ class RoundStore:
             await asyncio.sleep(READ_RETRY_SECONDS)
 
     async def read_commit(self, round_number: int, *, use_cache: bool = True) -> Commit | None:
-        """Return the stored commit. A damaged one is forgotten, so that it is fetched again."""
+        """Return the stored commit. A damaged one is removed from the index, so that it is fetched again."""
         if use_cache and round_number in self._commits:
             return self._commits[round_number]
         if round_number not in self._records:
             return None
         try:
-            data = await self._retry_read(lambda: self._read(_name_record(round_number)))
+            data = await self._retry_read(lambda: self._read(_format_record_name(round_number)))
             commit = decode_with_checksum(data, StoredCommit).to_commit()
             if commit.round != round_number:
                 raise CorruptionError(f"the file holds round {commit.round}")
@@ -180,14 +181,16 @@ class RoundStore:
 
     async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> bytes:
         """Return bytes that the caller must verify. Raises OSError."""
-        return await self._disk.run(lambda: self._read(_name_model(round_number, sha256), offset, size))
+        return await self._disk.run(
+            lambda: self._read(_format_model_name(round_number, sha256), offset, size)
+        )
 
     async def verify_model(self, round_number: int, sha256: bytes) -> bool:
         """Check a model against the hash in its name, in constant memory."""
 
         def check_file() -> bool:
             hasher, offset = hashlib.sha256(), 0
-            while data := self._read(_name_model(round_number, sha256), offset, MAX_CHUNK_BYTES):
+            while data := self._read(_format_model_name(round_number, sha256), offset, MAX_CHUNK_BYTES):
                 hasher.update(data)
                 offset += len(data)
             if hasher.digest() != sha256:
@@ -200,7 +203,7 @@ class RoundStore:
         """Return the verified model."""
 
         def read_file() -> bytes:
-            model = self._read(_name_model(round_number, manifest.sha256), 0, manifest.size + 1)
+            model = self._read(_format_model_name(round_number, manifest.sha256), 0, manifest.size + 1)
             if not manifest.matches(model):
                 raise CorruptionError("hash mismatch")
             return model
@@ -210,7 +213,7 @@ class RoundStore:
     async def _run_check(
         self, round_number: int, sha256: bytes, read: Callable[[], ResultT]
     ) -> ResultT | None:
-        """A model for which read fails is forgotten and reported to on_model_lost."""
+        """If read fails, remove the model from the index, call model_lost_callbacks and return None."""
         if not self.has_model(round_number, sha256):
             return None
         try:
@@ -221,7 +224,8 @@ class RoundStore:
                 self._models[round_number].remove(sha256)
                 self.verification_times.pop(round_number, None)
                 self._unusable_models.setdefault(round_number, {})[sha256] = None
-                self.on_model_lost(round_number, sha256)
+                for callback in self.model_lost_callbacks:
+                    callback(round_number, sha256)
                 self.changed.notify()
             return None
 
@@ -248,7 +252,7 @@ class RoundStore:
     async def save_commit(self, commit: Commit) -> None:
         if commit.round in self._records:
             return
-        path = f"{RECENT_DIRECTORY}/{_name_record(commit.round)}"
+        path = f"{RECENT_DIRECTORY}/{_format_record_name(commit.round)}"
         content = encode_with_checksum(StoredCommit.from_commit(commit))
 
         def add_to_index() -> None:
@@ -264,7 +268,7 @@ class RoundStore:
         """Store a verified model durably."""
         if self.has_model(round_number, sha256):
             return
-        path = f"{RECENT_DIRECTORY}/{_name_model(round_number, sha256)}"
+        path = f"{RECENT_DIRECTORY}/{_format_model_name(round_number, sha256)}"
 
         def write_file() -> None:
             with stage_replacement(self._disk, path) as temporary_path:
@@ -289,14 +293,17 @@ class RoundStore:
         losers = [other for other in others if other not in hashes]
 
         def move_files() -> None:
-            for name in (_name_record(commit.round), *(_name_model(commit.round, item) for item in hashes)):
+            for name in (
+                _format_record_name(commit.round),
+                *(_format_model_name(commit.round, item) for item in hashes),
+            ):
                 try:
                     self._disk.rename(f"{RECENT_DIRECTORY}/{name}", f"{ARCHIVE_DIRECTORY}/{name}")
                 except FileNotFoundError:
                     self._disk.get_identity(f"{ARCHIVE_DIRECTORY}/{name}")  # Raises unless already moved.
             for other in losers:
                 for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
-                    self._disk.remove(f"{directory}/{_name_model(commit.round, other)}")
+                    self._disk.remove(f"{directory}/{_format_model_name(commit.round, other)}")
             self._disk.sync_directory(ARCHIVE_DIRECTORY)
             self._disk.sync_directory(RECENT_DIRECTORY)
 
@@ -310,10 +317,10 @@ class RoundStore:
 
     async def remove_round(self, round_number: int, keeps_record: bool = False) -> None:
         hashes = [*self._models.pop(round_number, ()), *self._unusable_models.pop(round_number, ())]
-        names = [_name_model(round_number, sha256) for sha256 in hashes]
+        names = [_format_model_name(round_number, sha256) for sha256 in hashes]
         self.verification_times.pop(round_number, None)
         if not keeps_record:
-            names.append(_name_record(round_number))
+            names.append(_format_record_name(round_number))
             self._records.discard(round_number)
             self.recent_rounds.pop(round_number, None)
             self.archived_rounds.pop(round_number, None)

@@ -24,9 +24,9 @@ class Branch(msgspec.Struct, frozen=True, array_like=True):
     round: RoundNumber
     """first_round, unless that precedes the branch's Ancestry."""
     record_hash: Digest
-    """That of round, which identifies the branch."""
+    """The record hash of round, which identifies the branch."""
     peers: bytes
-    """Bitmap of the peers that have said that they are on the branch."""
+    """Bitmap of the peers that have added themselves to the branch."""
     has_quorum: bool = False
     """Set by a peer on the branch, since another branch may have another roster."""
 

@@ -70,7 +70,7 @@ class Ledger:
         return ledger
 
     def may_descend_from(self, earlier: "Ledger") -> bool:
-        """True is a proof, unless the round of earlier precedes ancestry.first_round."""
+        """Return whether earlier may be an ancestor. True is a proof from ancestry.first_round on."""
         is_ordered = earlier.ancestry.first_round <= self.ancestry.first_round
         return is_ordered and not self.is_conflicting(earlier.round, earlier.record.hash)
 
@@ -98,7 +98,7 @@ class Ledger:
 
     @property
     def timeline_id(self) -> bytes:
-        """That of the latest recovery, or empty if there was none."""
+        """The Timeline.id of the latest recovery, or b"" if there was none."""
         return self.roster.timeline.id if self.roster.timeline else b""
 
     @cached_property
@@ -122,7 +122,7 @@ class Ledger:
         return self.find_record_hash(max(round_number, self.ancestry.first_round))
 
     def is_intact(self) -> bool:
-        """Compute the hashes of the record and its ancestry again, which shows damage in memory."""
+        """Recompute the hashes of the record and its ancestry, to detect memory corruption."""
         ancestry, digest = self.ancestry, self.record.body.ancestry_digest
         computed = Ancestry(ancestry.first_round).extend(ancestry.get_hashes(0, self.round))
         return compute_digest(self.record.data) == self.record.hash and digest in (b"", computed.digest)

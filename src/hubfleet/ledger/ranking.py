@@ -1,4 +1,4 @@
-"""Seeded orders of peers that every peer computes alike."""
+"""Seeded orders of peers that are identical on every peer."""
 
 from collections.abc import Iterable
 

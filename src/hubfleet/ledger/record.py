@@ -94,7 +94,7 @@ class Rejection(msgspec.Struct, frozen=True, array_like=True):
 
 
 def compute_chunk_size(model_size: int) -> int:
-    """A small model has 16 chunks, so that one takes little time on any link that can carry the model."""
+    """Return the chunk size. A small model has 16 chunks, which bounds the transfer time of one."""
     chunk_size = max(model_size // 64, min(USUAL_CHUNK_BYTES, math.ceil(model_size / 16)))
     return min(MAX_CHUNK_BYTES, max(MIN_CHUNK_BYTES, chunk_size))
 
@@ -122,7 +122,7 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     parent_hash: bytes
     model: ModelManifest
     roster_digest: bytes
-    """Of the roster after this round, which decides the next one."""
+    """The digest of the roster after this round, which decides the next one."""
     settled_digest: bytes
     hubs: tuple[PeerId, ...] = ()
     batches: tuple[Batch, ...] = ()
@@ -137,19 +137,19 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     unarchived_rounds: tuple[RoundNumber, ...] = ()
     """The exceptions to archived_round_count: rounds below it that are not confirmed yet."""
     ancestry_digest: bytes = b""
-    """Of the Ancestry up to the parent (rule S11). Empty in round 0, and in records of store versions 1 and 2."""
+    """The digest of the Ancestry up to the parent (rule S11). Empty in round 0, and in store versions 1 and 2."""
     change: SignedChange | None = None
     unconfirmed_peers: bytes = b""
     """Bitmap of the peers that change removes without an answer, and of those that may share an update with them."""
     model_checksum: bytes = b""
-    """What the voters check the model against. See integrity/model_check.py."""
+    """The checksum that voters verify the model against. See integrity/model_check.py."""
     statistics_age: int = 0
     """The model's statistics are those of this many rounds earlier. See ledger/staleness.py."""
     adjustments: tuple[Adjustment, ...] = ()
     """One for each included update that is capped or clipped."""
     size_history: SizeHistory | None = None
     scales: tuple[LegacyScale, ...] = ()
-    """What store version 2 has instead of size_history."""
+    """The predecessor of size_history, only in records of store version 2."""
 
 
 _record_decoder = msgspec.msgpack.Decoder(Record)

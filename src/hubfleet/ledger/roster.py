@@ -86,7 +86,7 @@ class FormerMember(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Epoch(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What is needed of one roster version to interpret the rounds that it decided."""
+    """The parameters of one roster version that are needed to interpret the rounds that it decided."""
 
     first_round: int
     id_count: int
@@ -103,7 +103,7 @@ class Timeline(msgspec.Struct, frozen=True, array_like=True):
 class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """Everything that only the admin key can change.
 
-    The digest covers the encoding, which for a first roster is that of release 0.1.0: a field at its
+    The digest covers the encoding, which for a first roster must stay that of store version 1: a field at its
     default is omitted, except version, whose default comes from a factory.
     """
 

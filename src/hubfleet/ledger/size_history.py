@@ -1,4 +1,4 @@
-"""What a record remembers about the sizes of the peers' updates. aggregation/limits.py maintains it."""
+"""A record's statistics on the sizes of the peers' updates. aggregation/limits.py maintains them."""
 
 import math
 from collections.abc import Mapping, Sequence
@@ -51,7 +51,7 @@ def decode_table(table: bytes) -> dict[int, float]:
 
 
 class LegacyScale(msgspec.Struct, frozen=True, array_like=True):
-    """What a record of store version 2 remembers of one measure: the float norm, the integer norm or the count."""
+    """The statistics of one measure in store version 2: the float norm, the integer norm or the sample count."""
 
     samples: tuple[tuple[int, int, float], ...] = ()
     """A peer, a base round and a value."""
@@ -62,7 +62,7 @@ class LegacyScale(msgspec.Struct, frozen=True, array_like=True):
 
 
 def convert_legacy_scales(scales: Sequence[LegacyScale]) -> SizeHistory:
-    """Give every recent contributor the latest median."""
+    """Return a SizeHistory in which every peer in the samples of scales has the latest median."""
     tables, peaks = [], []
     for scale in scales:
         peer_ids = [peer_id for peer_id, _, _ in scale.samples]

@@ -1,4 +1,4 @@
-"""The return path of a message that is flooded over the overlay links."""
+"""Convergecast: the aggregation of the responses to a message that is flooded over the overlay links."""
 
 from collections.abc import Callable
 from typing import Generic, TypeVar
@@ -10,16 +10,16 @@ ResponseT = TypeVar("ResponseT", bound=Message)
 
 
 class Convergecast(Generic[ResponseT]):
-    """Merges answers on their way to the origin of a flood, so that no peer hears from more than its links.
+    """Merges responses on their way to the origin of a flood, so that a peer receives one stream per link.
 
-    The parent is the link on which the latest flood arrived first. An answer that is lost with a link
-    is not sent again: the origin floods again, and every peer answers again.
+    The parent is the link on which the latest flood arrived first. A response that is lost with a link
+    is not retransmitted: the origin floods again, and every peer responds again.
     """
 
     def __init__(
         self, merge: Callable[[ResponseT, ResponseT], ResponseT], deliver: Callable[[ResponseT], None]
     ) -> None:
-        """deliver receives the answers at the origin, where parent is None."""
+        """deliver receives the responses at the origin, where parent is None."""
         self.parent: Channel | None = None
         self._merge = merge
         self._deliver = deliver
@@ -27,7 +27,7 @@ class Convergecast(Generic[ResponseT]):
         self._timer = Debouncer(self._flush)
 
     def add(self, response: ResponseT, delay: float) -> None:
-        """Pass response on within delay seconds."""
+        """Merge response into the pending one, and send that to parent within delay seconds."""
         if self.parent is None:
             self._deliver(response)
             return

@@ -29,7 +29,7 @@ class LazyBroadcast:
             else:
                 self._pending[channel] = message, header
         if was_idle and self._pending:
-            # With jitter, one end of a link sends first, and the other can skip it.
+            # With jitter, one end of a link sends first, and the other end calls skip_link.
             self._timer.schedule(
                 context.rng.uniform(0.5, 1) * self._delay_heartbeats * context.heartbeat_interval
             )

@@ -37,7 +37,7 @@ class Link(Message, frozen=True):
 
 
 class Unlink(Message, frozen=True):
-    """The link is retired. The connection stays open until it is idle, for replies that are under way."""
+    """The link is retired. The connection stays open until it is idle, for replies in flight."""
 
 
 class Links:
@@ -63,9 +63,9 @@ class Links:
         self._changed = Signal()
         self._start_time = math.inf
         self._isolated_round: int | None = None
-        """The ledger's round when this peer last heard no quorum, while it acts as a gateway for that."""
+        """ledger.round at the latest isolation, while this peer acts as a gateway because of it."""
         self._request_time = -math.inf
-        """When a link to a certain peer was last needed. Even a peer that is no gateway keeps that for a while."""
+        """When a link to a specific peer was last requested. A non-gateway keeps it for REDRAW_HEARTBEATS."""
         context.messenger.subscribe(Link, self._on_link)
         context.messenger.subscribe(PartitionGossip, self._on_gossip)
         context.messenger.subscribe(Unlink, lambda channel, _: self._remove(channel))
@@ -75,7 +75,7 @@ class Links:
         return list(dict.fromkeys(channel.peer_id for channel in self.channels))
 
     def may_have_only_path(self) -> bool:
-        """Return whether this peer was recently cut off, and its dials to other sites still fail."""
+        """Return whether this peer was recently isolated, and its dials to other sites still fail."""
         return self._isolated_round is not None and self._has_remote_dial_failed
 
     def broadcast(self, message: Message, skipped: Channel | None = None) -> None:
@@ -108,7 +108,7 @@ class Links:
                 while len(self._list_dialled(is_in_site)) + self._count_dialling(is_in_site) < target_count:
                     if not self._start_dial(is_in_site):
                         break
-            # Without a quorum this peer may be cut off, so it looks for the other side much more often.
+            # Without quorum contact this peer may be partitioned, so it redraws a link in every heartbeat.
             heartbeat_count = 1 if self._is_isolated() else REDRAW_HEARTBEATS
             if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
                 redraw_time = get_time()
@@ -171,7 +171,7 @@ class Links:
                 not is_dialled and not context.is_in_site(channel.peer_id)
                 for channel, is_dialled in self.channels.items()
             )
-            # The gap keeps one changed link from making peer after peer dial or retire another.
+            # The hysteresis between least and most prevents a cascade of dials and retirements.
             least, most = min(most, max(1, spare_count - 1)), min(most, max(1, spare_count))
         return {True: (site_count, site_count), False: (least, most)}
 

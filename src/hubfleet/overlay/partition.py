@@ -1,4 +1,4 @@
-"""Which peers are cut off together with this one. They gossip their ids while they hear no quorum."""
+"""The members of this peer's network partition, which gossip their ids while they have no quorum contact."""
 
 from collections.abc import Callable
 from typing import Annotated

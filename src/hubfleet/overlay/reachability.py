@@ -1,4 +1,4 @@
-"""Probes the whole roster while no quorum is heard, since only one member may be reachable (promise P4).
+"""Probes the whole roster while there is no quorum contact, since only one member may be reachable (promise P4).
 
 Each generation of the partition is one scan. Its peers first learn of each other, and then divide the other
 members among themselves. So no probe succeeds until there is a path to the rest of the fleet, and the cost
@@ -47,7 +47,7 @@ class ReachabilityScan:
     def set_running(self, is_running: bool) -> None:
         if is_running and self._task is None:
             self._reachable.clear()
-            # A higher generation would restart the scans of the peers that were cut off earlier.
+            # A generation above 0 would restart the scans of the peers that were isolated earlier.
             self._partition.start_generation(0)
             self._task = self._context.tasks.spawn(self._run())
         elif self._task and not is_running:
@@ -55,7 +55,7 @@ class ReachabilityScan:
             self._task = None
 
     def _probe_changed_members(self) -> None:
-        """A cut-off peer usually learns a new roster from a member that this roster has added."""
+        """Probe added and changed members at once: an isolated peer usually learns a roster from a new member."""
         context, previous, self._roster = self._context, self._roster.by_id, self._context.roster
         if self.is_running:
             changed = [member.id for member in context.roster.members if previous.get(member.id) != member]
@@ -112,7 +112,7 @@ class ReachabilityScan:
             self._reachable.append(peer_id)
 
     async def _dial_reachable(self) -> None:
-        """When a partition heals, every probe succeeds, so the rate of handshakes needs a limit of its own."""
+        """Limit the handshakes to DIALS_PER_HEARTBEAT, since every probe succeeds once a partition heals."""
         while True:
             await asyncio.sleep(self._heartbeat_interval / DIALS_PER_HEARTBEAT)
             self._reachable = [item for item in self._reachable if not has_bit(self._partition.members, item)]

@@ -1,4 +1,4 @@
-"""Which peers to dial besides the random links, so that a cut-off peer is found in time (promise P4)."""
+"""Which peers to dial besides the random links, so that an isolated peer is found in time (promise P4)."""
 
 import itertools
 
@@ -7,7 +7,7 @@ from hubfleet.ledger.bitmap import has_bit
 
 NEWEST_COUNT = 8
 MAX_SEARCH_SIZE = 128
-"""Bounds the members that search: all pairs would be too many dials."""
+"""Only this many of the latest added or changed members search, which bounds the number of dials."""
 
 
 class PeerSearch:
@@ -20,11 +20,11 @@ class PeerSearch:
         """Bitmap of the peers that were in a liveness check after _entry_round."""
 
     def list_absent_peers(self) -> list[int]:
-        """Return the peers that this one looks for, since they may know no address that they can reach.
+        """Return the absent peers to dial, since they may know no address that they can reach.
 
-        Each peer of the last liveness check looks for the absent peers that follow it in the roster. A peer cannot
-        dial a member that it does not know. So the newest members look for every absent peer, and other
-        added or moved ones for those that they have not seen since.
+        Each peer in record.live_peers dials the absent peers that follow it in the roster. A peer cannot dial
+        a member that it does not know. So the NEWEST_COUNT newest members dial every absent peer, and other
+        added or moved members dial those that no record has listed in live_peers since _entry_round.
         """
         context = self._context
         roster, live_peers = context.roster, context.ledger.record.live_peers

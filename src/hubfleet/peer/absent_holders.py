@@ -1,6 +1,6 @@
 """Finds the peers that may have an acknowledged update with both copies on peers that do not answer (promise P3).
 
-Any two peers that are cut off together can acknowledge an update, in one site or not, and no record shows it.
+Any two peers in one partition can acknowledge an update, in one site or not, and no record shows it.
 So every such pair counts, also if an earlier change has removed one of the two.
 """
 
@@ -37,7 +37,7 @@ class AbsentHolders:
                     holders |= 1 << former.member.id
         if holders.bit_count() < 2 or not (holders := await self._select_recent(holders)):
             return []
-        # A hand-over or a repair may have left the updates of any removed peer on holders.
+        # A drain or a repair may have left the updates of any removed peer on holders.
         owners = holders | await self._select_recent(removed)
         for version in range(
             ledger.roster.get_version(ledger.settled.oldest_base_round), len(ledger.changes)
@@ -66,9 +66,9 @@ class AbsentHolders:
         return True
 
     async def _select_recent(self, peers: int) -> int:
-        """Return peers without those that are taken to have been off since before any unexpired base round."""
+        """Return peers, without those that no record has listed in live_peers since the oldest open base round."""
         ledger = self._context.ledger
-        # A peer can learn of a round and miss a few liveness checks, so a short staleness window proves too little.
+        # A peer can learn of a round and miss a few liveness checks, so scan at least the default max_staleness.
         first_round = min(ledger.settled.oldest_base_round, ledger.round - Settings().max_staleness)
         if first_round <= 0 or not peers:
             return peers
@@ -80,7 +80,7 @@ class AbsentHolders:
         return peers & ~silent
 
     async def _iterate_live_peers(self, first_round: int) -> AsyncIterator[int | None]:
-        """Yield them from the latest round down to first_round, and None for a record that is not available."""
+        """Yield record.live_peers from the latest round down to first_round, and None for an unavailable record."""
         for last_round in range(self._context.ledger.round, first_round - 1, -SCAN_WIDTH):
             rounds = range(last_round, max(first_round - 1, last_round - SCAN_WIDTH), -1)
             await run_concurrently(map(self._load_round, rounds))

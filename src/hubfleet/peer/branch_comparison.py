@@ -33,7 +33,7 @@ class Divergence:
     own_branch: Branch
     other_branch: Branch
     other_timeline_ids: list[bytes]
-    """Of the other peer's recoveries, whose signatures are verified, the oldest first."""
+    """The timeline ids of the other peer's recoveries, oldest first. Their signatures are verified."""
     is_other_frozen: bool
 
 
@@ -77,7 +77,7 @@ class BranchComparison:
         equal_round, first_round = 0, min(earlier.latest_round, self._get_latest_round())
         if not await is_different(first_round):
             return None
-        # Links between two branches are dialled again and again, so the search starts at the known forks.
+        # Links between two branches are redialled repeatedly, so the bisection starts at the known forks.
         hints = [branch.first_round - offset for branch in context.branches for offset in (0, 1)]
         while first_round - equal_round > 1:
             inside = (number for number in hints if equal_round < number < first_round)

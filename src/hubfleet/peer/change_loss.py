@@ -16,9 +16,9 @@ MAX_LISTED_COUNT = 10
 @dataclass(frozen=True)
 class Loss:
     unavailable_rounds: Collection[int] = ()
-    """No peer that can be reached has an intact copy."""
+    """No reachable peer has an intact copy of these rounds."""
     unplaced_rounds: Collection[int] = ()
-    """Too few staying peers can store them."""
+    """Fewer than MIN_COPY_COUNT remaining members can store these rounds."""
     expiring_keys: Collection[UpdateKey] = ()
     """Held updates that a lower max_staleness expires."""
     unverified_owners: Collection[int] = ()

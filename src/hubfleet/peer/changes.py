@@ -1,7 +1,7 @@
-"""Takes an operator's signed change to the coordinator, and tells what became of it.
+"""Submits an operator's signed change to the coordinator, and reports its outcome.
 
-A peer offers a change only while a client keeps asking about it. The outcome follows from the ledger alone, so
-the client can ask again, through any peer.
+A peer offers a change only while a client keeps polling for it. The outcome follows from the ledger alone, so
+the client can repeat the request through any peer.
 """
 
 import math
@@ -101,7 +101,7 @@ class Changes:
     async def _run_attempt(self, change: Change, attempt: _Attempt, skips_drain: bool) -> None:
         drain, refusal = MemberDrain(self._components, attempt.signed, skips_drain), None
         try:
-            await self._offer(change, attempt, drain)
+            await self._offer_change(change, attempt, drain)
         except ChangeRefusedError as error:
             refusal = error
         ledger = self._context.ledger
@@ -110,7 +110,7 @@ class Changes:
         attempt.refusal, attempt.is_running = refusal, False
         self._ended.notify()
 
-    async def _offer(self, change: Change, attempt: _Attempt, drain: MemberDrain) -> None:
+    async def _offer_change(self, change: Change, attempt: _Attempt, drain: MemberDrain) -> None:
         context = self._context
         while not self._is_decided(change) and get_time() < attempt.expiry_time:
             heartbeat = self._find_heartbeat()
@@ -181,7 +181,7 @@ class Changes:
     async def _call_coordinator(
         self, heartbeat: Heartbeat, roster: Roster, attempt: _Attempt, is_probe: bool
     ) -> bool:
-        """Return whether the coordinator takes the change. Raises ChangeRefusedError without a live majority."""
+        """Return whether the coordinator accepts the change. Raises ChangeRefusedError without a live majority."""
         context, earlier_round = self._context, attempt.offered_round
         if attempt.accepted_ballot == heartbeat.ballot:
             return True

@@ -1,4 +1,4 @@
-"""Constructs the parts of one peer and connects them."""
+"""Constructs the components of one peer and connects them."""
 
 from hubfleet.aggregation.inbox import Inbox
 from hubfleet.aggregation.reduction import Reduction
@@ -101,7 +101,7 @@ class PeerComponents:
         archive.confirmed_changed.subscribe(self.voter.report_changes)
         inbox.changed.subscribe(self.voter.report_expiring_updates)
 
-        # Each of these calls a part that is constructed from it.
+        # Circular dependencies: each callee is constructed after its caller.
         transfers.wait_for_download = disseminator.wait_for_download
         transfers.takes_originals = lambda: catch_up.has_joined and not self.drain.is_active
         links.throttle.is_lagging = lambda: disseminator.is_lagging

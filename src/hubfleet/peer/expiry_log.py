@@ -29,9 +29,9 @@ logger = logging.getLogger(__name__)
 EXPIRY_LOG_PATH = "expired"
 MAX_EXPIRY_COUNT = 1024
 RECENT_SECONDS = 3600.0
-"""How long the status shows an expiry."""
+"""How long an expiry counts in StatusView.expired_update_count."""
 RECENT_ROUND_COUNT = 12
-"""The same at the default round period. It applies at a start, since monotonic time does not survive one."""
+"""RECENT_SECONDS at the default round_period. Used at a start, since monotonic times do not survive a restart."""
 MAX_RETRY_HEARTBEATS = 150
 MAX_CONCURRENT_REQUESTS = 64
 
@@ -108,7 +108,7 @@ class ExpiryLog:
                 if await self._resolve_update(entry.manifest.updates[0], open_round)
             ]
             await self._save()
-            inbox.release_closed(resolved)  # Also after a failed save, which may need their space.
+            inbox.release_closed(resolved)  # Also after a failed save, which may need their disk space.
             if resolved:
                 retry_heartbeats = 1
             else:

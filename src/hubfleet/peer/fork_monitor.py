@@ -1,4 +1,4 @@
-"""Acts on a neighbour whose records differ from this peer's, and tells the fleet of a fork (rule S11).
+"""Handles a neighbour whose records differ from this peer's, and gossips the fork (rule S11).
 
 The link is retired first, so that no quorum read, heartbeat or vote crosses it. If a signed recovery explains the
 difference, the peer on the abandoned branch rejoins. Otherwise both store the fork and gossip it.
@@ -31,7 +31,7 @@ class CompareBranches(Message, frozen=True):
 
 
 class KnownBranches(Message, frozen=True):
-    """Without branches, it asks for the receiver's."""
+    """With empty branches, the message requests the receiver's branches."""
 
     timeline_id: bytes
     branches: Annotated[Branches, msgspec.Meta(max_length=MAX_BRANCH_COUNT)]
@@ -148,7 +148,7 @@ class ForkMonitor:
         self._add_branches(())
 
     def _encode_removal_branch(self, peer_id: int) -> bytes:
-        """A removed peer is served nothing, so it is told which record removed it."""
+        """Return Denied.branch, which identifies the record that removed peer_id: that peer can request nothing."""
         context, ledger = self._context, self._context.ledger
         last_round = ledger.roster.find_removal_round(peer_id)
         branch = Branch.from_ledger(ledger, last_round, context.peer_id) if last_round else None

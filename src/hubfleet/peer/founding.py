@@ -1,6 +1,6 @@
 """`hubfleet start`: the admin founds a fleet with the peers that run now (rule S10).
 
-The peer that the operator talks to asks every member directly. The admin signs one order for each process that
+The peer that receives the command queries every member directly. The admin signs one order for each process that
 answered, and each founder claims its store. Only then are they registered, so after a crash at any step either the
 command can be repeated or every founder is durable.
 """

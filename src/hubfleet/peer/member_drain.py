@@ -1,6 +1,6 @@
 """Moves the data that a roster change would lose, and refuses the change if some cannot be moved (P2 and P3).
 
-The peer that takes the operator's command runs the steps: the archive copies the saved rounds, the affected peers
+The peer that receives the operator's command runs the steps: the archive copies the saved rounds, the affected peers
 report their updates, and the leaving peers are drained, which stops them from acknowledging updates. If one of them
 does not answer, the staying peers replace its copies instead.
 """
@@ -42,10 +42,10 @@ class PrepareChange(Message, frozen=True):
 
 class PreparationState(Message, frozen=True):
     pending_count: int
-    """The updates that are not handed over yet. 1 if the peer cannot tell yet."""
+    """The number of updates that are not copied yet. 1 if the peer has another roster version."""
     held_keys: tuple[UpdateKey, ...] = ()
     unreadable_keys: tuple[UpdateKey, ...] = ()
-    """The updates that the peer cannot hand over. They are not in pending_count."""
+    """The updates that the peer cannot read, and so cannot copy. They are not in pending_count."""
 
 
 async def serve_preparation(
@@ -78,10 +78,10 @@ def _list_keys(entries: Collection[Entry]) -> tuple[UpdateKey, ...]:
 
 
 class MemberDrain:
-    """The hand-over for one signed change."""
+    """The drain for one signed change. Operators know it as the hand-over."""
 
     def __init__(self, components: PeerComponents, signed: SignedChange, skips_leaving_peers: bool) -> None:
-        """With skips_leaving_peers, they count as unreachable."""
+        """With skips_leaving_peers, the members that signed removes count as unreachable."""
         self.unconfirmed_peers = 0
         """For Record.unconfirmed_peers."""
         self._components = components
@@ -164,7 +164,7 @@ class MemberDrain:
     async def _check_loss(self, rounds: Loss, states: dict[int, PreparationState]) -> None:
         """Raise ChangeRefusedError unless the change accepts the loss of rounds, and that of updates by states."""
         unreachable = {peer_id for peer_id in self._change.removed if peer_id not in states}
-        if self._lowers_max_staleness():  # Peers that are off get less time to return with their updates.
+        if self._lowers_max_staleness():  # A lower max_staleness can expire the updates of absent peers.
             unreachable |= self._context.roster.by_id.keys() - states
         owners = await self._absent_holders.find_owners(unreachable, self._components.catch_up.known_started)
         ledger = self._context.ledger
@@ -172,7 +172,7 @@ class MemberDrain:
         held_keys = {key for state in states.values() for key in state.held_keys}
         keys = [key for key in held_keys if key[1] in base_rounds and ledger.settled.is_open(key)]
         unreadable_keys = {key for state in states.values() for key in state.unreadable_keys}
-        for state in states.values():  # Another holder can hand them over.
+        for state in states.values():  # A key is not lost if another holder can read it.
             unreadable_keys -= set(state.held_keys).difference(state.unreadable_keys)
         loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners, unreadable_keys)
         if refusal := explain_refusal(ledger, self._change, loss):

@@ -1,4 +1,4 @@
-"""One peer: runs its parts, and is the interface for the API, the trainer and the simulator."""
+"""One peer: runs its components, and is the interface for the API, the trainer and the simulator."""
 
 import asyncio
 import contextlib
@@ -130,7 +130,7 @@ class Peer:
         return components.disseminator.held if components.catch_up.is_caught_up or is_isolated else None
 
     def _get_published(self) -> Commit | None:
-        """An intact store needs no quorum. Any other may hold less than the box has published before."""
+        """Return the round for the stable path. A fenced or unclaimed store may be behind the one published before."""
         state = self.components.state
         return (
             self._get_reported() if state.fence or state.is_unclaimed else self.components.disseminator.held
@@ -317,7 +317,7 @@ class Peer:
         return self._context.roster.list_names(holders)
 
     async def _wait_for_ledger(self) -> None:
-        """After a start, the stored ledger may be far behind, and answers from it would mislead."""
+        """Wait for the start-up quorum read, before which the stored ledger may be stale. Raises UnavailableError."""
         catch_up = self.components.catch_up
 
         def is_current() -> bool:
@@ -356,7 +356,7 @@ class Peer:
                 "the history has forked, and this peer does not vote; see `hubfleet status`"
             )
         if base_round == context.ledger.round + 1:
-            # The client may have learnt of that round from a peer that heard of it first, which needs no quorum read.
+            # The client may know base_round from a peer that received the commit earlier. Avoid a quorum read.
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
@@ -396,7 +396,7 @@ class Peer:
         raise UnavailableError(f"the peer does not know {subject}, and no quorum has confirmed its ledger")
 
     def _check_ownership(self, base_round: int) -> None:
-        """A replacement has a new id but the same name, and a name has one update for each base round."""
+        """Reject a removed peer, and a base_round of a former member with this name: a name has one update for it."""
         context = self._context
         if context.is_removed:
             raise InvalidUpdateError(

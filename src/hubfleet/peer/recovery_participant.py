@@ -1,4 +1,4 @@
-"""A survivor's part in a recovery: it reports its store, freezes, and adopts only the recovery's timeline.
+"""A survivor's role in a recovery: it reports its store, freezes, and adopts only the recovery's timeline.
 
 A frozen peer is fenced and adopts no round of the old timeline, also after a restart. Either the frozen peers are
 a quorum, or the new roster has only frozen and new peers, so none of its members can follow a lost majority that
@@ -39,7 +39,7 @@ class ReportStore(Message, frozen=True):
     order: FreezeOrder | None
     round: RoundNumber
     record_hash: Digest
-    """That of round, on the branch that the recovery continues."""
+    """The record hash of round on the branch that the recovery continues."""
 
 
 class GetParent(Message, frozen=True):
@@ -85,7 +85,7 @@ class RecoveryParticipant:
             return False  # After damage to the state file, only the stored rounds show this peer's branch.
         if (awaited_id := self._context.awaited_timeline_id) is not None:
             return ledger is self._permitted or awaited_id in ledger.recoveries
-        # Into another timeline, only from a round that the two have in common.
+        # Adopt another timeline only from a round that both timelines contain.
         return timeline == current.roster.timeline or current.round < _get_first_round(timeline)
 
     def _freeze(self, timeline_id: bytes, reason: str) -> None:

@@ -25,7 +25,7 @@ class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
     last_round: RoundNumber
     """A peer that knows a later round ignores the order, so that it cannot be replayed."""
     branch_hash: bytes = b""
-    """The chosen side of a fork. A peer that knows of it obeys in any round, and a recovery ends that knowledge."""
+    """The chosen Branch.record_hash. While a peer knows that fork, the order is valid after last_round too."""
     signature: bytes = b""
 
     def is_current(self, ledger: Ledger, branches: Branches) -> bool:
@@ -74,7 +74,7 @@ class ForkPlan(msgspec.Struct, frozen=True):
     rejoining: list[PeerId]
     """The survivors on other branches. They stay members."""
     last_abandoned_round: RoundNumber | None
-    """The latest round of any of them."""
+    """The highest latest_round of the peers in rejoining."""
     unreachable: list[PeerId]
     """The peers that are known to be on other branches, and sent no report."""
 

@@ -1,4 +1,4 @@
-"""The part in a recovery of the peer that the operator talks to: it asks every member directly."""
+"""Collects a StoreReport from every member for `hubfleet recover`, on the peer that receives the command."""
 
 from functools import partial
 
@@ -34,7 +34,7 @@ class RecoveryStatus(msgspec.Struct, frozen=True):
     genesis: Genesis
     """Its checkpoint is the ledger that the recovery's record follows."""
     model: ModelManifest
-    """That of plan.model_round."""
+    """The manifest of the model of plan.model_round."""
 
 
 class Installation(msgspec.Struct, frozen=True):

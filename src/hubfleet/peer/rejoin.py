@@ -19,7 +19,7 @@ _ROUND_PATTERNS = {
 
 
 class RestartRequiredError(Exception):
-    """Ends Peer.run. The ledger of one Peer never goes back, so the caller must construct a new one."""
+    """Ends Peer.run. The ledger of one Peer never moves to a lower round, so the caller must construct a new Peer."""
 
 
 async def finish_abandonment(components: PeerComponents) -> None:

@@ -20,7 +20,7 @@ class ProposeChange(Message, frozen=True):
     round: RoundNumber
     change: SignedChange
     is_probe: bool = False
-    """Only count, and accept nothing."""
+    """Return the number of live voters without accepting the change."""
     was_offered: bool = False
     """An earlier ballot of this round may have the change, so only the round's commit can show its outcome."""
     unconfirmed_peers: bytes = b""
@@ -42,7 +42,7 @@ class Staging:
         self._holders = 0
 
     def add_entries(self, entries: tuple[int, ...]) -> bool:
-        """Take in a report's entries, and return whether they show a new holder."""
+        """Record HeartbeatResponse.entries, and return whether a further peer has Flag.STAGED."""
         known = self._holders
         self._holders |= make_bitmap(entry >> FLAG_BIT_COUNT for entry in entries if entry & Flag.STAGED)
         return self._holders != known

@@ -12,7 +12,7 @@ logger = logging.getLogger(__name__)
 
 
 async def open_store(components: PeerComponents, read_initial_model: Callable[[], bytes]) -> None:
-    """Return once the store is usable. While the disk fails, the status says why and this waits."""
+    """Return once the store is usable. While the disk fails, this retries and storage_error names the cause."""
     context, state = components.context, components.state
     must_save = await state.load()
     await finish_abandonment(components)
@@ -20,7 +20,7 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
     if (damage := await _find_damage(components)) and state.fence is None:
         state.set_fence(damage)
         must_save = True
-    components.store.on_model_lost = components.catch_up.on_model_lost
+    components.store.model_lost_callbacks.append(components.catch_up.on_model_lost)
     # The state file names the held round, so the files of that round must be durable first.
     await state.retry_disk_operation(lambda: context.disk.run(components.store.sync_directories))
     context.tasks.spawn(state.run())
@@ -49,7 +49,7 @@ async def _find_damage(components: PeerComponents) -> str | None:
             # Without damage, the check fails only for a round whose stored models are candidates that lost.
             if not store.has_record(round_number) or store.list_models(round_number) != models:
                 damaged_round = max(damaged_round, round_number)
-    # An older copy stands for no vote and no report, so losing it needs no fence.
+    # No vote and no reported round depends on an older copy, so its loss needs no fence.
     latest_round = max(state.held_round, damaged_round, archived_round)
     damage = f"round {latest_round} is missing or damaged" if disseminator.held_round < latest_round else None
     if record := state.acceptor.decode_voted_record():

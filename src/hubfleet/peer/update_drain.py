@@ -1,6 +1,6 @@
 """On a peer that is about to be removed: stops acknowledging updates, and copies the held ones to staying peers.
 
-The peer that takes the operator's command offers the change only within 2 failure timeouts of a finished drain.
+The peer that receives the operator's command offers the change only within 2 failure timeouts of a finished drain.
 So the drain is a lease: without a renewal, it ends with the round that is open 4 failure timeouts later, since
 no later round can hold the change. A marker file carries it across a restart.
 """
@@ -87,7 +87,7 @@ class UpdateDrain:
                 copying = self._inbox.run_while_present(entry, self._drain_entry(entry, leaving))
                 lease.copy_tasks[entry] = self._context.tasks.spawn(copying)
         await self._update_marker()
-        if lease.copy_tasks:  # The answer comes as soon as short copies are done.
+        if lease.copy_tasks:  # Return early if the copies finish within heartbeat_interval.
             await asyncio.wait(lease.copy_tasks.values(), timeout=self._context.heartbeat_interval)
         return [entry for entry, task in lease.copy_tasks.items() if not task.done()]
 
@@ -111,7 +111,7 @@ class UpdateDrain:
         return sum(self._inbox.contains(entry) and entry.other_holder not in others for entry in entries)
 
     def end_lease(self, lease_id: Hashable) -> None:
-        """The caller knows that its change is not offered to any open round."""
+        """Call only if the change of lease_id is not offered to any open round."""
         if lease := self._leases.pop(lease_id, None):
             for task in lease.copy_tasks.values():
                 task.cancel()
@@ -169,7 +169,7 @@ class UpdateDrain:
             await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
 
     def _is_round_faster_than_copies(self, leaving: frozenset[int]) -> bool:
-        """A round takes a leaving site's updates as one batch, whose uplink their separate copies would use up."""
+        """Return whether copying each update out of a leaving site takes longer than a round, which sends one batch."""
         context, settings = self._context, self._context.settings
         if not leaving.issuperset(context.site_peer_ids):
             return False  # The copies stay in the site.

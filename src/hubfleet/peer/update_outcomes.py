@@ -1,4 +1,4 @@
-"""Derives from the records what became of an update whose key is no longer open.
+"""Derives from the records the outcome of an update whose key is no longer open.
 
 An expired update is in no record, so every round of its staleness window must be ruled out. Each round's holder
 answers with the keys that the record settles: 500 bytes for 4,000 updates, against 100 KB for the record. These

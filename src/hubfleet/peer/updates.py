@@ -65,7 +65,7 @@ class Updates:
         return update.id
 
     def _check_pending(self, update: Update) -> None:
-        """Raise unless update repeats a pending update, or there is room for it."""
+        """Raise unless update repeats a pending update, or fewer than MAX_PENDING_COUNT are pending without a drain."""
         pending = {
             entry.manifest.base_round: entry.manifest.updates[0] for entry in self._replicator.list_own()
         }

@@ -1,4 +1,4 @@
-"""What a peer tells its local users. The field names are those of the HTTP API."""
+"""The response types of a peer's local API. The field names are those of the HTTP API."""
 
 from typing import Literal
 
@@ -10,7 +10,7 @@ from hubfleet.ledger.roster import Settings
 class BranchView(msgspec.Struct, frozen=True):
     round: int
     record_hash: str
-    """That of round, which identifies the branch."""
+    """The record hash of round, which identifies the branch."""
     peers: list[str]
     has_quorum: bool
     is_own: bool
@@ -47,7 +47,7 @@ class StatusView(msgspec.Struct, frozen=True):
     """Peers that recently answered the coordinator which this peer follows."""
     roster_version: int = 0
     membership: Literal["joining", "member", "removed"] = "member"
-    """What this peer's own roster says of it."""
+    """This peer's state in its own copy of the roster."""
     denial_reason: str | None = None
     """Why another peer has recently locked this one out. A removed peer may never see its removal."""
     oldest_round: int = 0
@@ -55,7 +55,7 @@ class StatusView(msgspec.Struct, frozen=True):
     free_disk_bytes: int | None = None
     is_disk_low: bool = False
     fork: ForkView | None = None
-    """Set on every peer that has heard of a fork, until a recovery (rule S11)."""
+    """Set on every peer that knows of a fork, until a recovery (rule S11)."""
     expired_update_count: int = 0
     """Updates on this peer's disk that it has found to be expired in the last hour."""
     is_disk_full: bool = False

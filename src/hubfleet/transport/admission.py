@@ -1,4 +1,4 @@
-"""Applies the roster's decision, and the limits for one peer, to the channels of a messenger."""
+"""Access control by the roster, and per-peer limits on connections and messages, for a messenger's channels."""
 
 import asyncio
 import enum
@@ -22,11 +22,11 @@ MAX_PROOF_BYTES = 3 * 2**20
 MAX_BRANCH_BYTES = 2**14
 PROOF_TIMEOUT_SECONDS = 10.0
 DENIAL_SECONDS = 60.0
-"""How long a Denied message is reported, and the least time between two log entries about one."""
+"""How long denial_reason stays set, and the minimum interval between two log entries about a denial."""
 
 
 class Access(enum.Enum):
-    """What the roster says about a certificate of this fleet."""
+    """The access level that the roster grants to a certificate of this fleet."""
 
     MEMBER = enum.auto()
     UNKNOWN = enum.auto()
@@ -70,7 +70,7 @@ class Admission:
         """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
         self.key_generation = 0
-        """That of this peer's current certificate."""
+        """The key generation of this peer's current certificate."""
         self.denied_connection_count = 0
         self.rate_limited_message_count = 0
         self._tasks = tasks
@@ -88,7 +88,7 @@ class Admission:
         return reason if get_time() - time < DENIAL_SECONDS else None
 
     def add_channel(self, channel: Channel) -> None:
-        """A restarted peer leaves dead connections behind, so the limit closes the longest silent one."""
+        """At MAX_CONNECTIONS_PER_PEER, close the channel with the oldest received_time, which is probably dead."""
         channels = self._channels.setdefault(channel.peer_id, [])
         open_channels = [item for item in channels if item.is_open]
         channels.append(channel)
@@ -126,7 +126,7 @@ class Admission:
                 proof = self._directory.get_removal_proof(peer_id)
         channel.send(Denied(reason, key_generation, proof, self.get_removal_branch(peer_id)))
         if proof:
-            # Closing aborts what is unsent. Nothing else passes meanwhile, and the receiver closes first.
+            # close() would discard the unsent proof. is_open blocks other frames until the receiver closes.
             channel.is_open = False
             self._proof_receivers.add(peer_id)
             self._tasks.spawn(self._close_after_proof(channel))
@@ -151,7 +151,7 @@ class Admission:
         return is_admitted
 
     def on_denied(self, channel: Channel, message: Denied) -> None:
-        """A connection from before a renewal is denied too, which says nothing about the new certificate."""
+        """Ignore the denial of an earlier key_generation, which does not apply to the renewed certificate."""
         if self.denial_reason is None and message.key_generation >= self.key_generation:
             logger.error("locked out by peer %d: %r", channel.peer_id, message.reason)
             self._denial = message.reason, get_time()

@@ -1,7 +1,7 @@
 """Turns a path that drops only large packets (an MTU black hole) into a path that is cut.
 
-Heartbeats pass such a path, and updates and models do not, so a peer behind it would keep its roles and fail in each.
-Once the path carries nothing, the usual failover and detours apply. See journal/black-holes.md.
+Heartbeats pass such a path, and updates and models do not, so the failure detector misses it. Once the path
+is cut, the ordinary failover and request forwarding apply. See journal/black-holes.md.
 
 1. A stalled connection, or repeated timeouts of a dial, start a diagnosis.
 2. The peer dials twice: with small packets, and then as usual with a padded probe. It has found a black hole if only
@@ -35,7 +35,7 @@ DIAL_DIAGNOSIS_TIMEOUT_FACTOR = 24
 MAX_DIAL_DIAGNOSIS_COUNT = 4
 MAX_DEFERRED_COUNT = 256
 PROBE_CALL_TIMEOUT_SECONDS = 3600.0
-"""Never reached. That timeout would follow keepalives, and retire the channel."""
+"""Never reached: the callers cancel instead, since Channel.call extends its timeout at each keepalive."""
 
 
 class Probe(Message, frozen=True):
@@ -48,7 +48,7 @@ class VerifyConnections(Message, frozen=True):
     """A black hole was found at the receiver or in its site."""
 
     is_for_site: bool
-    """The receiver passes the message on in its site, whose link may be the cause."""
+    """The receiver forwards the message to its neighbours in the site, whose shared link may be the cause."""
 
 
 class BlackHoleDetector:
@@ -70,7 +70,7 @@ class BlackHoleDetector:
         self._dial_peer = dial_peer
         self._get_timeout = get_timeout
         self._verification_time = -math.inf
-        """Probes from before this time do not count."""
+        """A Channel.verified_time below this value is invalid."""
         self._detection_times: dict[int, float] = {}
         self._last_detection_time = -math.inf
         self._next_diagnosis_times: dict[int, float] = {}
@@ -94,7 +94,7 @@ class BlackHoleDetector:
         """Return a trusted connection within the request timeout. Raises OSError."""
         timeout = self._get_timeout()
         if get_time() - self._detection_times.get(peer_id, -math.inf) < timeout:
-            # The requests that the finding has interrupted would otherwise wait for another timeout.
+            # Fail at once, or the requests that _cut_path has interrupted would wait for another timeout.
             raise ConnectionError(f"large packets do not pass between this peer and peer {peer_id}")
         try:
             async with asyncio.timeout(timeout):
@@ -108,7 +108,7 @@ class BlackHoleDetector:
         return channel
 
     def _on_dial_timeout(self, peer_id: int) -> None:
-        """Dials also time out on a congested link, to which each diagnosis adds handshakes."""
+        """Rate-limit the diagnoses: dials also time out on a congested link, and each diagnosis adds handshakes."""
         now = get_time()
         is_due = self._next_diagnosis_times.setdefault(peer_id, now) < now or self._is_verifying()
         if is_due and len(self._diagnosed_peers) < MAX_DIAL_DIAGNOSIS_COUNT:
@@ -168,7 +168,7 @@ class BlackHoleDetector:
                 with closing(control):
                     if await self._drops_large_packets(control):
                         self._report_black_hole(control)
-                    await asyncio.sleep(timeout)  # For the report to arrive.
+                    await asyncio.sleep(timeout)  # Keeps control open until VerifyConnections has arrived.
             await asyncio.sleep(timeout / 2)  # Limits the rate of handshakes on a congested link.
         self._diagnosed_peers.remove(peer_id)
 
@@ -183,7 +183,7 @@ class BlackHoleDetector:
         return False
 
     def _report_black_hole(self, control: Channel) -> None:
-        """A lasting black hole is found again and again, but the sites are told only once."""
+        """Cut the path. Only the first detection within VERIFICATION_TIMEOUT_FACTOR timeouts sets is_for_site."""
         message = VerifyConnections(is_for_site=not self._is_recent(self._last_detection_time))
         self._last_detection_time = get_time()
         control.send(message)

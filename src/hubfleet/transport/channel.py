@@ -16,12 +16,12 @@ from hubfleet.transport.network import Connection
 
 ResponseT = TypeVar("ResponseT")
 
-# A request fails after this many timeouts even if the other end keeps saying that it is working on it.
+# A request fails after this multiple of its timeout even if keepalives continue to arrive.
 HARD_TIMEOUT_FACTOR = 12
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True):
-    """Base of everything that is sent. The class name identifies the type on the wire."""
+    """The base class of all messages. The class name identifies the type on the wire."""
 
     is_coalescible: ClassVar[bool] = False
     """Whether a throttled channel may delay this notification, and drop it for a later one of its type."""
@@ -75,9 +75,9 @@ class Channel:
         """An overlay link carries control traffic only, so that it never queues behind bulk traffic."""
         self.sent_time = self.received_time = get_time()
         self.pending_payload_bytes = 0
-        """Of this end's unanswered requests."""
+        """The total payload size of this end's pending requests."""
         self.unanswered_time = math.inf
-        """Since when a request, even a cancelled one, has waited without any reply arriving."""
+        """The start of the current period in which a request, even a cancelled one, is pending and no reply arrives."""
         self.verified_time = -math.inf
         """When a padded probe last passed."""
         self.served_request_count = 0
@@ -150,10 +150,10 @@ class Channel:
             timer.cancel()
             self.pending_payload_bytes -= len(payload)
             if self._pending.pop(request_id).cancelled() and len(payload):
-                # Only a reset withdraws a payload from a slow link. The messenger repeats the other requests.
+                # Only a reset discards the payload in the kernel's buffer. Messenger retries the other requests.
                 self.connection.reset()
                 self.close()
-            # Another request may allow more time, for a large reply that this one was queued behind.
+            # Close only after the last request, which may have a longer timeout for a large reply.
             if self.has_timed_out and not self._pending:
                 self.close()
         return decode_response(body, response_type), response_payload

@@ -19,7 +19,7 @@ from hubfleet.transport.tls_identity import parse_identity
 _ECDSA = ec.ECDSA(hashes.SHA256())
 _SCALAR_BYTES = SIGNATURE_BYTES // 2
 _CERTIFICATE_CACHE_SIZE = 256
-"""Holds a site or a small fleet. In a large fleet, a peer is the coordinator too rarely to gain from more."""
+"""Fits one site or a small fleet. In a large fleet, a peer coordinates too rarely to benefit from more entries."""
 
 
 @dataclass(frozen=True)

@@ -1,4 +1,4 @@
-"""Requests that pass through other peers. Both ends sign, so that no peer on the way can pose as either."""
+"""Requests that other peers forward. Both ends sign, so that no intermediate peer can impersonate either."""
 
 from collections.abc import Callable
 from typing import Annotated
@@ -15,7 +15,7 @@ _REQUEST_PURPOSE, _REPLY_PURPOSE = "forwarded request", "forwarded reply"
 
 
 class Forward(Message, frozen=True):
-    """A request that passes from peer to peer until one of them can reach target."""
+    """A request that is forwarded hop by hop until a peer can reach target."""
 
     origin: int
     target: int

@@ -4,7 +4,7 @@
     preamble = "HUBF" version:u32
     frame    = header_size:u32 payload_size:u32 header payload
 
-Integers are little-endian. The preamble never changes, so any two versions can name each other.
+Integers are little-endian. The preamble's format is fixed, so any release can log the remote version.
 """
 
 import struct

@@ -1,4 +1,4 @@
-"""Signatures as a peer sees them. Certificates implement them in production, keyed hashes in simulation."""
+"""The signature interface of a peer. Certificates implement it in production, keyed hashes in simulation."""
 
 from typing import Annotated, NamedTuple, Protocol
 
@@ -9,7 +9,7 @@ MAX_CERTIFICATE_BYTES = 1024
 
 
 class Identity(NamedTuple):
-    """What a certificate says about its holder."""
+    """The holder's identity in a certificate."""
 
     peer_id: int
     key_generation: int

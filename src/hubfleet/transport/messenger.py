@@ -1,4 +1,4 @@
-"""Dispatches messages to handlers, pools connections for requests, and detours around cut links."""
+"""Dispatches messages to handlers, pools connections for requests, and forwards requests around cut links."""
 
 import asyncio
 import logging
@@ -49,10 +49,14 @@ class _Service:
     free_slot_count: int
     sheds_load: bool
     draining_replies: list[tuple[int, float]] = field(default_factory=list)
-    """The receiver of each reply that is still leaving, and when it was queued."""
+    """The receiver's id and the enqueue time of each reply that is still in a send queue."""
 
     def is_busy(self, sender: int) -> bool:
-        """Further replies would only make the slow ones time out. Slow replies to few peers blame their downlinks."""
+        """Return whether no slot is free or, with sheds_load, CONGESTED_REPLY_COUNT slow replies are queued.
+
+        A reply is slow after CONGESTION_SECONDS. Slow replies count only if they go to that many distinct peers or
+        all to sender: otherwise the bottleneck is the downlink of their receivers.
+        """
         oldest_time = get_time() - CONGESTION_SECONDS
         receivers = [peer_id for peer_id, time in self.draining_replies if time < oldest_time]
         is_congested = max(len(set(receivers)), receivers.count(sender)) >= CONGESTED_REPLY_COUNT
@@ -109,8 +113,8 @@ class Messenger:
     ) -> None:
         """Answer request_type with handler(sender, request, payload), which declines by raising OSError.
 
-        A slot is taken until the reply has left. Without a free slot, the answer is "busy". With
-        sheds_load, for requests that another peer can serve, so it is while earlier replies leave slowly.
+        A request holds one of slot_count slots until its reply has left the send queue, and raises BusyError in
+        the caller if none is free. Set sheds_load if another peer can serve request_type: see _Service.is_busy.
         """
         self._services[request_type.__name__] = _Service(
             msgspec.msgpack.Decoder(request_type), handler, slot_count, sheds_load
@@ -127,7 +131,7 @@ class Messenger:
             now = get_time()
             for channel in list(self._channels.values()):
                 self.black_holes.check_progress(channel)
-                # A requester says so too: its reply may still be queued when the other end is done with it.
+                # The requester sends keepalives too: the reply may still be queued at an otherwise idle sender.
                 if channel.is_busy and now - channel.sent_time > self.request_timeout / 4:
                     channel.send_keepalive()
                 elif (
@@ -230,7 +234,7 @@ class Messenger:
     # Requesting
 
     async def open_channel(self, peer_id: int) -> Channel:
-        """Dial a connection that the caller alone uses. Raises OSError."""
+        """Dial a connection that is not pooled. Raises OSError."""
         return await self.black_holes.open_channel(peer_id)
 
     async def _open_unverified(self, peer_id: int, has_small_packets: bool) -> Channel:
@@ -335,7 +339,7 @@ class Messenger:
         return channel
 
     async def _is_reachable(self, peer_id: int) -> bool:
-        """Return whether a direct connection is ready soon. The dial goes on in the background if not."""
+        """Return whether a direct connection opens within a fraction of request_timeout. The dial continues if not."""
         if not self._find_pooled(peer_id):
             dial, start_time = self._start_dial(peer_id)
             timeout = self.request_timeout / (20 if peer_id in self._unreachable else 2.5)

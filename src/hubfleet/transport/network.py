@@ -1,4 +1,4 @@
-"""The network as a peer sees it. Mutual TLS implements it in production, virtual links in simulation."""
+"""The network interface of a peer. Mutual TLS implements it in production, virtual links in simulation."""
 
 from typing import Protocol
 

@@ -40,7 +40,7 @@ _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
     # Bounds the unsent bytes in the kernel, so that drain() follows the link's rate.
     (socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 128 * 2**10),
-    # Releases the connections of a box that lost power, after two minutes.
+    # Closes the connections to a host that lost power after 60 + 6 * 10 seconds.
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60),
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10),
@@ -66,7 +66,7 @@ class TlsNetwork:
         handshake_timeout: float = HANDSHAKE_TIMEOUT_SECONDS,
     ) -> None:
         self.on_accept: Callable[[Connection], object] = lambda connection: None
-        """Is told of each inbound connection before its first frame, which may never come."""
+        """Called for each inbound connection before its first frame, which may never arrive."""
         self._listen_address = listen_address
         self._credential_paths = ca_path, certificate_path, key_path
         self.load_credentials()
@@ -187,7 +187,7 @@ class TlsNetwork:
             self._loop.remove_reader(listener.fileno())
             self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._start_accepting, listener)
             return
-        if reason := self._make_room(endpoint[0]):
+        if reason := self._admit_connection(endpoint[0]):
             tcp_socket.close()
             self._log_warning(f"refused {endpoint[0]}: {reason}")
             return
@@ -198,11 +198,11 @@ class TlsNetwork:
         # A task that is cancelled before its first step runs no cleanup. A no-op after wrap_socket.
         task.add_done_callback(lambda _: tcp_socket.close())
 
-    def _make_room(self, remote_host: str) -> str | None:
+    def _admit_connection(self, remote_host: str) -> str | None:
         """Return why a new connection is refused, if it is.
 
-        At the limit, the oldest handshake of the host with the most is ended, so that a client without a
-        certificate cannot keep members out by occupying every slot.
+        At the limit, the oldest handshake of the host with the most handshakes is cancelled, so that a client
+        without a certificate cannot occupy every slot.
         """
         if self._failure_limiter.get_delay(remote_host, self._loop.time()):
             return f"over {FAILED_HANDSHAKES_PER_SECOND} of its handshakes failed per second"
@@ -311,7 +311,7 @@ class TlsNetwork:
         return connection
 
     def _log_warning(self, message: str) -> None:
-        """Rate-limited, since anyone who reaches the port can cause these."""
+        """Warn once per _WARNING_INTERVAL_SECONDS, since any host that reaches the port can cause message."""
         if self._loop.time() < self._next_warning_time:
             _logger.debug("%s", message)
         else:
