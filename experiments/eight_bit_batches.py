@@ -12,7 +12,6 @@ from typing import Literal
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from hubfleet.aggregation.transfer import Piece
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
@@ -22,7 +21,7 @@ from hubfleet.training.fitting import compute_update, copy_model
 from hubfleet.training.synthetic import SyntheticTrainer, create_initial_weights, evaluate_weights
 from hubfleet.training.trainer import FitContext
 from simulator import FleetConfig, Simulation, Site, create_sites
-from simulator.traffic import record_frames
+from simulator.traffic import record_transfers
 
 SEEDS = range(3)
 VECTOR_BYTES = 4 * 2**20
@@ -33,7 +32,7 @@ SITE_COUNT, PEERS_PER_SITE = 4, 5
 
 
 def simulate_link(uplink_mbit: float, batch_bits: Literal[8, 32], seed: int) -> tuple[float, ...]:
-    """Return the slow site's batch MB and uplink MB per round, seconds per round, and updates per minute."""
+    """Return the slow site's payload MB and uplink MB per round, seconds per round, and updates per minute."""
     config = FleetConfig(
         (Site(2, uplink_mbit, 100.0, batch_bits), *create_sites(2, 2, 2)),
         Settings(round_period=0.0, collect_timeout=60.0),
@@ -44,26 +43,23 @@ def simulate_link(uplink_mbit: float, batch_bits: Literal[8, 32], seed: int) -> 
     with Simulation(config, seed) as simulation:
         simulation.start_all()
         simulation.wait_for_round(2)
-        frames, uplink = record_frames(simulation), simulation.network.site_ports[0].sent
+        transfers, uplink = record_transfers(simulation), simulation.network.site_ports[0].sent
         start_time, start_bytes = simulation.now, uplink.byte_count
         rounds = range(3, 3 + MEASURED_ROUND_COUNT)
         simulation.wait_for_round(rounds[-1])
         seconds, uplink_bytes = simulation.now - start_time, uplink.byte_count - start_bytes
-        batch_bytes = sum(
-            frame.payload_size
-            for frame in frames
-            if frame.is_wan and frame.source.site == "s0" and isinstance(frame.request, Piece)
-        )
+        sizes = [item.size for item in transfers if item.is_wan and item.source.site == "s0"]
+        payload_bytes = VECTOR_BYTES * sum(sizes)
         simulation.run_until(lambda: rounds[-1] in simulation.history.views, 60, "the last record")
         updates = [update for number in rounds for update in simulation.history.views[number].updates]
         update_count = sum(simulation.hosts_by_name[update.peer].site == "s0" for update in updates)
-    per_round = (value / len(rounds) for value in (batch_bytes / 1e6, uplink_bytes / 1e6, seconds))
+    per_round = (value / len(rounds) for value in (payload_bytes / 1e6, uplink_bytes / 1e6, seconds))
     return *per_round, 60 * update_count / seconds
 
 
 def compare_links() -> None:
     print("Simulated. Mean (range) over the seeds.")
-    print("uplink Mbit/s | bits | batch MB/round | uplink MB/round | s/round | site updates/min")
+    print("uplink Mbit/s | bits | payload MB/round | uplink MB/round | s/round | site updates/min")
     for uplink_mbit in (10.0, 1.0, 0.3):
         for batch_bits in (32, 8):
             columns = zip(*(simulate_link(uplink_mbit, batch_bits, seed) for seed in SEEDS), strict=True)

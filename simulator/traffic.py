@@ -1,46 +1,36 @@
-"""Records the frames of the data path, for scenarios and experiments that assert on routes and volumes."""
+"""Records the payloads that the network carries, whatever their messages are."""
 
-from dataclasses import dataclass
+from typing import NamedTuple
 
-import msgspec
-
-from hubfleet.aggregation.transfer import Offer, Piece
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.transport.channel import Envelope, Kind
-from hubfleet.transport.messenger import Forward
 from simulator.fleet import Fleet
 from simulator.host import Host
 
-_REQUEST_TYPES = {request_type.__name__: request_type for request_type in (Offer, Piece, Forward)}
 
+class Transfer(NamedTuple):
+    """A frame with a payload, at the time when its source passed it to the network."""
 
-@dataclass(frozen=True)
-class SentFrame:
     time: float
     source: Host
     destination: Host
-    request: Offer | Piece | Forward | None
-    """None for any other frame with a payload, such as a model chunk or a hub's sum."""
-    payload_size: int
-    """In bytes, before FleetConfig.byte_scale is applied."""
+    size: float
+    """In models: the payload's bytes divided by those of the model's weights."""
 
     @property
     def is_wan(self) -> bool:
         return self.source.site != self.destination.site
 
 
-def record_frames(fleet: Fleet) -> list[SentFrame]:
-    """Return a list that receives every later Offer, Piece, Forward and frame with a payload."""
-    frames: list[SentFrame] = []
-    decoder = msgspec.msgpack.Decoder(Envelope)
+def record_transfers(fleet: Fleet) -> list[Transfer]:
+    """Return a list that receives every later frame with a payload."""
+    transfers: list[Transfer] = []
 
     def record_frame(source_id: int, destination_id: int, header: bytes, payload: Buffer) -> None:
-        envelope = decoder.decode(header)
-        request_type = _REQUEST_TYPES.get(envelope.type_name) if envelope.kind == Kind.REQUEST else None
-        if request_type or len(payload):
-            request = msgspec.msgpack.decode(envelope.body, type=request_type) if request_type else None
-            source, destination = fleet.hosts[source_id], fleet.hosts[destination_id]
-            frames.append(SentFrame(fleet.now, source, destination, request, len(payload)))
+        if len(payload):
+            size = len(payload) / (4 * fleet.config.coordinate_count)
+            transfers.append(
+                Transfer(fleet.now, fleet.all_hosts[source_id], fleet.all_hosts[destination_id], size)
+            )
 
     fleet.network.taps.append(record_frame)
-    return frames
+    return transfers

@@ -8,8 +8,9 @@ from typing import NamedTuple
 
 from hubfleet.peer.views import RoundView
 from simulator.host import Host
-from simulator.scenarios.observer import Observer, Transfer
+from simulator.scenarios.observer import Observer
 from simulator.simulation import Simulation
+from simulator.traffic import Transfer
 from simulator.violation import Violation
 
 POLLS_PER_HEARTBEAT = 20

@@ -9,20 +9,7 @@ from simulator import store
 from simulator.checkers.base import Checker
 from simulator.host import Host
 from simulator.simulation import Simulation
-
-
-class Transfer(NamedTuple):
-    """A frame with a payload, at the time when its source passed it to the network."""
-
-    time: float
-    source: Host
-    destination: Host
-    size: float
-    """In models: the payload's bytes divided by those of the model's weights."""
-
-    @property
-    def is_wan(self) -> bool:
-        return self.source.site != self.destination.site
+from simulator.traffic import record_transfers
 
 
 class Plan(NamedTuple):
@@ -39,7 +26,7 @@ class Observer(Checker):
 
     def __init__(self, simulation: Simulation) -> None:
         super().__init__(simulation)
-        self.transfers: list[Transfer] = []
+        self.transfers = record_transfers(simulation)
         self.interrupts_on_transfer = False
         self.control_bytes: Counter[Host] = Counter()
         """By destination, the bytes of the frames without a payload from other sites."""
@@ -78,8 +65,6 @@ class Observer(Checker):
         fleet = self.fleet
         source, destination = fleet.all_hosts[source_id], fleet.all_hosts[destination_id]
         if len(payload):
-            size = len(payload) / (4 * fleet.config.coordinate_count)
-            self.transfers.append(Transfer(fleet.now, source, destination, size))
             if self.interrupts_on_transfer:
                 fleet.scheduler.interrupt()
         elif source.site != destination.site:

@@ -13,7 +13,7 @@ from simulator.host import Host
 from simulator.scenarios.context import Context, Measurement, RoundNumber
 from simulator.scenarios.hosts import ALL, RECEIVER, SENDER, Expression, Hosts, Variable, expression
 from simulator.scenarios.metrics import Condition, RoundsBehind, select_some
-from simulator.scenarios.observer import Transfer
+from simulator.traffic import Transfer
 
 OVERRUN_FACTOR = 3
 """ExpectWithin waits this multiple of its limit, so that a failure has a measured value."""

@@ -1,7 +1,15 @@
 """Fleets and waits that several test files share."""
 
+import contextlib
+from collections import Counter
+from functools import cache
+
 from hubfleet.ledger.roster import Settings
-from simulator import FleetConfig
+from simulator import FleetConfig, Simulation, store
+from simulator.traffic import record_transfers
+
+STALLABLE_OPTIONS = {"lan_mbit": 1000.0, "scaled_model_bytes": 1e6}
+"""The options of a FleetConfig for stall_downloads."""
 
 
 def create_config(sites, **options):
@@ -25,3 +33,48 @@ def list_included_keys(simulation, view):
 def assert_round_includes_every_peer(simulation, round_number):
     view = run_to_round(simulation, round_number)
     assert list_included_keys(simulation, view) == [(host.id, round_number - 1) for host in simulation.hosts]
+
+
+@cache
+def predict_relay_ids(config, seed, base_round):
+    """Return, for each site, the id of the peer to which the most peers of the site send updates for base_round.
+
+    A run without faults shows them, so that a test can inject its fault before the first byte is sent.
+    """
+    with Simulation(config, seed) as simulation:
+        run_to_round(simulation, base_round)
+        transfers, store_times = record_transfers(simulation), []
+
+        def record_store_time(host, path):
+            if (key := store.parse_model_path(path)) and key[0] > base_round:
+                store_times.append(simulation.now)
+
+        simulation.durable_callbacks.append(record_store_time)
+        simulation.wait_for_round(base_round + 1)
+    pairs = {
+        (item.source, item.destination)
+        for item in transfers
+        if not item.is_wan and item.time < store_times[0]
+    }
+    sender_counts = Counter(destination.id for _, destination in pairs)
+    return [max(peer_ids, key=sender_counts.__getitem__) for peer_ids in simulation.roster.by_site.values()]
+
+
+def find_host_with_role(simulation, role, relay_ids=()):
+    """Return the coordinator, another hub, or the first of relay_ids that is no hub."""
+    hubs = simulation.find_hosts_with_role("hub")
+    if role == "relay":
+        return next(
+            simulation.hosts[peer_id] for peer_id in relay_ids if simulation.hosts[peer_id] not in hubs
+        )
+    coordinator = simulation.find_hosts_with_role("coordinator")[0]
+    return next(hub for hub in hubs if (hub is coordinator) == (role == "coordinator"))
+
+
+@contextlib.contextmanager
+def stall_downloads(simulation, host):
+    """Slow the port of host so that control messages pass, and a model would take 13 minutes."""
+    downlink = simulation.network.peer_ports[host.id].downlink
+    downlink.set_rate(0.01)
+    yield
+    downlink.set_rate(STALLABLE_OPTIONS["lan_mbit"])

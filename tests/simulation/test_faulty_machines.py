@@ -13,8 +13,7 @@ from hubfleet.ledger.roster import Settings
 from hubfleet.model import quantization
 from hubfleet.model.files import decode_file
 from simulator import FleetConfig, Simulation, Site, create_sites
-from tests.simulation.fleets import create_config, run_to_round
-from tests.simulation.internals import list_site_tree
+from tests.simulation.fleets import create_config, find_host_with_role, predict_relay_ids, run_to_round
 
 DATA_PATH_PREFIXES = ("scratch/", "updates/")
 
@@ -52,17 +51,6 @@ def corrupt_reads(host, monkeypatch, error):
     monkeypatch.setattr(host.disk, "read", read_wrongly)
 
 
-def find_host(simulation, role, base_round):
-    hubs, coordinator = (
-        simulation.find_hosts_with_role("hub"),
-        simulation.find_hosts_with_role("coordinator")[0],
-    )
-    if role == "relay":
-        roots = [list_site_tree(simulation, site, base_round)[0] for site in simulation.roster.by_site]
-        return next(root for root in roots if root not in hubs)
-    return next(hub for hub in hubs if (hub is coordinator) == (role == "coordinator"))
-
-
 def list_accused(timeline):
     return sorted(set(re.findall(r"peer (\w+) is faulty", timeline.getvalue())))
 
@@ -70,11 +58,12 @@ def list_accused(timeline):
 @pytest.mark.parametrize("error", ["zeros", "scale", "dropped term", "doubled term", "one value"])
 @pytest.mark.parametrize("role", ["relay", "hub", "coordinator"])
 def test_wrong_sum_is_not_committed_and_only_its_peer_is_named(role, error, monkeypatch):
-    timeline = io.StringIO()
-    with Simulation(create_config(create_sites(3, 3, 3, 3)), 1, timeline, True) as simulation:
+    timeline, config = io.StringIO(), create_config(create_sites(3, 3, 3, 3))
+    relay_ids = predict_relay_ids(config, 1, base_round=1)
+    with Simulation(config, 1, timeline, True) as simulation:
         run_to_round(simulation, 1)
         simulation.run_for(1.0)
-        host = find_host(simulation, role, base_round=1)
+        host = find_host_with_role(simulation, role, relay_ids)
         corrupt_sums(host, monkeypatch, error)
 
         views = [run_to_round(simulation, number) for number in range(2, 5)]
@@ -90,10 +79,11 @@ def test_wrong_sum_is_not_committed_and_only_its_peer_is_named(role, error, monk
 def test_wrong_8_bit_coding_is_not_committed(kernel, role, monkeypatch):
     timeline, function = io.StringIO(), getattr(quantization, kernel)
     config = create_config((Site(3, batch_bits=8),) * 4, coordinates_per_peer=1)
+    relay_ids = predict_relay_ids(config, 1, base_round=1)
     with Simulation(config, 1, timeline, True) as simulation:
         run_to_round(simulation, 1)
         simulation.run_for(1.0)
-        host = find_host(simulation, role, base_round=1)
+        host = find_host_with_role(simulation, role, relay_ids)
         host.has_had_hardware_fault = True
 
         def return_zeros(*arguments):
@@ -130,7 +120,7 @@ def test_parent_that_changes_in_the_memory_of_the_coordinator_is_not_built_on():
     with Simulation(create_config(create_sites(3, 3, 3, 3)), 1, timeline, True) as simulation:
         run_to_round(simulation, 1)
         simulation.run_for(1.0)
-        host = find_host(simulation, "coordinator", base_round=1)
+        host = find_host_with_role(simulation, "coordinator")
         host.has_had_hardware_fault = True
         cached_model = simulation.call_peer(host, lambda peer: peer.get_model(1)).obj
         np.frombuffer(cached_model, np.uint8)[-1] ^= 0x20
@@ -148,7 +138,7 @@ def measure_round_with_faulty_hub(seed, role, inject_fault):
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
         simulation.run_for(3.0)
-        host = find_host(simulation, role, base_round=1)
+        host = find_host_with_role(simulation, role)
         inject_fault(host)
         seconds = simulation.wait_for_round(2, simulation.list_other_hosts([host]))
         view = simulation.call_peer(simulation.list_other_hosts([host])[0], lambda peer: peer.get_round(2))
@@ -208,10 +198,11 @@ def block_relaying(host, monkeypatch):
 def test_owners_leave_a_holder_that_makes_no_progress(error, max_staleness, monkeypatch):
     settings = Settings(round_period=10.0, collect_timeout=15.0, max_staleness=max_staleness)
     config = FleetConfig(create_sites(3, 3, 3, 3), settings, irregular_update_probability=0.0)
+    relay_ids = predict_relay_ids(config, max_staleness, base_round=3)
     with Simulation(config, max_staleness) as simulation:
         simulation.start_all()
         simulation.wait_for_round(2, simulation.hosts)
-        faulty = list_site_tree(simulation, "s0", base_round=3)[0]
+        faulty = simulation.hosts[relay_ids[0]]
         if error == "blocked":
             block_relaying(faulty, monkeypatch)
         else:

@@ -10,9 +10,8 @@ from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.size_history import SizeHistory
 from simulator import Simulation, Site, create_sites
-from simulator.traffic import record_frames
-from tests.simulation.fleets import create_config, run_to_round
-from tests.simulation.internals import list_offers, list_site_tree
+from tests.simulation.fleets import create_config, find_host_with_role, predict_relay_ids, run_to_round
+from tests.simulation.internals import list_offers, record_frames
 
 
 def list_included_names(view):
@@ -113,16 +112,12 @@ def corrupt_sums(host, monkeypatch, value):
 @pytest.mark.parametrize("value", [np.nan, np.inf, 1e30])
 @pytest.mark.parametrize("role", ["relay", "hub", "coordinator"])
 def test_peer_that_computes_wrong_sums_never_reaches_the_model(role, value, monkeypatch):
-    with Simulation(create_config(create_sites(5, 5, 5)), 1) as simulation:
+    config = create_config(create_sites(5, 5, 5))
+    relay_ids = predict_relay_ids(config, 1, base_round=1)
+    with Simulation(config, 1) as simulation:
         run_to_round(simulation, 1)
         simulation.run_for(1.0)
-        hubs = simulation.find_hosts_with_role("hub")
-        if role == "relay":
-            roots = [list_site_tree(simulation, site, base_round=1)[0] for site in simulation.roster.by_site]
-            host = next(root for root in roots if root not in hubs)
-        else:
-            coordinator = simulation.find_hosts_with_role("coordinator")[0]
-            host = next(hub for hub in hubs if (hub is coordinator) == (role == "coordinator"))
+        host = find_host_with_role(simulation, role, relay_ids)
         corrupt_sums(host, monkeypatch, value)
         assert len(run_to_round(simulation, 2).updates) == 15
         simulation.finish()

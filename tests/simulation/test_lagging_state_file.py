@@ -7,6 +7,7 @@ import pytest
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import Host, store
+from tests.simulation.fleets import STALLABLE_OPTIONS, stall_downloads
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
 
 
@@ -48,11 +49,13 @@ def test_round_ahead_of_the_stored_roster_is_not_described_with_that_roster():
 
 def test_hard_link_backup_from_before_a_late_download_is_fenced():
     """The peer saved the commit before the backup, and has no vote or promise to save after the download."""
-    with run_fleet(4, 4, 4, settings=Settings(round_period=100.0, collect_timeout=15.0)) as simulation:
+    settings = Settings(round_period=100.0, collect_timeout=15.0)
+    with run_fleet(4, 4, 4, settings=settings, **STALLABLE_OPTIONS) as simulation:
         host, *others = simulation.hosts
-        with mock.patch.object(host.peer.components.disseminator, "_request_chunks"):
+        with stall_downloads(simulation, host):
             simulation.wait_for_round(3, others)
             simulation.run_for(10)
+            assert (host.ledger.round, host.get_status().round) == (3, 2)
             backup = host.create_backup(uses_hard_links=True)
         simulation.wait_for_round(3, [host])
         simulation.run_for(1)

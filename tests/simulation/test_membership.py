@@ -25,7 +25,7 @@ from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import RefusedError
 from simulator import FleetConfig, Host, Simulation, Site, Violation, create_sites, store
-from simulator.traffic import record_frames
+from tests.simulation.internals import record_frames
 
 SETTINGS = Settings(round_period=0.0, collect_timeout=15.0)
 PERIODIC = Settings(round_period=60.0, collect_timeout=15.0)

@@ -4,7 +4,7 @@ from hubfleet.aggregation.inbox import Purpose
 from hubfleet.aggregation.transfer import Offer
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
-from simulator.traffic import record_frames
+from tests.simulation.internals import record_frames
 
 
 def test_signatures_travel_again_only_to_a_holder_that_lost_them():

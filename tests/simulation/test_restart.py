@@ -1,13 +1,13 @@
 """What a peer answers before it knows the latest round: never an error that a client takes as final."""
 
 import asyncio
-from unittest import mock
 
 import pytest
 
 from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
+from tests.simulation.fleets import STALLABLE_OPTIONS, stall_downloads
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 
@@ -48,18 +48,18 @@ def test_skip_of_an_unknown_round_is_refused_for_good_only_with_a_quorum():
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_damage_to_the_latest_round_in_the_archive_fences_a_peer_that_has_just_caught_up(is_deleted):
     """The state file names that round only from the next promise on."""
-    with Simulation(FleetConfig(create_sites(5), Settings())) as simulation:
+    with Simulation(FleetConfig(create_sites(5), Settings(), **STALLABLE_OPTIONS)) as simulation:
         host, *others = simulation.hosts
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)
-        disseminator = host.peer.components.disseminator
-        with mock.patch.object(disseminator, "_request_chunks"):
+        with stall_downloads(simulation, host):
             simulation.wait_for_round(2, others)
             simulation.run_for(10)
+            assert (host.ledger.round, host.get_status().round) == (2, 1)
         simulation.run_until(lambda: 2 in host.peer.components.store.archived_rounds, 30, "the archive copy")
         simulation.run_for(5)
         host.kill()
-        sha256 = disseminator.held.record.body.model.sha256.hex()
+        sha256 = simulation.history.reports[2].model_hash
         damage_file = host.disk.files.remove if is_deleted else host.flip_bit
         host._mark_damaged()
         damage_file(f"archive/{2:010}-{sha256}.safetensors")

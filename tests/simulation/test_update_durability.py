@@ -4,12 +4,9 @@ import contextlib
 
 import pytest
 
-from hubfleet.aggregation.inbox import Purpose
-from hubfleet.aggregation.transfer import Piece
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site, store
 from simulator.large_fleet import scale_flow_control
-from simulator.traffic import record_frames
 
 FAST_SITE = Site(3, uplink_mbit=1000.0, downlink_mbit=1000.0)
 
@@ -43,15 +40,15 @@ def list_holders(hosts, update_id):
 
 def test_no_copy_of_an_update_leaves_its_site_without_a_fault():
     with run_fleet() as simulation:
-        frames = record_frames(simulation)
         simulation.wait_for_round(2, simulation.hosts)
         simulation.run_for(30.0)
-        copies = [
-            frame
-            for frame in frames
-            if isinstance(frame.request, Piece) and frame.request.purpose == Purpose.ORIGINAL
-        ]
-        assert copies and not any(frame.is_wan for frame in copies)
+        acknowledgements = simulation.monitor.exactly_once.acknowledgements
+        assert len(acknowledgements) == 3 * len(simulation.hosts)
+        for update_id, item in acknowledgements.items():
+            holders = [
+                host for host in simulation.hosts if store.get_update_path(update_id) in host.synced_paths
+            ]
+            assert {host.site for host in holders} == {simulation.hosts_by_name[item.submission.peer].site}
 
 
 @pytest.mark.parametrize("is_silent", [False, True])

@@ -100,6 +100,7 @@ def _list_volume_scenarios() -> Iterator[Scenario]:
         "site-of-100",
         create_slow_training_config(create_sites(100), training_time=3.0, coordinates_per_peer=8),
         [
+            UseEvenSampleCounts(),
             *start_fleet(1),
             Mark(),
             *expect_complete_round(2, 100),

@@ -6,7 +6,7 @@ from hubfleet.ledger.roster import Settings
 from simulator.config import FleetConfig, Site
 from simulator.host import Host
 from simulator.scenarios.context import RoundNumber
-from simulator.scenarios.hosts import ALL, COORDINATORS, HUBS, Hosts, Receivers, Variable
+from simulator.scenarios.hosts import ALL, COORDINATORS, HUBS, Hosts, Receivers, SiteOf, Variable
 from simulator.scenarios.metrics import LateUpdateCount, RoundsBehind, UpdateCount
 from simulator.scenarios.steps import Apply, Expect, ExpectWithin, Select, Step, WaitForRound, WaitForTransfer
 
@@ -16,8 +16,8 @@ FAST_SITE = Site(1, 500.0, 500.0)
 
 COORDINATOR, HUB, RELAY, SITE, TARGET = map(Variable, ("coordinator", "hub", "relay", "site", "target"))
 
-WAIT_FOR_SPREAD = WaitForTransfer(HUBS, ALL - HUBS)
-"""Updates travel towards the hubs, so payload from a hub for any other peer of another site is the new model."""
+WAIT_FOR_SPREAD = WaitForTransfer(SiteOf(HUBS), ALL - HUBS)
+"""Updates travel towards the hubs, so payload that leaves a hub's site for any other peer is the new model."""
 
 
 def create_config(sites: tuple[Site, ...], settings: Settings, **options: Any) -> FleetConfig:
