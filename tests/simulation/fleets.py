@@ -1,7 +1,6 @@
 """Fleets and waits that several test files share."""
 
 import contextlib
-from collections import Counter
 from functools import cache
 
 from hubfleet.ledger.roster import Settings
@@ -51,13 +50,13 @@ def predict_relay_ids(config, seed, base_round):
 
         simulation.durable_callbacks.append(record_store_time)
         simulation.wait_for_round(base_round + 1)
-    pairs = {
-        (item.source, item.destination)
-        for item in transfers
-        if not item.is_wan and item.time < store_times[0]
-    }
-    sender_counts = Counter(destination.id for _, destination in pairs)
-    return [max(peer_ids, key=sender_counts.__getitem__) for peer_ids in simulation.roster.by_site.values()]
+    uploads = [item for item in transfers if not item.is_wan and item.time < store_times[0]]
+
+    def rank_peer(peer_id):
+        received = [item for item in uploads if item.destination.id == peer_id]
+        return len({item.source for item in received}), sum(item.size for item in received)
+
+    return [max(peer_ids, key=rank_peer) for peer_ids in simulation.roster.by_site.values()]
 
 
 def find_host_with_role(simulation, role, relay_ids=()):
