@@ -3,14 +3,13 @@
 import logging
 import math
 
+from hubfleet.consensus.model_holder import ModelHolder
 from hubfleet.consensus.quorum_read import QuorumRead
 from hubfleet.consensus.quorum_read_tally import Answer, QuorumReadResult, StoreKind
 from hubfleet.consensus.registry import Incarnation, Registry, get_listed_peers, is_unfounded
 from hubfleet.consensus.state import DurableState, Fence
 from hubfleet.context import PeerContext
-from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
-from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time
@@ -29,7 +28,7 @@ class Incarnations(Message, frozen=True):
 
 class StartupCatchUp:
     def __init__(
-        self, context: PeerContext, links: Links, state: DurableState, disseminator: ModelDisseminator
+        self, context: PeerContext, links: Links, state: DurableState, disseminator: ModelHolder
     ) -> None:
         self.quorum_read = QuorumRead(context, links, self._get_answer)
         self.has_read_quorum = False
@@ -66,13 +65,12 @@ class StartupCatchUp:
         result, fence = self.quorum_read.result, self._state.fence
         if result is None or not self.has_read_quorum:
             return False
-        return self._disseminator.held_round >= max(
-            result.committed_round, (fence and fence.highest_round) or 0
-        )
+        min_round = max(result.committed_round, (fence and fence.highest_round) or 0)
+        return self._disseminator.held_round >= min_round
 
     @property
     def vote_delay(self) -> float:
-        """Rule S8: let the others form the quorum in any round that a traceless rollback may have hidden."""
+        """Rule S8: seconds to delay a promise or vote in a round that an undetectable rollback may have erased."""
         result = self.quorum_read.result
         if result and self._disseminator.held_round > result.highest_round:
             return 0.0
@@ -87,8 +85,8 @@ class StartupCatchUp:
     def known_started(self) -> int:
         """Bitmap of the peers that this one knows to have started."""
         started = self._state.registry.bitmap | self._context.ledger.started
-        if voted_record := self._state.acceptor.voted_record:  # The ledger may never hold this record.
-            started |= decode_bitmap(EncodedRecord.decode(voted_record).body.started)
+        if record := self._state.acceptor.decode_voted_record():  # It may never be committed.
+            started |= decode_bitmap(record.body.started)
         return started
 
     @property
@@ -123,7 +121,7 @@ class StartupCatchUp:
         self._state.set_fence(reason)
 
     def claim_as_founder(self) -> None:
-        """Obey `hubfleet start`, unless this peer knows that the fleet has started."""
+        """Claim an unused store for `hubfleet start`, unless this peer knows that the fleet has started."""
         if self._state.is_unused and self.is_unfounded:
             self._state.is_unused = False
             self._state.request_save()
@@ -136,13 +134,9 @@ class StartupCatchUp:
             self._check_store()
 
     def on_model_lost(self, round_number: int, sha256: bytes) -> None:
-        """Rule S3: a vote stands for a copy of the model, so losing that copy is losing the vote."""
-        record = self._state.acceptor.voted_record
-        if (
-            record
-            and (body := EncodedRecord.decode(record).body).round == round_number
-            and body.model.sha256 == sha256
-        ):
+        """Rule S3: a vote certifies a stored model, so fence the store if the lost model is that of the vote."""
+        record = self._state.acceptor.decode_voted_record()
+        if record and (record.round, record.body.model.sha256) == (round_number, sha256):
             self.set_fence(f"the model voted for in round {round_number} is damaged")
 
     def _get_answer(self, registry: Registry) -> Answer:
@@ -151,9 +145,8 @@ class StartupCatchUp:
         known = state.registry.add_started(self.known_started)
         if state.is_claim_saved and state.incarnation:
             known = known.merge(Registry.from_incarnations({self._context.peer_id: state.incarnation}))
-        elif (
-            state.fence and state.incarnation == 0 and known.bitmap
-        ):  # The origin registers only intact peers.
+        elif state.fence and state.incarnation == 0 and known.bitmap:
+            # The origin registers only intact peers.
             known = known.add_started(1 << self._context.peer_id)
         return Answer(self._get_store_kind(registry), self.highest_round, known)
 
@@ -202,7 +195,7 @@ class StartupCatchUp:
     def _may_claim_store(self, result: QuorumReadResult) -> bool:
         ledger = self._context.ledger
         if self._superseded_round is not None:
-            # Two running copies would displace each other without end, so this one waits until the other is absent.
+            # Two running copies would supersede each other forever, so wait until live_peers omits the other.
             is_absent = not has_bit(ledger.record.live_peers, self._context.peer_id)
             return is_absent and ledger.round > self._superseded_round + 1
         return not self._state.is_unused or self._disseminator.held_round >= result.committed_round
@@ -216,10 +209,10 @@ class StartupCatchUp:
         )
 
     def _is_outdated(self, result: QuorumReadResult) -> bool:
-        """Rule S6: a newer roster may have gone on without any of the peers that answered.
+        """Rule S6: a roster after result.roster_version may have committed rounds without any responding peer.
 
-        A fenced peer must quorum read every newer roster (see spec/), and so must one that no record lists as started.
-        Any other need not quorum read a roster that was installed after the rounds which its quorum read showed.
+        A fenced peer must repeat the read for every newer roster (see spec/), and so must one that no record lists
+        as started. Any other peer repeats it only for a roster that was installed by result.highest_round.
         """
         ledger = self._context.ledger
         newer = ledger.changes[result.roster_version :]
@@ -233,12 +226,9 @@ class StartupCatchUp:
         self._check_store()
         state, ledger, result = self._state, self._context.ledger, self.quorum_read.result
         state.set_held_round(self._disseminator.held_round)
-        if (
-            state.fence
-            and state.fence.highest_round is not None
-            and state.fence.roster_version < ledger.roster.version
-        ):
-            state.fence = Fence(state.fence.reason)
+        fence = state.fence
+        if fence and fence.highest_round is not None and fence.roster_version < ledger.roster.version:
+            state.fence = Fence(fence.reason)
             state.request_save()
         if result is None or ledger.round < result.committed_round:
             return
@@ -265,17 +255,14 @@ class StartupCatchUp:
                 self.quorum_read.ask_again()
                 return
             self.has_read_quorum, self._quorum_read_time = True, get_time()
-            # A stored H stands: the peer has not acted since, and a new H at each restart could keep it fenced.
+            # Keep a stored H: the peer has not voted since, and a new H at each restart could keep it fenced.
             if state.fence and state.fence.highest_round is None:
                 state.fence = Fence(state.fence.reason, result.highest_round, result.roster_version)
             state.request_save()
             self.changed.notify()
-        if (
-            state.fence
-            and state.fence.highest_round is not None
-            and self._disseminator.held_round > state.fence.highest_round
-        ):
-            logger.info("the fence ends with round %d", self._disseminator.held_round)
+        fence, held_round = state.fence, self._disseminator.held_round
+        if fence and fence.highest_round is not None and held_round > fence.highest_round:
+            logger.info("the fence ends with round %d", held_round)
             state.fence = None
             state.request_save()
             self.changed.notify()

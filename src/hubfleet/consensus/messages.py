@@ -1,4 +1,4 @@
-"""The messages of a ballot: a heartbeat floods out from the coordinator, and reports merge on the way back."""
+"""The messages of a ballot: the coordinator broadcasts heartbeats, and the responses merge on the way back."""
 
 import enum
 from typing import Annotated, TypeAlias
@@ -15,7 +15,7 @@ FLAG_BIT_COUNT = 5
 
 
 class Flag(enum.IntEnum):
-    """What a peer says of itself in a report."""
+    """A peer's state in HeartbeatResponse.entries."""
 
     HEALTHY = 1  # It has finished its quorum read and can write to its disk.
     CONTRIBUTING = 2  # The round should wait for its update.
@@ -98,17 +98,17 @@ class HeartbeatResponse(Message, frozen=True):
     latest_vote: Vote | None = None
     """The vote with the highest ballot among the peers that have promised."""
     higher_ballot: Ballot | None = None
-    """The highest ballot that keeps any of these peers from promising."""
+    """The highest promise above ballot among the responding peers."""
     open_milliseconds: int | None = None
-    """The longest that any of these peers has known the round to be open."""
+    """The maximum over the responding peers of the time since the round opened."""
     archived_rounds: tuple[RoundNumber, ...] = ()
     expiring_owners: tuple[PeerId, ...] = ()
-    """The owners of held updates that this round is the last to be able to include."""
+    """The owners of held updates that expire unless this round includes them."""
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
     notices: tuple[Notice, ...] = ()
     faulty_peers: tuple[PeerId, ...] = ()
-    """Peers that any of these peers has recently found to compute or read wrongly."""
+    """Peers that a responding peer has recently found to compute or read wrongly."""
     draft_progress: DraftProgress | None = None
 
 

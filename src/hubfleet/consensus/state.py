@@ -6,6 +6,7 @@ and so have the full blocks of the ancestry.
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -70,7 +71,6 @@ class State(msgspec.Struct, frozen=True):
     acceptor: Acceptor
     held_round: int
     awaited_timeline_id: bytes | None = msgspec.field(default=None, name="awaited_lineage_id")
-    """Set while the peer is frozen for a recovery: it adopts only a ledger of this timeline."""
     branches: Branches = ()
     first_abandoned_round: int | None = None
     """Set from learning that a recovery abandoned snapshot, until the files of those rounds are moved aside."""
@@ -118,7 +118,6 @@ class DurableState:
         self.saved: State | None = None
         """The latest value that is known to be durable."""
         self.held_round = -1
-        self.awaited_timeline_id: bytes | None = None
         self.first_abandoned_round: int | None = None
         self.storage_error: str | None = None
         self.changed = Signal()
@@ -142,7 +141,7 @@ class DurableState:
 
     @property
     def is_claim_saved(self) -> bool:
-        """Whether the state file shows the store as in use, with its present incarnation."""
+        """Whether the state file shows the store as in use, with the current incarnation."""
         saved = self.saved
         return bool(
             saved and not saved.is_unused and not saved.is_moved and saved.incarnation == self.incarnation
@@ -175,7 +174,7 @@ class DurableState:
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
-        self.held_round, self.awaited_timeline_id = state.held_round, state.awaited_timeline_id
+        self.held_round, context.awaited_timeline_id = state.held_round, state.awaited_timeline_id
         context.branches, self.first_abandoned_round = state.branches, state.first_abandoned_round
         if not is_original:
             self._fence_lost_store("the store is a restored copy")
@@ -234,8 +233,17 @@ class DurableState:
         self.request_save()  # The next success clears the error.
         self.changed.notify()
 
+    async def retry_disk_operation(self, operation: Callable[[], Awaitable[None]]) -> None:
+        """Run operation once per heartbeat_interval until it succeeds. Each OSError sets storage_error."""
+        while True:
+            try:
+                return await operation()
+            except OSError as error:
+                self.report_error(error)
+                await asyncio.sleep(self._context.heartbeat_interval)
+
     def set_held_round(self, round_number: int) -> None:
-        """Some write must follow a new round, or a hard-link backup from before it has the current state file."""
+        """Request a save for each new round, or a hard-link backup from before it has the current state file."""
         is_new = round_number > self.held_round
         self.held_round = max(self.held_round, round_number)
         if is_new and self._saved_generation == self._requested_generation:
@@ -247,7 +255,7 @@ class DurableState:
         return self._requested_generation
 
     async def save(self) -> None:
-        """Wait, for as long as the disk fails, until the present state is durable."""
+        """Return once the current state is durable. Failed writes are retried without limit."""
         generation = self.request_save()
         await self.changed.wait_until(lambda: self._saved_generation >= generation)
 
@@ -264,7 +272,7 @@ class DurableState:
             await self._requested.wait_until(lambda: self._saved_generation < self._requested_generation)
             if self.storage_error:
                 await asyncio.sleep(self._context.heartbeat_interval)
-            # A disk that hangs reports no error, and its peer would go on being chosen as hub and relay.
+            # A hung disk raises no error, so without this timeout the peer would stay eligible as hub and relay.
             timeout = max(
                 MIN_WRITE_TIMEOUT_SECONDS, WRITE_TIMEOUT_FACTOR * self._context.settings.failure_timeout
             )
@@ -299,7 +307,7 @@ class DurableState:
             ledger.to_snapshot(ledger.ancestry.tail_round),
             self.acceptor,
             self.held_round,
-            self.awaited_timeline_id,
+            context.awaited_timeline_id,
             context.branches,
             self.first_abandoned_round,
             is_moved=self.is_moved,

@@ -1,4 +1,4 @@
-"""Promises and votes for the coordinator that this peer follows, and reports them once they are durable."""
+"""The Paxos acceptor: promises and votes for the followed coordinator, and responds once they are durable."""
 
 import math
 from collections.abc import Callable
@@ -6,11 +6,10 @@ from collections.abc import Callable
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Notice
+from hubfleet.consensus.model_holder import ModelHolder
 from hubfleet.consensus.paxos import Acceptor, Vote
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive import Archive
-from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.records import RecordExchange
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.record import EncodedRecord
@@ -26,9 +25,10 @@ class Voter:
         catch_up: StartupCatchUp,
         records: RecordExchange,
         store: RoundStore,
-        disseminator: ModelDisseminator,
-        archive: Archive,
+        disseminator: ModelHolder,
         *,
+        is_disk_full: Callable[[], bool],
+        list_archived_rounds: Callable[[], tuple[int, ...]],
         list_owners: Callable[[int], tuple[int, ...]],
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
@@ -40,10 +40,11 @@ class Voter:
         self._records = records
         self._store = store
         self._disseminator = disseminator
-        self._archive = archive
+        self._is_disk_full = is_disk_full
+        self._list_archived_rounds = list_archived_rounds
         self._list_owners = list_owners
         self._durable_acceptor = Acceptor(0)
-        """The only acceptor state that reports may show: durable, and past the delay of rule S8."""
+        """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
         self._last_response: HeartbeatResponse | None = None
         self._response_time = -math.inf
         self._changed = Signal(
@@ -55,7 +56,6 @@ class Voter:
             context.faults.changed,
         )
         follower.heartbeat_received.subscribe(self._on_heartbeat)
-        archive.confirmed_changed.subscribe(self.report_changes)
 
     async def run(self) -> None:
         while True:
@@ -101,9 +101,8 @@ class Voter:
 
     async def _promise(self, heartbeat: Heartbeat) -> None:
         await self._wait_vote_delay()
-        if voted_record := self._state.acceptor.voted_record:
+        if record := self._state.acceptor.decode_voted_record():
             # The promise reports this vote, so its model must still be here. If not, the peer is fenced.
-            record = EncodedRecord.decode(voted_record)
             if not await self._store.verify_model(record.round, record.body.model.sha256):
                 self._catch_up.on_model_lost(record.round, record.body.model.sha256)
             elif record.round == self._context.ledger.round + 1:
@@ -119,7 +118,7 @@ class Voter:
             )
 
     async def _wait_vote_delay(self) -> None:
-        """Wait out the delay of rule S8, or until the round is decided without this peer."""
+        """Wait for vote_delay (rule S8), or until the round commits without this peer."""
         context, ledger, catch_up = self._context, self._context.ledger, self._catch_up
         await self._changed.wait_until(
             lambda: context.ledger is not ledger or not catch_up.vote_delay, catch_up.vote_delay
@@ -141,7 +140,7 @@ class Voter:
             self._disseminator.set_draft(heartbeat.draft)
         last = self._last_response
         if last is None or (last.round, last.ballot) != (heartbeat.round, heartbeat.ballot):
-            # One report can answer the liveness check and carry the promise, if that is about to be given.
+            # If a promise follows at once, its response also answers the liveness check.
             if heartbeat.sequence > 2 or not self._may_accept(heartbeat) or self._catch_up.vote_delay:
                 self.report_changes()
         elif get_time() - self._response_time > self._context.heartbeat_interval / 2:
@@ -156,7 +155,7 @@ class Voter:
                 self._send(response, is_urgent=True)
 
     def report_expiring_updates(self) -> None:
-        """Near the collect deadline, the next routine report would be too late to keep the round open (promise P3)."""
+        """Send new expiring_owners at once if the round closes before the next routine response (promise P3)."""
         heartbeat, last = self._follower.heartbeat, self._last_response
         if heartbeat and heartbeat.plan_id and last:
             left_seconds = self._follower.heartbeat_time + heartbeat.left_milliseconds / 1000 - get_time()
@@ -179,7 +178,7 @@ class Voter:
             | Flag.CONTRIBUTING * (is_healthy and self.is_contributing())
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
-            | Flag.FULL * self._archive.space.is_full
+            | Flag.FULL * self._is_disk_full()
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
         return HeartbeatResponse(
@@ -189,7 +188,7 @@ class Voter:
             latest_vote=self._durable_acceptor.vote if has_promised else None,
             higher_ballot=None if acceptor.can_accept(heartbeat.ballot) else acceptor.promised,
             open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
-            archived_rounds=tuple(self._archive.confirmed_rounds),
+            archived_rounds=self._list_archived_rounds(),
             expiring_owners=self._list_expiring_owners(heartbeat),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
@@ -199,7 +198,7 @@ class Voter:
 
 
 def _get_content(response: HeartbeatResponse) -> tuple[object, ...]:
-    """Return the fields whose change is worth a report of its own."""
+    """Return the fields whose change triggers an urgent response."""
     return (
         response.round,
         response.ballot,

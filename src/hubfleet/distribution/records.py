@@ -1,4 +1,4 @@
-"""Spreads commits and proposed records: a peer announces what it has, and its neighbours pull it."""
+"""Disseminates commits and proposed records: a peer announces their hashes, and its neighbours pull them."""
 
 import asyncio
 import dataclasses
@@ -52,8 +52,8 @@ class GetRecord(Message, frozen=True):
 class RecordExchange:
     def __init__(self, context: PeerContext, links: Links, store: RoundStore) -> None:
         self.changed = Signal(context.ledger_changed)
-        self.on_conflict: Callable[[Channel], None] = Channel.close
-        """Must end the link to a neighbour that may be on another branch."""
+        self.conflict_callbacks: list[Callable[[Channel], None]] = []
+        """Called with the link to a neighbour that may be on another branch. One subscriber must retire it."""
         self._context = context
         self._store = store
         self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
@@ -109,15 +109,13 @@ class RecordExchange:
         while True:
             try:
                 if sources := self._list_later_sources():
-                    # One round behind is the usual lag of a moment. Further behind, a whole site may be.
+                    # A lag of one round is transient. With a larger lag, the whole site may need the same ledger.
                     is_far = max(self._latest_rounds.values()) > context.ledger.round + 1
                     key = context.ledger.record.hash
-                    if not (
-                        is_far
-                        and await self._wait_for_site_source(
-                            key, self._list_later_sources, CATCH_UP_HEARTBEATS
-                        )
-                    ):
+                    has_waited = is_far and await self._wait_for_site_source(
+                        key, self._list_later_sources, CATCH_UP_HEARTBEATS
+                    )
+                    if not has_waited:
                         await self._fetch_ledger(self._choose_source(sources))
                 elif (record_hash := self._requested_hash) and (sources := self._list_sources(record_hash)):
                     list_sources = partial(self._list_sources, record_hash)
@@ -144,7 +142,7 @@ class RecordExchange:
     async def _wait_for_site_source(
         self, record_hash: bytes, list_sources: Callable[[], list[Channel]], heartbeat_count: float
     ) -> bool:
-        """Leave the site's link to the round's importer for a moment. Return whether this waited."""
+        """Wait heartbeat_count * log2(1 + rank) heartbeats for a source in the site. Return whether this waited."""
         context, ledger = self._context, self._context.ledger
 
         def is_done() -> bool:
@@ -170,7 +168,7 @@ class RecordExchange:
 
     async def _fetch_ledger(self, source: Channel) -> None:
         context, ledger = self._context, self._context.ledger
-        end_link = self.on_conflict
+        end_link: Callable[[Channel], None] = self._report_conflict
         try:
             context.adopt(await self._transfer.fetch_ledger(source))
         except OSError:
@@ -180,8 +178,12 @@ class RecordExchange:
             if context.ledger is ledger:
                 end_link(source)  # It announced a later round and did not deliver it.
 
+    def _report_conflict(self, channel: Channel) -> None:
+        for callback in self.conflict_callbacks:
+            callback(channel)
+
     def _is_conflicting(self, channel: Channel) -> bool:
-        """Of two neighbours, the one that is not behind can tell whether they are on one branch."""
+        """Return whether the latest commit of channel conflicts with the ledger. A later round cannot be checked."""
         record_hash = self._latest_hashes.get(channel)
         return bool(
             record_hash and self._context.ledger.is_conflicting(self._latest_rounds[channel], record_hash)
@@ -202,7 +204,7 @@ class RecordExchange:
         self._requested_hash = None
         self._store.remember_commit(self._context.ledger.commit)
         for channel in list(filter(self._is_conflicting, self._latest_hashes)):
-            self.on_conflict(channel)
+            self._report_conflict(channel)
         announcement = self._build_announcement()
         for channel, round_number in self._latest_rounds.items():
             if round_number < announcement.round:
@@ -213,7 +215,7 @@ class RecordExchange:
             self._latest_rounds[channel], self._latest_hashes[channel] = message.round, message.record_hash
             self._offered_hashes[channel] = []
             if self._is_conflicting(channel):
-                self.on_conflict(channel)
+                self._report_conflict(channel)
                 return
             self.commit(message.record_hash, decode_bitmap(message.voters))
             if message.round > self._context.ledger.round:

@@ -1,7 +1,7 @@
 """Records and models on this peer's disk.
 
 rounds/ holds recent rounds and candidates. A round moves to archive/ before this peer confirms it as
-an archive copy, so that the duty to keep it survives a restart.
+an archive copy, so that the retention obligation survives a restart.
 """
 
 import asyncio
@@ -13,11 +13,12 @@ import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
+from hubfleet.context import PeerContext
 from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
-from hubfleet.storage.disk import Disk, ResultT
+from hubfleet.storage.disk import ResultT
 from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
@@ -38,16 +39,16 @@ READ_RETRY_SECONDS = 1.0
 _NAME_PATTERN = re.compile(r"(\d{10,15})(?:\.record|-([0-9a-f]{64})\.safetensors)")
 
 
-def _name_record(round_number: int) -> str:
+def _format_record_name(round_number: int) -> str:
     return f"{round_number:010d}.record"
 
 
-def _name_model(round_number: int, sha256: bytes) -> str:
+def _format_model_name(round_number: int, sha256: bytes) -> str:
     return f"{round_number:010d}-{sha256.hex()}.safetensors"
 
 
 class RoundStore:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, context: PeerContext, report_error: Callable[[OSError], None]) -> None:
         self.changed = Signal()
         self.recent_rounds: dict[int, None] = {}
         """The rounds with any file in rounds/, or with a failed write that may have left one."""
@@ -55,14 +56,14 @@ class RoundStore:
         self.verification_times: dict[int, float] = {}
         """For each round, when the latest verification that found it intact began. A loss ends it."""
         self.read_error_time = -math.inf
-        """Of the latest read that failed without showing damage, and so is being retried."""
+        """The time of the latest read error that is not damage, and is therefore retried."""
         self.pinned_round: int | None = None
         """The round whose commit stays in the cache, however many rounds commit during its download."""
-        self.on_model_lost: Callable[[int, bytes], None] = lambda round_number, sha256: None
-        self.report_error: Callable[[OSError], None] = lambda error: None
-        self.is_conflicting: Callable[[Commit], bool] = lambda commit: False
-        """Whether the ledger has another record in the round of commit."""
-        self._disk = disk
+        self.model_lost_callbacks: list[Callable[[int, bytes], None]] = []
+        """Called with the round and the SHA-256 of each model that is found damaged."""
+        self._context = context
+        self._report_error = report_error
+        self._disk = disk = context.disk
         self._spare_files = SpareFiles(disk, RECENT_DIRECTORY, max_count=1)
         self._records: set[int] = set()
         self._models: dict[int, list[bytes]] = {}
@@ -107,6 +108,9 @@ class RoundStore:
             with suppress(FileNotFoundError):
                 self._disk.sync_directory(directory)
 
+    def is_conflicting(self, commit: Commit) -> bool:
+        return self._context.ledger.is_conflicting(commit.round, commit.record.hash)
+
     def has_record(self, round_number: int) -> bool:
         return round_number in self._records
 
@@ -143,7 +147,7 @@ class RoundStore:
             return self._disk.read(f"{ARCHIVE_DIRECTORY}/{name}", offset, size)
 
     async def _retry_read(self, read: Callable[[], ResultT]) -> ResultT:
-        """Raise only an error that shows damage. Any other must not cost a copy or cause a fence."""
+        """Retry read until it succeeds or is_damage holds. A transient error must not discard a copy or set a fence."""
         while True:
             try:
                 return await self._disk.run(read)
@@ -151,17 +155,17 @@ class RoundStore:
                 if is_damage(error):
                     raise
                 self.read_error_time = get_time()
-                self.report_error(error)
+                self._report_error(error)
             await asyncio.sleep(READ_RETRY_SECONDS)
 
     async def read_commit(self, round_number: int, *, use_cache: bool = True) -> Commit | None:
-        """Return the stored commit. A damaged one is forgotten, so that it is fetched again."""
+        """Return the stored commit. A damaged one is removed from the index, so that it is fetched again."""
         if use_cache and round_number in self._commits:
             return self._commits[round_number]
         if round_number not in self._records:
             return None
         try:
-            data = await self._retry_read(lambda: self._read(_name_record(round_number)))
+            data = await self._retry_read(lambda: self._read(_format_record_name(round_number)))
             commit = decode_with_checksum(data, StoredCommit).to_commit()
             if commit.round != round_number:
                 raise CorruptionError(f"the file holds round {commit.round}")
@@ -177,14 +181,16 @@ class RoundStore:
 
     async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> bytes:
         """Return bytes that the caller must verify. Raises OSError."""
-        return await self._disk.run(lambda: self._read(_name_model(round_number, sha256), offset, size))
+        return await self._disk.run(
+            lambda: self._read(_format_model_name(round_number, sha256), offset, size)
+        )
 
     async def verify_model(self, round_number: int, sha256: bytes) -> bool:
         """Check a model against the hash in its name, in constant memory."""
 
         def check_file() -> bool:
             hasher, offset = hashlib.sha256(), 0
-            while data := self._read(_name_model(round_number, sha256), offset, MAX_CHUNK_BYTES):
+            while data := self._read(_format_model_name(round_number, sha256), offset, MAX_CHUNK_BYTES):
                 hasher.update(data)
                 offset += len(data)
             if hasher.digest() != sha256:
@@ -197,7 +203,7 @@ class RoundStore:
         """Return the verified model."""
 
         def read_file() -> bytes:
-            model = self._read(_name_model(round_number, manifest.sha256), 0, manifest.size + 1)
+            model = self._read(_format_model_name(round_number, manifest.sha256), 0, manifest.size + 1)
             if not manifest.matches(model):
                 raise CorruptionError("hash mismatch")
             return model
@@ -207,7 +213,7 @@ class RoundStore:
     async def _run_check(
         self, round_number: int, sha256: bytes, read: Callable[[], ResultT]
     ) -> ResultT | None:
-        """A model for which read fails is forgotten and reported to on_model_lost."""
+        """If read fails, remove the model from the index, call model_lost_callbacks and return None."""
         if not self.has_model(round_number, sha256):
             return None
         try:
@@ -218,7 +224,8 @@ class RoundStore:
                 self._models[round_number].remove(sha256)
                 self.verification_times.pop(round_number, None)
                 self._unusable_models.setdefault(round_number, {})[sha256] = None
-                self.on_model_lost(round_number, sha256)
+                for callback in self.model_lost_callbacks:
+                    callback(round_number, sha256)
                 self.changed.notify()
             return None
 
@@ -245,7 +252,7 @@ class RoundStore:
     async def save_commit(self, commit: Commit) -> None:
         if commit.round in self._records:
             return
-        path = f"{RECENT_DIRECTORY}/{_name_record(commit.round)}"
+        path = f"{RECENT_DIRECTORY}/{_format_record_name(commit.round)}"
         content = encode_with_checksum(StoredCommit.from_commit(commit))
 
         def add_to_index() -> None:
@@ -261,7 +268,7 @@ class RoundStore:
         """Store a verified model durably."""
         if self.has_model(round_number, sha256):
             return
-        path = f"{RECENT_DIRECTORY}/{_name_model(round_number, sha256)}"
+        path = f"{RECENT_DIRECTORY}/{_format_model_name(round_number, sha256)}"
 
         def write_file() -> None:
             with stage_replacement(self._disk, path) as temporary_path:
@@ -286,14 +293,17 @@ class RoundStore:
         losers = [other for other in others if other not in hashes]
 
         def move_files() -> None:
-            for name in (_name_record(commit.round), *(_name_model(commit.round, item) for item in hashes)):
+            for name in (
+                _format_record_name(commit.round),
+                *(_format_model_name(commit.round, item) for item in hashes),
+            ):
                 try:
                     self._disk.rename(f"{RECENT_DIRECTORY}/{name}", f"{ARCHIVE_DIRECTORY}/{name}")
                 except FileNotFoundError:
                     self._disk.get_identity(f"{ARCHIVE_DIRECTORY}/{name}")  # Raises unless already moved.
             for other in losers:
                 for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
-                    self._disk.remove(f"{directory}/{_name_model(commit.round, other)}")
+                    self._disk.remove(f"{directory}/{_format_model_name(commit.round, other)}")
             self._disk.sync_directory(ARCHIVE_DIRECTORY)
             self._disk.sync_directory(RECENT_DIRECTORY)
 
@@ -307,10 +317,10 @@ class RoundStore:
 
     async def remove_round(self, round_number: int, keeps_record: bool = False) -> None:
         hashes = [*self._models.pop(round_number, ()), *self._unusable_models.pop(round_number, ())]
-        names = [_name_model(round_number, sha256) for sha256 in hashes]
+        names = [_format_model_name(round_number, sha256) for sha256 in hashes]
         self.verification_times.pop(round_number, None)
         if not keeps_record:
-            names.append(_name_record(round_number))
+            names.append(_format_record_name(round_number))
             self._records.discard(round_number)
             self.recent_rounds.pop(round_number, None)
             self.archived_rounds.pop(round_number, None)

@@ -3,6 +3,7 @@
 import bisect
 import math
 import statistics
+from collections.abc import Iterable
 from functools import cached_property
 from typing import Annotated, Literal, TypeAlias
 
@@ -90,7 +91,7 @@ class FormerMember(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Epoch(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What is needed of one roster version to interpret the rounds that it decided."""
+    """The parameters of one roster version that are needed to interpret the rounds that it decided."""
 
     first_round: int
     id_count: int
@@ -107,7 +108,7 @@ class Timeline(msgspec.Struct, frozen=True, array_like=True):
 class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     """Everything that only the admin key can change.
 
-    The digest covers the encoding, which for a first roster is that of release 0.1.0: a field at its
+    The digest covers the encoding, which for a first roster must stay that of store version 1: a field at its
     default is omitted, except version, whose default comes from a factory.
     """
 
@@ -152,6 +153,12 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         """Return the name of an enrolled or removed peer, or a placeholder for a newer one."""
         member = self.all_by_id.get(peer_id)
         return member.name if member else f"#{peer_id}"
+
+    def list_names(self, peer_ids: Iterable[int]) -> list[str]:
+        return [self.get_name(peer_id) for peer_id in peer_ids]
+
+    def find_removal_round(self, peer_id: int) -> int | None:
+        return next((item.last_round for item in self.former_members if item.member.id == peer_id), None)
 
     def get_key_generation(self, peer_id: int) -> int:
         return self.key_generations.get(peer_id, 0)

@@ -37,20 +37,20 @@ class Link(Message, frozen=True):
 
 
 class Unlink(Message, frozen=True):
-    """The link is retired. The connection stays open until it is idle, for replies that are under way."""
+    """The link is retired. The connection stays open until it is idle, for replies in flight."""
 
 
 class Links:
-    def __init__(self, context: PeerContext) -> None:
+    def __init__(self, context: PeerContext, has_quorum_contact: Callable[[], bool]) -> None:
         self.channels: dict[Channel, bool] = {}
         """The links, oldest first, and whether this peer dialled each."""
         self.up_callbacks: list[Callable[[Channel], None]] = []
         self.down_callbacks: list[Callable[[Channel], None]] = []
-        self.has_quorum_contact: Callable[[], bool] = lambda: True
         self.throttle = LinkThrottle(
             context, self.channels, lambda channel, is_throttled: channel.send(Link(is_throttled))
         )
         self._context = context
+        self.has_quorum_contact = has_quorum_contact
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
         self._search = PeerSearch(context)
@@ -63,9 +63,9 @@ class Links:
         self._changed = Signal()
         self._start_time = math.inf
         self._isolated_round: int | None = None
-        """The ledger's round when this peer last heard no quorum, while it acts as a gateway for that."""
+        """ledger.round at the latest isolation, while this peer acts as a gateway because of it."""
         self._request_time = -math.inf
-        """When a link to a certain peer was last needed. Even a peer that is no gateway keeps that for a while."""
+        """When a link to a specific peer was last requested. A non-gateway keeps it for REDRAW_HEARTBEATS."""
         context.messenger.subscribe(Link, self._on_link)
         context.messenger.subscribe(PartitionGossip, self._on_gossip)
         context.messenger.subscribe(Unlink, lambda channel, _: self._remove(channel))
@@ -75,7 +75,7 @@ class Links:
         return list(dict.fromkeys(channel.peer_id for channel in self.channels))
 
     def may_have_only_path(self) -> bool:
-        """Return whether this peer was recently cut off, and its dials to other sites still fail."""
+        """Return whether this peer was recently isolated, and its dials to other sites still fail."""
         return self._isolated_round is not None and self._has_remote_dial_failed
 
     def broadcast(self, message: Message, skipped: Channel | None = None) -> None:
@@ -98,7 +98,7 @@ class Links:
         context = self._context
         redraw_time = search_time = self._start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
-        while not context.is_removed and not context.is_halted():
+        while not context.is_removed and not context.is_halted:
             self._check_isolation()
             self._check_links()
             self.throttle.update_requests()
@@ -108,7 +108,7 @@ class Links:
                 while len(self._list_dialled(is_in_site)) + self._count_dialling(is_in_site) < target_count:
                     if not self._start_dial(is_in_site):
                         break
-            # Without a quorum this peer may be cut off, so it looks for the other side much more often.
+            # Without quorum contact this peer may be partitioned, so it redraws a link in every heartbeat.
             heartbeat_count = 1 if self._is_isolated() else REDRAW_HEARTBEATS
             if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
                 redraw_time = get_time()
@@ -119,9 +119,8 @@ class Links:
             ):
                 search_time = get_time()
                 self._dial_in_turn(self._search.list_absent_peers(), SEARCH_WIDTH)
-            if (
-                context.is_stopped_by_fork
-            ):  # Each link to the other branch ends at once, and must not cause the next.
+            if context.is_stopped_by_fork:
+                # A link to the other branch is retired at once, so waking on _changed would dial in a busy loop.
                 await asyncio.sleep(context.heartbeat_interval / 2)
             else:
                 await self._changed.wait(context.heartbeat_interval / 2)
@@ -172,7 +171,7 @@ class Links:
                 not is_dialled and not context.is_in_site(channel.peer_id)
                 for channel, is_dialled in self.channels.items()
             )
-            # The gap keeps one changed link from making peer after peer dial or retire another.
+            # The hysteresis between least and most prevents a cascade of dials and retirements.
             least, most = min(most, max(1, spare_count - 1)), min(most, max(1, spare_count))
         return {True: (site_count, site_count), False: (least, most)}
 

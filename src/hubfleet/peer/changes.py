@@ -1,11 +1,12 @@
-"""Takes an operator's signed change to the coordinator, and tells what became of it.
+"""Submits an operator's signed change to the coordinator, and reports its outcome.
 
-A peer offers a change only while a client keeps asking about it. The outcome follows from the ledger alone, so
-the client can ask again, through any peer.
+A peer offers a change only while a client keeps polling for it. The outcome follows from the ledger alone, so
+the client can repeat the request through any peer.
 """
 
 import math
 from dataclasses import dataclass, field
+from functools import partial
 
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
@@ -14,7 +15,7 @@ from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Roster
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.member_drain import DRAIN_STEP, DrainService, MemberDrain
+from hubfleet.peer.member_drain import DRAIN_STEP, MemberDrain, PrepareChange, serve_preparation
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.peer.views import ChangeView
 from hubfleet.runtime.tasks import Signal, get_time
@@ -43,7 +44,7 @@ class Changes:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
         self._context = context = components.context
-        self._drain_service = DrainService(components)
+        context.messenger.serve(PrepareChange, partial(serve_preparation, components), slot_count=4)
         self._attempts: dict[SignedChange, _Attempt] = {}
         self._changed = Signal(context.ledger_changed, components.follower.heartbeat_received)
         self._ended = Signal(context.ledger_changed)
@@ -100,7 +101,7 @@ class Changes:
     async def _run_attempt(self, change: Change, attempt: _Attempt, skips_drain: bool) -> None:
         drain, refusal = MemberDrain(self._components, attempt.signed, skips_drain), None
         try:
-            await self._offer(change, attempt, drain)
+            await self._offer_change(change, attempt, drain)
         except ChangeRefusedError as error:
             refusal = error
         ledger = self._context.ledger
@@ -109,7 +110,7 @@ class Changes:
         attempt.refusal, attempt.is_running = refusal, False
         self._ended.notify()
 
-    async def _offer(self, change: Change, attempt: _Attempt, drain: MemberDrain) -> None:
+    async def _offer_change(self, change: Change, attempt: _Attempt, drain: MemberDrain) -> None:
         context = self._context
         while not self._is_decided(change) and get_time() < attempt.expiry_time:
             heartbeat = self._find_heartbeat()
@@ -129,12 +130,8 @@ class Changes:
             )
 
     def _find_heartbeat(self) -> Heartbeat | None:
-        follower = self._components.follower
-        return (
-            follower.heartbeat
-            if follower.is_live and follower.heartbeat and follower.heartbeat.has_quorum
-            else None
-        )
+        heartbeat = self._components.follower.live_heartbeat
+        return heartbeat if heartbeat and heartbeat.has_quorum else None
 
     def _explain_stall(self, cause: str) -> str:
         if self._context.is_stopped_by_fork:
@@ -185,7 +182,7 @@ class Changes:
     async def _call_coordinator(
         self, heartbeat: Heartbeat, roster: Roster, attempt: _Attempt, is_probe: bool
     ) -> bool:
-        """Return whether the coordinator takes the change. Raises ChangeRefusedError without a live majority."""
+        """Return whether the coordinator accepts the change. Raises ChangeRefusedError without a live majority."""
         context, earlier_round = self._context, attempt.offered_round
         if attempt.accepted_ballot == heartbeat.ballot:
             return True

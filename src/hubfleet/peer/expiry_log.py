@@ -7,7 +7,8 @@ is known and reported, and a restart in between repeats the report.
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
+from functools import partial
 
 import msgspec
 
@@ -18,7 +19,7 @@ from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.record import RoundNumber, Update
 from hubfleet.peer.update_outcomes import UpdateOutcomes
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
+from hubfleet.runtime.tasks import Signal, collect_responses, get_time
 from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum, is_damage, replace_file
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
@@ -28,9 +29,9 @@ logger = logging.getLogger(__name__)
 EXPIRY_LOG_PATH = "expired"
 MAX_EXPIRY_COUNT = 1024
 RECENT_SECONDS = 3600.0
-"""How long the status shows an expiry."""
+"""How long an expiry counts in StatusView.expired_update_count."""
 RECENT_ROUND_COUNT = 12
-"""The same at the default round period. It applies at a start, since monotonic time does not survive one."""
+"""RECENT_SECONDS at the default round_period. Used at a start, since monotonic times do not survive a restart."""
 MAX_RETRY_HEARTBEATS = 150
 MAX_CONCURRENT_REQUESTS = 64
 
@@ -50,7 +51,8 @@ class ExpiryLog:
     def __init__(
         self, context: PeerContext, inbox: Inbox, history: History, outcomes: UpdateOutcomes
     ) -> None:
-        self.on_expired: Callable[[], None] = lambda: None
+        self.expired = Signal()
+        """Notified once for each update that is added to the log."""
         self._context = context
         self._inbox = inbox
         self._history = history
@@ -93,7 +95,7 @@ class ExpiryLog:
             oldest_id = next(iter(self._expiries))
             del self._expiries[oldest_id], self._report_times[oldest_id]
         self._is_saved = False
-        self.on_expired()
+        self.expired.notify()
         self._changed.notify()
 
     async def run(self) -> None:
@@ -106,7 +108,7 @@ class ExpiryLog:
                 if await self._resolve_update(entry.manifest.updates[0], open_round)
             ]
             await self._save()
-            inbox.release_closed(resolved)  # Also after a failed save, which may need their space.
+            inbox.release_closed(resolved)  # Also after a failed save, which may need their disk space.
             if resolved:
                 retry_heartbeats = 1
             else:
@@ -139,19 +141,10 @@ class ExpiryLog:
 
     async def fetch_expiries(self, peer_ids: Iterable[int]) -> list[Expiry]:
         """Return the logs of this peer and of the reachable ones of peer_ids, with each update once."""
-        slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
-        expiries = dict(self._expiries)
-
-        async def fetch_log(peer_id: int) -> None:
-            try:
-                async with slots:
-                    log, _ = await self._history.call(peer_id, ListExpiries(), list[Expiry])
-            except OSError:
-                return
-            expiries.update((expiry.update_id, expiry) for expiry in log)
-
-        await run_concurrently(map(fetch_log, peer_ids))
-        return list(expiries.values())
+        fetch_log = partial(self._history.call, request=ListExpiries(), response_type=list[Expiry])
+        replies = await collect_responses(peer_ids, fetch_log, MAX_CONCURRENT_REQUESTS)
+        remote = {expiry.update_id: expiry for log, _ in replies.values() for expiry in log}
+        return list((self._expiries | remote).values())
 
     async def _serve_list(self, sender: int, request: ListExpiries, payload: Buffer) -> Reply:
         return list(self._expiries.values()), b""

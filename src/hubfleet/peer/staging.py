@@ -18,7 +18,7 @@ class ProposeChange(Message, frozen=True):
     round: RoundNumber
     change: SignedChange
     is_probe: bool = False
-    """Only count, and accept nothing."""
+    """Return the number of live voters without accepting the change."""
     was_offered: bool = False
     """An earlier ballot of this round may have the change, so only the round's commit can show its outcome."""
     unconfirmed_peers: bytes = b""

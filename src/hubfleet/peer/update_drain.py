@@ -1,6 +1,6 @@
 """On a peer that is about to be removed: stops acknowledging updates, and copies the held ones to staying peers.
 
-The peer that takes the operator's command offers the change only within 2 failure timeouts of a finished drain.
+The peer that receives the operator's command offers the change only within 2 failure timeouts of a finished drain.
 So the drain is a lease: without a renewal, it ends with the round that is open 4 failure timeouts later, since
 no later round can hold the change. A marker file carries it across a restart.
 """
@@ -87,7 +87,7 @@ class UpdateDrain:
                 copying = self._inbox.run_while_present(entry, self._drain_entry(entry, leaving))
                 lease.copy_tasks[entry] = self._context.tasks.spawn(copying)
         await self._update_marker()
-        if lease.copy_tasks:  # The answer comes as soon as short copies are done.
+        if lease.copy_tasks:  # Return early if the copies finish within heartbeat_interval.
             await asyncio.wait(lease.copy_tasks.values(), timeout=self._context.heartbeat_interval)
         return [entry for entry, task in lease.copy_tasks.items() if not task.done()]
 
@@ -102,9 +102,8 @@ class UpdateDrain:
         ]
         tasks = []
         for entry in entries:
-            is_foreign = (
-                entry.manifest.updates[0].peer != context.peer_id
-            )  # The replicator copies an own update.
+            # UpdateReplicator copies this peer's own updates.
+            is_foreign = entry.manifest.updates[0].peer != context.peer_id
             copying = self._repair.ensure_other_copy(entry, leaving, may_copy=is_foreign)
             tasks.append(context.tasks.spawn(self._inbox.run_while_present(entry, copying)))
         if tasks:
@@ -112,7 +111,7 @@ class UpdateDrain:
         return sum(self._inbox.contains(entry) and entry.other_holder not in others for entry in entries)
 
     def end_lease(self, lease_id: Hashable) -> None:
-        """The caller knows that its change is not offered to any open round."""
+        """Call only if the change of lease_id is not offered to any open round."""
         if lease := self._leases.pop(lease_id, None):
             for task in lease.copy_tasks.values():
                 task.cancel()
@@ -146,11 +145,10 @@ class UpdateDrain:
         async with self._marker_lock:
             if (is_active := self.is_active) != self._has_marker:
                 with suppress(OSError):
-                    await disk.run(
-                        lambda: (
-                            replace_file(disk, MARKER_PATH, b"") if is_active else disk.remove(MARKER_PATH)
-                        )
-                    )
+                    if is_active:
+                        await disk.run(lambda: replace_file(disk, MARKER_PATH, b""))
+                    else:
+                        await disk.run(lambda: disk.remove(MARKER_PATH))
                     self._has_marker = is_active
 
     async def _drain_entry(self, entry: Entry, leaving: frozenset[int]) -> None:
@@ -171,7 +169,7 @@ class UpdateDrain:
             await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
 
     def _is_round_faster_than_copies(self, leaving: frozenset[int]) -> bool:
-        """A round takes a leaving site's updates as one batch, whose uplink their separate copies would use up."""
+        """Return whether copying each update out of a leaving site takes longer than a round, which sends one batch."""
         context, settings = self._context, self._context.settings
         if not leaving.issuperset(context.site_peer_ids):
             return False  # The copies stay in the site.

@@ -65,7 +65,7 @@ class Updates:
         return update.id
 
     def _check_pending(self, update: Update) -> None:
-        """Raise unless update repeats a pending update, or there is room for it."""
+        """Raise unless update repeats a pending update, or fewer than MAX_PENDING_COUNT are pending without a drain."""
         pending = {
             entry.manifest.base_round: entry.manifest.updates[0] for entry in self._replicator.list_own()
         }
@@ -101,10 +101,7 @@ class Updates:
         if key is None or key[0] not in ledger.roster.all_by_id:
             raise NotFoundError("no update can have this id")
         if ledger.settled.is_open(key):
-            holders = [
-                ledger.roster.get_name(peer_id)
-                for peer_id in await self._locator.find_holders(update_id, key)
-            ]
+            holders = ledger.roster.list_names(await self._locator.find_holders(update_id, key))
             if self._context.ledger.settled.is_open(key):
                 return UpdateView(self._context.ledger.round, "deferred", holders=holders)
         return await self._outcomes.find_outcome(update_id, key)

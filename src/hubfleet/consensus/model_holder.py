@@ -1,0 +1,26 @@
+"""What consensus requires of the model dissemination, which implements it without being imported here."""
+
+from typing import Protocol
+
+from hubfleet.ledger.record import EncodedRecord
+from hubfleet.overlay.plan import Draft, DraftProgress
+from hubfleet.runtime.tasks import Signal
+
+
+class ModelHolder(Protocol):
+    held_changed: Signal
+    result_changed: Signal
+    """Notified when get_draft_progress has a new result."""
+
+    @property
+    def held_round(self) -> int:
+        """The latest committed round whose record and model are on this peer's disk, or -1."""
+
+    def set_candidate(self, record: EncodedRecord) -> None:
+        """Start to fetch, verify and store the model of a proposed record."""
+
+    def set_draft(self, draft: Draft) -> None:
+        """Start to fetch the delta of the open round, and to compute and store its model."""
+
+    def get_draft_progress(self) -> DraftProgress | None:
+        """Return this peer's progress with the latest draft of the open round."""
