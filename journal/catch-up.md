@@ -35,7 +35,7 @@ back-to-back rounds. In "mixed", most peers have slow uplinks.
 | the same with gateways, other seeds | 40 s (0 of 441) | 82 s (3 of 853) | |
 | and most of fix 6 | 42 s (0 of 250) | 37 s (0 of 502) | |
 
-The fixes were not timed one by one. `tests/simulation/test_catch_up.py` and `tests/unit/core/test_import_policy.py` isolate them.
+The fixes were not timed one by one. The [scenarios](scenario-table.md) `catch-up/*` and `tests/unit/core/test_import_policy.py` isolate them.
 
 ## Wrong guesses
 
@@ -129,7 +129,7 @@ show it: a box without power drops the SYN, and the retry succeeds. Only a box t
 ## The longest commit gap
 
 The 570 s of seed 2010386 had no fault: the operator had set a collect timeout of 270 s, and a straggler added that to the period of 300 s.
-At the defaults, a straggler and then either one hung disk or two power losses of coordinators exceeded 600 s. `tests/simulation/test_commit_gap.py` has both.
+At the defaults, a straggler and then either one hung disk or two power losses of coordinators exceeded 600 s. The scenarios `commit-gap/*` have both.
 
 ## Fixed seeds
 

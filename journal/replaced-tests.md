@@ -58,3 +58,114 @@ Two results of the product showed while restoring them:
 | `test_round_with_a_short_collect_timeout_waits…` | Polling could miss the close, so the hub failed after its sum | The hub fails within 1 ms of the close |
 
 [seed-dependence.md](seed-dependence.md) has the failure rates of the last four on other seeds.
+
+# Scripted simulations that became rows of the table
+
+The tests are those of 96e1e8d under `tests/simulation/`, and the rows are in `simulator/scenarios/table/`. Unless a line says otherwise,
+the row has the test's fleet, workload, fault and limits. [scenario-table.md](scenario-table.md) has the pass rates. "Models" are payload bytes
+divided by the bytes of the weights.
+
+Differences that apply to many rows:
+
+- **Seeds.** pytest runs one seed of each row, the test's first. Tests with 2 to 8 seeds lose the others there, and `--seeds` runs any number.
+- **Hub count.** A row that needs a site without a hub, or that stops all hubs, sets `hub_count` to the 2 that its fleet got by default.
+- **The relay** was computed from the site tree. It is now the first peer to which its site has sent two updates.
+- **The close** of a round with a straggler was a private flag. It is now a hub's first payload after 5 s of idle links, at least one period after the last commit.
+- **The proposal** is now the first payload from a hub's site for a peer that is no hub.
+
+## `test_data_path.py`
+| test | row | limits | difference |
+| --- | --- | --- | --- |
+| `updates_in_overlapping_batches…` | `aggregation/relay-cut-from-its-site` | Round 2 has exactly the 18 fresh updates; the audit | No longer asserts that the coordinator refused an overlapping batch |
+| `relay_that_was_presumed_dead…` | `aggregation/relay-paused` | Its senders use another peer within 30 s, in the same round; 11 fresh updates; the audit | No longer asserts that both copies reached the hubs |
+| `site_is_included_although_its_relay_cannot_reach_one_hub` | `aggregation/relay-cut-from-hub`, `-coordinator` | 12 fresh updates; the hub stays; the audit | The cut starts once the relay is known. The forwarded message is not inspected |
+| `peers_in_sites_of_their_own…` | `aggregation/one-peer-sites` | 3 complete rounds; before the spread a site sends at most 1 model, and nothing to a peer that is no hub | The hubs' own uploads are not inspected |
+| `no_peer_in_a_site_of_100…` | `aggregation/site-of-100` | 17 vectors and the model | Counts all payload, and even sample counts. Its two lower bounds described the tree, and are gone |
+| `one_batch_leaves_and_one_model_enters…` | `aggregation/one-model-each-way` | 1 model up and 1 down for each site without a hub, in 3 complete rounds | Even sample counts, so no extra batch is allowed. **Not checked:** that a hub's site uploads less, since its slices and its sum look alike |
+| `only_the_site_with_batch_bits_8…` | `aggregation/eight-bit-site` | 0.26 models with 8 bits, exactly 1 with 32 | Two slow sites, so that neither has a hub. **Not checked:** quantized slices for a hub in the same site; `tests/cluster/test_tensor_arithmetic.py` checks their purpose, tied tensors |
+| `slow_site_contributes…` | `slow-links/slow-site-stated-rate-*` (5) | Gaps of 17 s, or 98.9 s while learning; every fast update fresh; 80% to 100% of the link's batches | No longer requires that every slow update is late |
+
+## `test_failover.py`, `test_scenarios.py`, `test_regressions.py`
+| test | row | limits | difference |
+| --- | --- | --- | --- |
+| `killed_hubs_are_replaced…` | `failover/killed-hubs-are-replaced` | 6.5 s | Reads `status.hubs` |
+| `peer_that_a_firewall_keeps…` | `failover/firewall-before-coordinator` | All 16 name the coordinator for 8 s; no hub is replaced in that round | **Not checked:** the shortened timeout, and an injected second suspicion |
+| `coordinator_keeps_its_ballot…` | `failover/every-disk-hangs-before-promises` | All 16 name it for 19.5 s | The coordinator instead of its ballot. The disks hang at the commit's first report |
+| `round_with_a_short_collect_timeout…` | `failover/short-timeout-*` (3) | 30 s; not empty; no failed hub in the record | The hubs fail as the last batch is sent, just before the close |
+| `losing_all_hubs_delays…` | `failover/all-hubs-*-period-300` (3) | Round 2 by 330 s, with every survivor | The run without a fault committed after 300 s, so this is stricter. The hubs failed 200 s before the round opened, so the new rows `-period-0` fail them in an open round: 30 s, or 10 s if killed |
+| `default_period_has_no_gap…` | `failover/three-coordinators-per-round` | 600 s | |
+| `two_sides_commit_through_one_bridge_peer` | `failover/bridge-between-sides-of-2`, `-10` | Every peer in the last 3 of 6 rounds | |
+| `minority_commits_nothing…` | `failover/minority-commits-nothing` | Isolated in round 2; included after the heal | |
+| `bare_majority_commits…` | `failover/bare-majority-after-all-*` (2) | No commit for 100 s, then round 5 | |
+| `no_slow_peer_becomes_a_hub…` | `failover/no-slow-successor` | No slow hub in any record | |
+| `slow_peer_that_elects_itself…` | `failover/no-slow-first-coordinator` | A fast first coordinator | The sites are cut off for 5 s, instead of a patched election |
+| `relay_whose_own_update_went_to_a_remote_holder…` | `aggregation/second-copy-in-other-site-p0` to `-p2` | Acknowledged in 38 s; commit 6.5 s after the last update | Each peer of the site in turn. Counts from the submission, which precedes the acknowledgement |
+| `relay_detours_although…` | `aggregation/relay-cut-from-large-site` | 11 fresh updates; the audit | No injected request to each hub |
+| `one_late_update…` | `aggregation/late-update-does-not-repeat` | 9 fresh updates in round 13 | |
+
+## `test_slow_roles.py`, `test_degraded_links.py`, `test_uplink_probe.py`, `test_hung_disk.py`
+| test | row | limits | difference |
+| --- | --- | --- | --- |
+| `coordinator_and_carrier_is_bypassed…` | `slow-links/coordinator-holds-second-copies` | 60 s | Until every acknowledged update of the others is in a record |
+| `coordinator_that_has_abandoned_its_model…` | `slow-links/slow-coordinator-is-not-elected-again` | Round 13 in 120 s; no hub in rounds 6 to 13; back in 200 s | Its other reason to withdraw is no longer patched out |
+| `failover_does_not_renew_the_wait…` | `slow-links/failover-with-unacknowledged-update` | Open for 32 s; commit 20 s after the kill | Fails whenever the slow peer replaces the killed hub |
+| `acknowledged_updates_leave_a_relay…` | `slow-links/relay-port-slow-after-acknowledgement` | 40 s | A real port of 0.2 Mbit/s and 1 s of delay, instead of two patches |
+| `failover_renews_the_wait…` | `slow-links/failover-with-silent-site` | 30 s; 10 updates | |
+| `round_includes_most_updates_in_time` | `commit-gap/{hub,coordinator}-{uplink,downlink}-slow-in-*` (5) | 600 s; over half of the updates | |
+| `round_commits_in_time_if_the_uplink_slows…` | `slow-links/uplink-*-in-mid-spread-*` (3) | 600 s; three sites' updates | |
+| `updates_go_around_a_relay…` | `slow-links/relay-port-slow-before-acknowledgement` | Acknowledged 15 s after its first byte; the slow port needs 75 s | The site's first second copy. **Not forced:** keepalives on that connection |
+| `no_update_leaves_its_relay…` | `slow-links/lan-slow-for-all` | One receiver per sender after 60 s | Bytes instead of the table of suspects |
+| `sender_keeps_its_holder…` | `slow-links/sender-uplink-slow` | 60 s; the first holder gets the whole copy | |
+| `sender_leaves_a_slow_holder…` | `slow-links/holder-downlink-slow`, `-after-slow-uplink` | 14 s | The low estimate comes from a round with a slow uplink, instead of being assigned. The product fails that |
+| `long_push_resumes…` | `slow-links/long-upload-resumes` | 15 s; a new copy needs 25 s | A reset connection instead of an injected timeout |
+| `rounds_include_the_other_peers…` | `aggregation/hung-disk-of-hub`, `-coordinator` | All others in rounds 3 and 4; an error that ends in 10 s | The error's text is not compared |
+| `update_leaves_its_second_holder…` | `aggregation/hung-disk-of-second-holder` | Commit 5 s after the error, with its site-mates | The site's first holder. Training takes half as long, so that on any seed it ends before the error |
+
+## `test_commit_gap.py`
+Each row also requires round 3 within 600 s and not empty.
+
+| test | row under `commit-gap/` | limits | difference |
+| --- | --- | --- | --- |
+| `…disk_of_its_coordinator_hangs…` | `coordinator-disk-hangs` | 8 updates | |
+| `…coordinators_lose_power…` | `coordinator-loses-power-1-times` to `-4-times` | 14, 8, 1 and 1 updates; every survivor by round 4 | A successor fails when the model is first stored, which is after its close |
+| `round_includes_every_survivor…` | `all-hubs-lose-power` | 12 updates | |
+| `only_a_large_model_shortens…` | `close-time-with-4-mb`, `-80-mb` | 478 to 481 s, and 400 to 413 s | |
+| `…every_uplink_falls_to_10_mbit` | `all-uplinks-slow-in-upload`, `-sum` | 7 updates | |
+| `…coordinator_of_a_small_model…` | `coordinator-slow-with-4-mb`, `-20-mb` | | |
+| `…after_a_fast_start` | `coordinator-slow-after-fast-start` | 530 s | |
+| `…most_of_a_bare_quorum` | `bare-quorum-of-slow-sites` | Closes in 400 s; p1 to p3 | |
+| `shortened_wait_does_not_expire…` | `early-close-expires-no-update` | 8 updates | |
+| `late_failover_leaves…` | `successor-receives-from-12-sites` | 11 updates | |
+| `coordinator_does_not_resign…` | `slow-links/unstated-10-mbit-links` | 600 s; 12 updates; no replaced hub | Statuses instead of the log |
+
+## `test_catch_up.py`, `test_lagging_peer.py`, and the files with one or two tests
+D is the time of one download at the link's rate.
+
+| test | row under `catch-up/` | limits | difference |
+| --- | --- | --- | --- |
+| `…neighbours_are_all_slow…` | `all-neighbours-slow` | 1.3 D | A firewall chooses the neighbours for 1 s, which counts |
+| `…after_an_outage_made_it_time_out` | `only-fast-source-timed-out` | 1.5 D | The peer dials its own links |
+| `…fast_neighbour_is_busy…` | `fast-neighbour-congested` | 1.3 D | An uplink of 0.5 Mbit/s instead of patched "busy" replies. The product fails that |
+| `…became_outdated_during_an_outage` | `outdated-download-heartbeat-2`, `-5` | 1.3 D | Cut after 5% of a model was sent |
+| `…importer_that_is_off` | `rest-of-site-is-off` | 1.6 D | |
+| `request_to_a_retired_neighbour…` | `sources-cut-after-outage` | 1.5 D | A real outage of 30 s instead of an assigned timeout. **Not forced:** the retirement of the links |
+| `peer_with_the_only_path…` | `only-path-alone`, `-with-its-site` | Link in 20 s; 1.4 D | Peer 30, which the test computed |
+| `…withdrawn_from_the_election` | `only-fast-source-was-slow` | 1.5 D | Its uplink is slow for a round, instead of a patch |
+| `downloads_finish_although…` | `lagging-peer-finishes-downloads` | 40 s, three times | |
+| `all_links_but_one_are_throttled…` | `lagging-peer-control-traffic` | 2,500 B/s; active; current within 2 s after the repair | Bytes instead of heartbeats per link. Ten seeds had 2,041 to 2,380 B/s |
+| `other_peers_archive_the_skipped_rounds…` | `lagging-peer-archive` | Under 12 recent models; 120 s | Files instead of the store's index |
+| `test_lost_source.py` | `source-cut-in-mid-request` | 13 s | **Not forced:** an extra timeout of 56 s |
+| `test_stale_download.py` | `partial-model-deleted-everywhere` | 60 s; the audit | Cut after half a model was sent |
+| `test_site_restart.py` | `site-of-96-restarts` | 30 s | The root and the relays follow from the traffic |
+| `test_fast_rounds.py` | `rounds-of-half-a-second`, `chunk-outlasts-rounds-*` (3) | 5 s; 60 s | |
+| `test_black_holes.py`: `updates_of_connected_peers…` | `black-holes/*` (45) | No lost update; 12 rounds in 120 s; no faulty hub | The exemption starts 0.1 s before the model is first stored, which is after the close, so it is narrower |
+| `test_black_holes.py`: `probes_do_not_keep…` | `black-holes/repair-at-*` (2) | All active after 120 s | |
+
+The tests of the archive, of fences and of random seeds in those files stay as they were. The two of the repair's bandwidth moved to `test_repair_bandwidth.py`.
+
+## Tests that stay, without the internals
+| test | before | now |
+| --- | --- | --- |
+| Wrong sums and reads at a relay, in `test_faulty_machines.py` and `test_faulty_updates.py` | The root of the site tree | The peer with the most senders in a run without the fault. It was the same peer for all six fleets and seeds |
+| `test_no_copy_of_an_update_leaves_its_site…` | Message kinds on the WAN | The disks that ever synced each update |
+| The two late downloads in `test_restart.py` and `test_lagging_state_file.py` | A patched request method | A slow port. Both now assert that the peer knows the commit and lacks its model |

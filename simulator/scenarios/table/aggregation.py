@@ -54,6 +54,7 @@ from simulator.scenarios.table.common import (
     WAIT_FOR_SPREAD,
     create_config,
     create_slow_training_config,
+    expect_commit,
     expect_complete_round,
     select_relay,
     start_fleet,
@@ -237,7 +238,8 @@ def _list_hung_disk_scenarios() -> Iterator[Scenario]:
         )
     yield Scenario(
         "hung-disk-of-second-holder",
-        create_slow_training_config(create_sites(3, 3, 3)),
+        # Every update is submitted before the holder can report its error, 32.5 s after the first.
+        create_slow_training_config(create_sites(3, 3, 3), training_time=15.0),
         [
             *start_fleet(1),
             Sleep(3.0),
@@ -245,9 +247,7 @@ def _list_hung_disk_scenarios() -> Iterator[Scenario]:
             SetDiskLatency(RECEIVER, HUNG_SECONDS),
             WaitUntil(HostCount(RECEIVER - has_no_error) == 1, 120),
             WaitUntil(LatestRound() == 1),
-            Mark(),
-            WaitForRound(2),
-            Expect(CommitDelay(2) <= 5),
+            expect_commit(2, 5),
             Expect(AbsentPeerCount(SiteOf(RECEIVER) - RECEIVER, 2, 2) == 0),
         ],
     )

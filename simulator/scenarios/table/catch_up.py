@@ -118,6 +118,18 @@ def _list_source_scenarios() -> Iterator[Scenario]:
             expect_round_2,
         ],
     )
+    yield Scenario(
+        "outage-in-download-heartbeat-10",
+        _create_fleet(Site(1, 10.0, 30.0), *[SLOW_SITE] * 3, *[FAST_SITE] * 5, heartbeat_interval=10.0),
+        [
+            *start_fleet(1),
+            WaitForRound(2),
+            Partition(PEER, OTHERS),
+            Sleep(60.0),
+            Heal(),
+            expect_catch_up(2, PEER, CATCH_UP_TIMEOUT_SECONDS),
+        ],
+    )
     settings = Settings(round_period=0.0, collect_timeout=15.0)
     yield Scenario(
         "source-cut-in-mid-request",

@@ -121,6 +121,7 @@ def _list_slow_site_scenarios() -> Iterator[Scenario]:
                 Expect(CommitGap(first_gap_round) <= collect_timeout + settings.heartbeat_interval),
                 Expect(LateUpdateCount(ALL[2:], first_complete_round) == 0),
                 Expect(BatchCount(ALL[:2], Relative(1)) >= 0.8 * duration / upload_seconds),
+                Expect(BatchCount(ALL[:2], 1) <= (learning_seconds + duration) / upload_seconds),
                 Finish(),
             ],
         )
@@ -160,6 +161,20 @@ def _list_slow_role_scenarios() -> Iterator[Scenario]:
             *slow_down_coordinator,
             WaitUntil(PendingCount(ALL - COORDINATOR) > 0),
             ExpectWithin(60, PendingCount(ALL - COORDINATOR) == 0, "include the acknowledged updates"),
+        ],
+    )
+    yield Scenario(
+        "coordinator-at-128-kbit-in-20-s-rounds",
+        replace(SHORT_ROUNDS, settings=Settings(round_period=20.0, collect_timeout=15.0, hub_count=2)),
+        [
+            *start_fleet(2),
+            Sleep(2.5),
+            select_coordinator(),
+            SetLinkRate(COORDINATOR, "uplink", 0.128),
+            Mark(),
+            ExpectWithin(60, PendingCount(ALL - COORDINATOR) == 0, "include the acknowledged updates"),
+            WaitForRound(6),
+            Expect(CommitGap(3, 6) <= 60),
         ],
     )
     yield Scenario(
