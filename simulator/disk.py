@@ -48,6 +48,8 @@ class VirtualDisk:
         """The mean time that one run call takes."""
         self.extra_latency = 0.0
         """Added to latency. Once it is 0 again, no call that it delayed waits much longer."""
+        self.min_latency = 0.0
+        """Added to the random time of each run call."""
         self.get_write_seconds: Callable[[str, int], float] = lambda path, size: 0.0
         """The device time of one write. A run call that writes returns after all earlier writes and its own."""
         self._write_seconds = 0.0
@@ -79,7 +81,7 @@ class VirtualDisk:
     async def run(self, function: Callable[[], ResultT]) -> ResultT:
         loop = asyncio.get_running_loop()
         future: asyncio.Future[ResultT] = loop.create_future()
-        delay = (self.latency + self.extra_latency) * self._rng.expovariate(1.0)
+        delay = self.min_latency + (self.latency + self.extra_latency) * self._rng.expovariate(1.0)
         self._schedule_function(delay, function, future)
         return await future
 

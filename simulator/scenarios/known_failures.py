@@ -17,7 +17,6 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
         "failover/H2-fastest-sites-cut-others-slow",
         "failover/H3-hubs-receive-only-heartbeats",
         "failover/H4-three-of-four-sites-only-dial-out",
-        "slow-links/failover-with-unacknowledged-update",
         "slow-links/holder-downlink-slow-after-slow-uplink",
     }
 )

@@ -194,6 +194,16 @@ class SetDiskLatency(Step):
 
 
 @expression
+class SetMinDiskLatency(Step):
+    hosts: Hosts
+    seconds: float
+
+    def execute(self, context: Context) -> None:
+        for host in select_some(context, self.hosts):
+            host.disk.min_latency = self.seconds
+
+
+@expression
 class SetDiskRate(Step):
     """Limit the write rate. Models and vectors count with the scaled size, as on the links."""
 
@@ -407,7 +417,7 @@ class DisableChecker(Step):
 
 @expression
 class HealAll(Step):
-    """Undo every fault but the link rates, the disk rates, the firewalls and the stalls."""
+    """Start and resume every host, and end every Partition and SetDiskLatency. Other faults stay."""
 
     def execute(self, context: Context) -> None:
         context.simulation.heal_all()

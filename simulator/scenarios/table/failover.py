@@ -53,6 +53,7 @@ from simulator.scenarios.steps import (
     SetDiskLatency,
     SetFirewall,
     SetLinkRate,
+    SetMinDiskLatency,
     Sleep,
     Stall,
     Step,
@@ -149,7 +150,7 @@ def _list_coordinator_scenarios() -> Iterator[Scenario]:
         config,
         [
             *start,
-            SetDiskLatency(ALL, 2.5),
+            SetMinDiskLatency(ALL, 2.5),
             Apply(Host.lose_power, HUBS),
             ExpectThroughout(30.0, HostCount(WithStatus("state", "isolated")) == 0, "isolated peers"),
         ],

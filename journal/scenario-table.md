@@ -1,0 +1,32 @@
+# The table of scenarios
+
+## Problem
+The scripted link, failover and catch-up tests read private attributes of the data path, so they could not judge another one. Each ran on one to
+eight fixed seeds, and some passed only by those. The overload cases had no test at all.
+
+## Design
+A row is a fleet and a list of steps, all of them frozen dataclasses. [replaced-tests.md](replaced-tests.md#scripted-simulations-that-became-rows-of-the-table) maps each old test to its row.
+
+| question | options | chosen |
+| --- | --- | --- |
+| When has a round closed? | A `phase` in the status; a fixed time; the traffic | The traffic. A new field would have to be kept by every later design, and a fixed time misses the phase on other seeds |
+| When has a successor closed? | A hub's first payload for another peer; the first stored model | The stored model. The payload fired 4 ms after the loss, before there was a successor, and resent second copies look the same |
+| When does the spread start? | A hub's first payload for a peer that is no hub; the same from any peer of a hub's site | The second. With the first, one seed never fired, because the hubs' site-mates exported the model |
+| How exact is a trigger? | Polling every 0.1 s; stopping the scheduler at each frame | Each frame, but only while a trigger waits. Doing it in every wait doubled the time of the three largest rows |
+| What do the links allow? | The bound that `init` prints; one without the hub count | [Without it](../docs/simulator.md#the-link-bound), since a design could otherwise lower its own target by choosing few hubs |
+
+The first versions of three overload and reachability rows did not show their failure:
+
+| case | first version | what reproduced it |
+| --- | --- | --- |
+| H1, moderately loaded links | 58% and 83% of the allowed updates | Trainers that start on each new round, as a `Client` loop does: 15%, and no commit for 600 s at the default timing |
+| H2, the two fastest sites cannot reach each other | No delay, with the others at 100 Mbit/s | The others at 20 Mbit/s, so that the detour is slow. Without the cut, that fleet passes |
+| H3, hubs that cannot receive | A one-way cut cost 6 s | A downlink of 10 kbit/s, which still carries heartbeats: gaps of 68 to 104 s for a period of 20 s |
+
+The other half of H3, a killed hub on shaped links with 48 stalling peers, passes. So do the reference fleet's rows. Their failures were seen with 1,000 and
+4,000 real peers, and the simulator has no CPU time and no queues in its links, so these rows guard a result and do not reproduce a failure.
+In H4 the simulated rounds commit in time through detours, and the row fails only on the choice of hubs.
+
+`failover/no-survivor-is-isolated` first drew the disks' 2.5 s from an exponential distribution, and its tail isolated a peer on 2 of 8 seeds. No promise covers that tail, so the delay is now constant.
+
+Not in the table: the round times on long round trips in [slow-links.md](slow-links.md), which are benchmarks; the effects of BBR and of a modem's queue, which need real sockets; and the search for a single reachable member, which `test_search.py` keeps.
