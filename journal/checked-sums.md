@@ -45,7 +45,7 @@ tolerance is that of the sum. Each voter measures the model against that, and co
 - **The cached parent is verified before use.** The statement starts from the parent, so a bit that flipped in memory between two rounds passed every other check.
 
 ## Replacing the peer
-A peer that finds a fault names the culprit in its reports for 10 rounds. It is then no hub, unless half of the fleet is named. A hub that refuses a sum for any reason
+A peer that finds a fault names the culprit in its reports for 10 rounds. It is then no hub, unless half of the fleet is named and its own last fault is over 13 s old. A hub that refuses a sum for any reason
 counts as dead for that ballot. A peer that finds its own fault refuses vectors for two failure timeouts, so that its senders go around it.
 
 My first version replaced a hub that could not read, and the round still took 77 s against 45 s with a dead hub (simulated): it waited for that peer's own

@@ -89,6 +89,7 @@ to that release's interfaces, and its operator pruned only outside the staleness
 | seed 11501105 | A kill left a record's name unsynced. The next start wrote that round into the state file before it synced `rounds/`, and a power loss in those 40 ms fenced an undamaged store. The directories are now synced first. |
 | seed 11502311 | A removal never finished. An update's holder could reach the other staying peers only through the leaving peer, and so could not make the second copy. The leaving peer now makes it in that case. |
 | seed 11504336 | A removal waited for one of its 3 chosen holders, whose disk took 8 s per call. Once one holder has confirmed a round, all 5 are asked, and the first 3 confirmations count. |
+| seed 12603543 | 6 of 11 peers were named as faulty, one of them long repaired. The coordinator then ignores the names, and kept hubs that could read no slice, so every round was empty. A peer now reports its own quarantine, which always excludes it. |
 | a profile | A holder with corrupt reads fetched and wrote one record 151 times in 6 rounds. |
 
 Seeds 0 to 69, run at the same time on a loaded machine, took 4.45 s of CPU each (median 3.32 s) with release 0.2.4 and its
@@ -106,6 +107,7 @@ No run of 5,000 seeds has been free of violations yet.
 | b205961 | 9300000 | 5,000 | 2 |
 | 7f962f3 | 10400000 | 5,000 | 3 |
 | 4aa1bec | 11500000 | 5,000 | 3 |
+| 1cd4d27 | 12600000 | 5,000 | 1 |
 
 ### Wrong guesses
 - An overwriting restore did not sync its directory. In seed 9304476 a power loss undid it, and the peer rightly voted with its last durable state, while the checker expected a fence.

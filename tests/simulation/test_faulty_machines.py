@@ -178,6 +178,23 @@ def test_hub_whose_reads_fail_only_when_it_sums_is_replaced_in_the_same_round(ro
     assert seconds < usual_seconds + Settings().failure_timeout, "a dead hub would be replaced sooner"
 
 
+def test_hub_whose_reads_fail_is_replaced_although_most_peers_are_named_for_earlier_faults(monkeypatch):
+    settings = Settings(round_period=0.0, collect_timeout=30.0)
+    with Simulation(FleetConfig(create_sites(3, 3, 3, 3), settings, 10.0, 0.0), 1) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(1.0)
+        host, coordinator = (find_host_with_role(simulation, role) for role in ("hub", "coordinator"))
+        for named in simulation.list_other_hosts([host, coordinator])[:7]:
+            named.has_had_hardware_fault = True
+            coordinator.peer.components.context.faults.report_fault(named.id, "an earlier fault")
+        corrupt_reads(host, monkeypatch, "ENOMEM")
+
+        view = run_to_round(simulation, 2)
+
+        assert host.name not in view.hubs
+        assert sum(update.peer != host.name for update in view.updates) == 11
+
+
 def block_relaying(host, monkeypatch):
     """The host confirms what it holds, and none of its own requests is ever sent. It sees no error."""
 

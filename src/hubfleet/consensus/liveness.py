@@ -6,8 +6,8 @@ from collections.abc import Callable
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
 from hubfleet.ledger.bitmap import make_bitmap
 
-_HEALTHY, _CONTRIBUTING, _PROMISED, _VOTED, _FULL = map(
-    int, (Flag.HEALTHY, Flag.CONTRIBUTING, Flag.PROMISED, Flag.VOTED, Flag.FULL)
+_HEALTHY, _CONTRIBUTING, _PROMISED, _VOTED, _FULL, _QUARANTINED = map(
+    int, (Flag.HEALTHY, Flag.CONTRIBUTING, Flag.PROMISED, Flag.VOTED, Flag.FULL, Flag.QUARANTINED)
 )
 
 
@@ -24,6 +24,10 @@ def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int, int]:
         if entry & _VOTED:
             voted |= bit
     return live_peers, healthy, contributing, promised, voted
+
+
+def _select_peers(entries: tuple[int, ...], flag: int) -> int:
+    return make_bitmap(entry >> FLAG_BIT_COUNT for entry in entries if entry & flag)
 
 
 class FreshSet:
@@ -63,6 +67,8 @@ class LivenessTracker:
         self.ever_live_peers = 0
         self.full = 0
         """Bitmap of the peers whose latest response has Flag.FULL."""
+        self.quarantined = 0
+        """Likewise for Flag.QUARANTINED."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._healthy = 0
@@ -76,9 +82,8 @@ class LivenessTracker:
         self._promised.add(promised, now)
         self._healthy = self._healthy & ~live_peers | healthy
         self._contributing = self._contributing & ~live_peers | contributing
-        self.full = self.full & ~live_peers | make_bitmap(
-            item >> FLAG_BIT_COUNT for item in entries if item & _FULL
-        )
+        self.full = self.full & ~live_peers | _select_peers(entries, _FULL)
+        self.quarantined = self.quarantined & ~live_peers | _select_peers(entries, _QUARANTINED)
         return promised
 
     def get_live_peers(self, now: float) -> int:

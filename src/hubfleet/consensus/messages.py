@@ -11,7 +11,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import MAX_SHARE
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 6
+FLAG_BIT_COUNT = 7
 
 
 class Flag(enum.IntEnum):
@@ -23,6 +23,7 @@ class Flag(enum.IntEnum):
     VOTED = 8
     STAGED = 16  # It has promised, and has the model of the heartbeat's staged record on its disk.
     FULL = 32  # Its disk has space for a vote, but for no further archive copy (rule S9).
+    QUARANTINED = 64  # It has just found a wrong result or a failed read of its own.
 
 
 class Condition(enum.IntEnum):

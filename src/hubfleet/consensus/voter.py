@@ -208,6 +208,7 @@ class Voter:
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
             | Flag.STAGED * (has_promised and self._has_staged(heartbeat))
             | Flag.FULL * self._is_disk_full()
+            | Flag.QUARANTINED * self._context.faults.is_quarantined()
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
         # Two faulty peers would otherwise depose every coordinator. A restart erases the fault table, but a wrong

@@ -123,6 +123,8 @@ class HubPlan:
         healthy = self._liveness.get_healthy(get_time()) & ~self._failed_hubs
         if 2 * (healthy & self.faulty_peers).bit_count() < healthy.bit_count():
             healthy &= ~self.faulty_peers
+        # Many named peers may be one peer's false accusations, or long repaired. A quarantine is neither.
+        healthy = healthy & ~self._liveness.quarantined or healthy
         fit = healthy & ~self._excluded_peers
         return fit if fit.bit_count() >= len(self.hubs) else healthy
 
