@@ -11,7 +11,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import Draft, DraftProgress, merge_draft_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 5
+FLAG_BIT_COUNT = 6
 
 
 class Flag(enum.IntEnum):
@@ -22,6 +22,7 @@ class Flag(enum.IntEnum):
     PROMISED = 4
     VOTED = 8
     FULL = 16  # Its disk has space for a vote, but for no further archive copy (rule S9).
+    QUARANTINED = 32  # It has just found a wrong result or a failed read of its own.
 
 
 class Condition(enum.IntEnum):

@@ -179,6 +179,7 @@ class Voter:
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
             | Flag.FULL * self._is_disk_full()
+            | Flag.QUARANTINED * self._context.faults.is_quarantined()
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
         return HeartbeatResponse(

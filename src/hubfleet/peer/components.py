@@ -58,7 +58,6 @@ class PeerComponents:
             context,
             links,
             can_lead=self._can_lead,
-            has_slow_link=lambda: False,
         )
         self.disseminator = disseminator = ModelDisseminator(
             context,

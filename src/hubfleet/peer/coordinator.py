@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-from collections import Counter
 
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.collector import Submit
@@ -58,9 +57,7 @@ class Coordinator:
 
     def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
         election = self._components.elevator.current
-        return election.extend_hubs(
-            hubs, list_bits(candidates & self._ledger.roster.bitmap), Counter(election.hubs)
-        )
+        return election.extend_hubs(hubs, list_bits(candidates & self._ledger.roster.bitmap))
 
     async def run(self) -> Outcome:
         components, context, follower = self._components, self._context, self._components.follower

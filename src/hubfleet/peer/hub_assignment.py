@@ -55,7 +55,7 @@ class HubAssignment:
     def mark_slow(self, peer_id: int) -> None:
         """A site shares one link, so the replacement comes from another site if there are enough."""
         roster = self._roster
-        has_spare_site = len(roster.by_site) > roster.hub_count
+        has_spare_site = 2 * (len(roster.by_site) - 1) > roster.hub_count
         self.slow_peers |= make_bitmap(
             roster.by_site[roster.by_id[peer_id].site] if has_spare_site else [peer_id]
         )
@@ -73,7 +73,8 @@ class HubAssignment:
         healthy = self._liveness.get_healthy(now) & self._roster.bitmap
         if 2 * (healthy & self.faulty_peers).bit_count() < healthy.bit_count():
             healthy &= ~self.faulty_peers
-        return healthy & ~self.failed_peers & ~self.slow_peers
+        # Many named peers may be one peer's false accusations, or long repaired. A quarantine is neither.
+        return healthy & ~self._liveness.quarantined & ~self.failed_peers & ~self.slow_peers
 
     def find_unusable(self, peers: int, now: float) -> int:
         """Return the bitmap of those of peers that must hold no chunks."""

@@ -461,10 +461,12 @@ class Round:
             self._get_stall_timeout() if self._roster.is_quorum(healthy) else self._failure_timeout
         )
         candidates = assignment.get_candidates(now)
-        is_excluded = own_bit & (assignment.slow_peers | assignment.faulty_peers) and not own_bit & candidates
-        is_replaceable = candidates & make_bitmap(assignment.hubs) or candidates.bit_count() >= len(
-            assignment.hubs
+        is_excluded = (
+            own_bit
+            & ~candidates
+            & (assignment.slow_peers | assignment.faulty_peers | self.liveness.quarantined)
         )
+        is_replaceable = 2 * candidates.bit_count() > len(assignment.hubs)
         if (
             now - self._quorum_time > quorum_timeout
             or idle_seconds > self._get_stall_timeout()
