@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from hubfleet.aggregation.inbox import Purpose, Vector
 from hubfleet.aggregation.progress import StallMonitor
@@ -11,39 +11,95 @@ from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import CurrentPlan
-from hubfleet.runtime.tasks import get_time
+from hubfleet.runtime.tasks import get_time, run_until_first
+from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
 
 
-async def keep_on_holder(
-    context: PeerContext,
-    current_plan: CurrentPlan,
-    routes: Routes,
-    transfers: Transfers,
-    vector: Vector,
-    holder: int,
-    purpose: Purpose,
-    on_delivered: Callable[[], None],
-) -> list[UpdateKey]:
-    """Repeat the offer every heartbeat. Return the keys that holder declines, or none if it fails or stalls."""
-    base_round, progress, monitor = vector.manifest.base_round, transfers.progress, None
-    while True:
+class HolderClient:
+    def __init__(
+        self, context: PeerContext, current_plan: CurrentPlan, routes: Routes, transfers: Transfers
+    ) -> None:
+        self._context = context
+        self._current_plan = current_plan
+        self._routes = routes
+        self._transfers = transfers
+
+    async def keep_vector(
+        self, vector: Vector, purpose: Purpose, holders: Sequence[int], on_delivered: Callable[[int], None]
+    ) -> list[UpdateKey]:
+        """Copy vector to the first of holders, and repeat the offer every heartbeat. on_delivered receives the holder.
+
+        Return the keys that the holder declines, or none if it fails or stalls.
+        """
+        context, base_round, progress = self._context, vector.manifest.base_round, self._transfers.progress
+        holder, backups, monitor = holders[0], holders[1:], None
+        while True:
+            start_time = get_time()
+            try:
+                holder, conflicts = await self.copy_vector(vector, purpose, [holder, *backups])
+                if conflicts:
+                    return conflicts
+                if monitor:
+                    monitor.check_rounds(holder, get_time() - start_time)
+                backups, monitor = (), monitor or StallMonitor(context, self._current_plan, base_round)
+                if (
+                    monitor.check_progress(progress.holder_counts[base_round][holder])
+                    and purpose == Purpose.BATCH
+                ):
+                    progress.note_progress(base_round)
+            except OSError as error:
+                logger.debug(
+                    "peer %d does not hold update %s: %s", holder, vector.manifest.updates[0].id, error
+                )
+                self._routes.suspect(holder, error, start_time)
+                return []
+            on_delivered(holder)
+            await asyncio.sleep(context.heartbeat_interval)
+
+    async def copy_vector(
+        self, vector: Vector, purpose: Purpose, holders: Sequence[int]
+    ) -> tuple[int, list[UpdateKey]]:
+        """Return the holder that has vector, or that declines the returned keys. Raises the OSError of the first.
+
+        If the first of holders is slow, a copy to the next starts beside it. That shows whose link is slow.
+        """
+        context, transfers = self._context, self._transfers
+        holder, *others = dict.fromkeys(holders)
+        progress = self._create_progress()
+        if not others:
+            return holder, await transfers.push_vector(vector, holder, purpose, progress)
+        expected_seconds = transfers.get_stated_seconds(holder)
+
+        async def copy_to_first() -> tuple[int, list[UpdateKey]] | None:
+            return holder, await transfers.push_vector(vector, holder, purpose, progress)
+
+        async def copy_to_backup() -> tuple[int, list[UpdateKey]] | None:
+            """Return None once the backup is projected to finish first."""
+            while not progress.needs_backup(get_time(), expected_seconds, 2 * expected_seconds):
+                await asyncio.sleep(context.heartbeat_interval / 4)
+            backup = self._create_progress()
+            try:
+                async with asyncio.timeout(context.settings.request_timeout):
+                    return others[0], await transfers.push_vector(vector, others[0], purpose, backup)
+            except TimeoutError:
+                if (
+                    backup.estimate_remaining_seconds(get_time())
+                    < progress.estimate_remaining_seconds(get_time()) / 2
+                ):
+                    return None
+            except OSError as error:
+                logger.debug("peer %d is no backup: %s", others[0], error)
+            return await asyncio.get_running_loop().create_future()
+
         start_time = get_time()
-        try:
-            if conflicts := await transfers.push_vector(vector, holder, purpose):
-                return conflicts
-            if monitor:
-                monitor.check_rounds(holder, get_time() - start_time)
-            monitor = monitor or StallMonitor(context, current_plan, base_round)
-            if (
-                monitor.check_progress(progress.holder_counts[base_round][holder])
-                and purpose == Purpose.BATCH
-            ):
-                progress.note_progress(base_round)
-        except OSError as error:
-            logger.debug("peer %d does not hold update %s: %s", holder, vector.manifest.updates[0].id, error)
-            routes.suspect(holder, error, start_time)
-            return []
-        on_delivered()
-        await asyncio.sleep(context.heartbeat_interval)
+        result = await run_until_first(copy_to_first(), copy_to_backup())
+        if result is None or result[0] != holder:
+            self._routes.suspect(holder, TimeoutError(), start_time)
+        return result or await self.copy_vector(vector, purpose, others)
+
+    def _create_progress(self) -> Progress:
+        return Progress(
+            len(self._transfers.geometry.chunks), get_time(), self._context.settings.progress_window
+        )

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from hubfleet.aggregation.batching import group_inputs
-from hubfleet.aggregation.holder import keep_on_holder
+from hubfleet.aggregation.holder import HolderClient
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose, Vector, WrongSumError
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.routes import Routes
@@ -52,6 +52,7 @@ class Relay:
         routes: Routes,
         inbox: Inbox,
         transfers: Transfers,
+        holder_client: HolderClient,
         site_wait: SiteWait,
     ) -> None:
         self._context = context
@@ -59,6 +60,7 @@ class Relay:
         self._routes = routes
         self._inbox = inbox
         self._transfers = transfers
+        self._holder_client = holder_client
         self._site_wait = site_wait
         self._progress = transfers.progress
         self._admitted: dict[UpdateKey, Entry] = {}
@@ -234,15 +236,8 @@ class Relay:
             return await Upload(self._context, self._current_plan, self._transfers, vector).run(on_delivered)
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
         while upstream := self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped()):
-            if conflicts := await keep_on_holder(
-                self._context,
-                self._current_plan,
-                self._routes,
-                self._transfers,
-                vector,
-                upstream[0],
-                Purpose.BATCH,
-                on_delivered,
+            if conflicts := await self._holder_client.keep_vector(
+                vector, Purpose.BATCH, upstream, lambda holder: on_delivered()
             ):
                 return conflicts
         return []

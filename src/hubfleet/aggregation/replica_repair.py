@@ -9,10 +9,10 @@ import asyncio
 import logging
 from collections.abc import Collection
 
+from hubfleet.aggregation.holder import HolderClient
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose, Vector
 from hubfleet.aggregation.replica_locator import ReplicaLocator
 from hubfleet.aggregation.routes import Routes
-from hubfleet.aggregation.transfer import Transfers
 from hubfleet.context import PeerContext
 from hubfleet.runtime.tasks import get_time
 
@@ -25,13 +25,13 @@ class ReplicaRepair:
         context: PeerContext,
         routes: Routes,
         inbox: Inbox,
-        transfers: Transfers,
+        holder_client: HolderClient,
         locator: ReplicaLocator,
     ) -> None:
         self._context = context
         self._routes = routes
         self._inbox = inbox
-        self._transfers = transfers
+        self._holder_client = holder_client
         self._locator = locator
 
     async def run(self) -> None:
@@ -77,12 +77,14 @@ class ReplicaRepair:
 
     async def _copy_to_first(self, entry: Entry, peer_ids: list[int]) -> int | None:
         update_id = entry.manifest.updates[0].id
-        for peer_id in peer_ids:
+        for index, peer_id in enumerate(peer_ids):
             try:
-                await self._transfers.push_vector(Vector.from_entries([entry]), peer_id, Purpose.ORIGINAL)
+                holder, _ = await self._holder_client.copy_vector(
+                    Vector.from_entries([entry]), Purpose.ORIGINAL, peer_ids[index:]
+                )
             except OSError as error:
                 logger.debug("peer %d does not take a copy of update %s: %s", peer_id, update_id, error)
             else:
-                logger.info("copied update %s to %s", update_id, self._context.roster.get_name(peer_id))
-                return peer_id
+                logger.info("copied update %s to %s", update_id, self._context.roster.get_name(holder))
+                return holder
         return None

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 
 from hubfleet.aggregation.authorship import sign_update
-from hubfleet.aggregation.holder import keep_on_holder
+from hubfleet.aggregation.holder import HolderClient
 from hubfleet.aggregation.inbox import Entry, Inbox, Purpose, Vector
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
@@ -22,6 +22,7 @@ class UpdateReplicator:
         routes: Routes,
         inbox: Inbox,
         transfers: Transfers,
+        holder_client: HolderClient,
     ) -> None:
         self.replicas: dict[Entry, int] = {}
         """For each own update, the peer that last confirmed a durable copy."""
@@ -32,6 +33,7 @@ class UpdateReplicator:
         self._routes = routes
         self._inbox = inbox
         self._transfers = transfers
+        self._holder_client = holder_client
 
     def list_own(self) -> list[Entry]:
         """Return this peer's unsettled updates, including those that are still being written."""
@@ -75,28 +77,21 @@ class UpdateReplicator:
             )
         while True:
             holders = self._routes.list_holders(entry.manifest.base_round, entry in self.replicas)
-            if not holders or not await self._keep_copy_on(entry, holders[0]):
+            if not holders or not await self._keep_copy_on(entry, holders):
                 await asyncio.sleep(
                     context.heartbeat_interval / 100 if holders else context.heartbeat_interval / 4
                 )
 
-    async def _keep_copy_on(self, entry: Entry, holder: int) -> bool:
-        """Repeat the offer for as long as holder confirms it. Return whether it ever did."""
+    async def _keep_copy_on(self, entry: Entry, holders: list[int]) -> bool:
+        """Repeat the offer for as long as one of holders confirms it. Return whether it ever did."""
 
-        def on_delivered() -> None:
+        def on_delivered(holder: int) -> None:
             if entry not in self._confirmed_times:
                 self.replicas[entry], self._confirmed_times[entry] = holder, get_time()
                 entry.is_unacknowledged, entry.other_holder = False, holder
                 self.changed.notify()
 
-        await keep_on_holder(
-            self._context,
-            self._current_plan,
-            self._routes,
-            self._transfers,
-            Vector.from_entries([entry]),
-            holder,
-            Purpose.ORIGINAL,
-            on_delivered,
+        await self._holder_client.keep_vector(
+            Vector.from_entries([entry]), Purpose.ORIGINAL, holders, on_delivered
         )
         return self._confirmed_times.pop(entry, None) is not None

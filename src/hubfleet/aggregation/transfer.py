@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from typing import Any, NoReturn
@@ -72,6 +73,10 @@ class Transfers:
         self.wait_for_download: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self.takes_originals: Callable[[], bool] = lambda: True
         self.geometry = inbox.geometry
+        self.measured_wan_seconds: float | None = None
+        """How long the uplink needs for one vector, by the latest upload to the hubs."""
+        self.slow_holders: Counter[int] = Counter()
+        """The holders that need a backup, with the number of uploads in progress that say so."""
         self.progress = RelayProgress(context)
         self._encoder = EightBitEncoder(context, inbox)
         self._context = context
@@ -87,68 +92,41 @@ class Transfers:
 
     def estimate_lan_seconds(self) -> float:
         """Return the time for one vector to a relay that all its children send to."""
-        stated_seconds = FAN_IN * self.geometry.vector_size / LAN_BYTES_PER_SECOND
-        return max(stated_seconds, self._context.transfer_engine.lan_uplink.transfer_seconds or 0.0)
+        return FAN_IN * self.geometry.vector_size / LAN_BYTES_PER_SECOND
+
+    def get_stated_seconds(self, target: int | None = None) -> float:
+        """Return the time for one vector by the stated rates. Going around a relay can cost a further upload."""
+        wan_seconds = self.geometry.vector_size / self._context.member.uplink_bytes_per_second
+        is_in_site = target is not None and self._context.is_in_site(target)
+        return max(wan_seconds, self.estimate_lan_seconds() * is_in_site)
 
     def estimate_wan_seconds(self) -> float:
         """Return the time for one vector on the uplink. The stated rate may be missing or too high."""
-        stated_seconds = self.geometry.vector_size / self._context.member.uplink_bytes_per_second
-        return max(stated_seconds, self._context.transfer_engine.wan_uplink.transfer_seconds or 0.0)
+        return max(self.get_stated_seconds(), self.measured_wan_seconds or 0.0)
 
-    def estimate_upload_limit_seconds(self) -> float:
-        """Return when an upload to the hubs is overdue, although none of them has been faster."""
-        context = self._context
-        if context.member.uplink_mbit is None and context.transfer_engine.wan_uplink.transfer_seconds is None:
-            return context.settings.collect_timeout
-        return 2 * self.estimate_wan_seconds()
+    async def push_vector(
+        self, vector: Vector, target: int, purpose: Purpose, progress: Progress
+    ) -> list[UpdateKey]:
+        """Return once target has stored vector, or with the keys for which it declines a batch. Raises OSError."""
+        missing = set(self.geometry.chunks)
 
-    def note_wan_seconds(self, seconds: float) -> None:
-        self._context.transfer_engine.wan_uplink.transfer_seconds = seconds
-
-    async def push_vector(self, vector: Vector, target: int, purpose: Purpose) -> list[UpdateKey]:
-        """Push all of vector. Raises OSError, and TimeoutError also if another target would finish sooner.
-
-        The time that target would have needed becomes the link's estimate, so an equally slow target is kept.
-        """
-        context, chunks, start_time = self._context, self.geometry.chunks, get_time()
-        link, missing = context.transfer_engine.get_uplink(target), set(chunks)
-        progress = Progress(len(chunks), start_time, context.settings.progress_window)
-        # Going around a relay can cost a further upload.
-        expected_seconds = max(
-            self.estimate_wan_seconds(), self.estimate_lan_seconds() * context.is_in_site(target)
-        )
-
-        def confirm_chunks(confirmed: range) -> None:
-            missing.difference_update(confirmed)
+        def confirm_chunks(chunks: range) -> None:
+            missing.difference_update(chunks)
             progress.set_remaining_count(len(missing), get_time())
 
-        async def expire_if_slow() -> NoReturn:
-            while not progress.needs_backup(get_time(), expected_seconds, 2 * expected_seconds):
-                await asyncio.sleep(context.heartbeat_interval / 2)
-            link.transfer_seconds = len(chunks) * progress.estimate_chunk_seconds(get_time())
-            raise TimeoutError(f"peer {target} would need {link.transfer_seconds:.0f} s for a vector")
-
-        async def push_all(reply: OfferReply) -> None:
-            while not reply.is_complete:
-                missing_count, attempt_time = len(missing), get_time()
-                try:
-                    if not await self._send_chunks(vector, target, purpose, [*chunks], confirm_chunks, reply):
-                        raise RefusedError(f"peer {target} lost blocks that it had received")
-                    return
-                except TimeoutError:
-                    # On a saturated link, TCP's backoff can outlast a request, and target keeps its chunks.
-                    if (
-                        len(missing) == missing_count
-                        or get_time() - attempt_time < 2 * context.settings.progress_window
-                    ):
-                        raise
-                reply = await self._send_offer(vector, target, purpose)
-
-        reply = await self._send_offer(vector, target, purpose)
-        if not (reply.is_complete or reply.conflicts):
-            await run_until_first(push_all(reply), expire_if_slow())
-            if not reply.present_blocks:
-                link.transfer_seconds = get_time() - start_time
+        while not ((reply := await self._send_offer(vector, target, purpose)).is_complete or reply.conflicts):
+            missing_count, start_time = len(missing), get_time()
+            try:
+                if await self._send_chunks(
+                    vector, target, purpose, [*self.geometry.chunks], confirm_chunks, reply
+                ):
+                    break
+                raise RefusedError(f"peer {target} lost blocks that it had received")
+            except TimeoutError:
+                # On a saturated link, TCP's backoff can outlast a request, and target keeps its chunks.
+                is_long = get_time() - start_time > 3 * self._context.settings.request_timeout
+                if len(missing) == missing_count or not is_long:
+                    raise
         return list(reply.conflicts)
 
     async def push_chunks(

@@ -55,6 +55,8 @@ class Upload:
                 for task, _ in self._senders.values():
                     task.cancel()
                 self._senders.clear()
+                transfers.slow_holders.subtract(self._slow_holders)
+                self._slow_holders.clear()
             request = Submit(plan.id, manifest, encode_placement(self._holders))
             on_delivered()
             with transfers.progress.count_as_progress(manifest.base_round):
@@ -103,22 +105,31 @@ class Upload:
                 self._start_senders()
             await self._changed.wait(context.heartbeat_interval / 2)
         if is_first_attempt and (count := sum(not context.is_in_site(item) for item in self._holders)):
-            self._transfers.note_wan_seconds((get_time() - start_time) * len(chunks) / count)
+            self._transfers.measured_wan_seconds = (get_time() - start_time) * len(chunks) / count
         return plan
 
     def _move_chunks(self, plan: Plan, owners: list[int]) -> None:
         """Give all chunks of an excluded holder, and the unconfirmed ones of a slow holder, to other hubs."""
-        context, now = self._context, get_time()
+        context, transfers, now = self._context, self._transfers, get_time()
         remote = [item for holder, (_, item) in self._senders.items() if not context.is_in_site(holder)]
-        expected_seconds = get_expected_seconds(remote, self._transfers.estimate_upload_limit_seconds())
-        expected_seconds *= 2 ** len(self._slow_holders)
+        is_rate_known = context.member.uplink_mbit is not None or transfers.measured_wan_seconds is not None
+        estimated_seconds = (
+            2 * transfers.estimate_wan_seconds() if is_rate_known else context.settings.collect_timeout
+        )
+        expected_seconds = get_expected_seconds(remote, estimated_seconds)
         for holder in dict.fromkeys(self._holders):
             task, progress = self._senders.get(holder, (None, None))
             chunks = [index for index, item in enumerate(self._holders) if item == holder]
             if has_bit(plan.excluded_peers, holder):
                 self._unconfirmed.update(chunks)
             elif progress and progress.needs_backup(now, expected_seconds, 0.0):
+                transfers.slow_holders[holder] += holder not in self._slow_holders
                 self._slow_holders.add(holder)
+                if (
+                    expected_seconds == estimated_seconds
+                ):  # This link may be the slow one, so expect no more of it.
+                    durations = (item.estimate_duration(now) for item in remote)
+                    transfers.measured_wan_seconds = min(durations, default=None)
             else:
                 continue
             usable = [hub for hub in plan.hubs if hub not in self._slow_holders]

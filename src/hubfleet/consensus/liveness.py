@@ -67,8 +67,8 @@ class LivenessTracker:
         self.ever_live_peers = 0
         self.full = 0
         """Bitmap of the peers whose latest response has Flag.FULL."""
-        self.quarantined = 0
-        """Likewise for Flag.QUARANTINED."""
+        self.quarantined = self.pending = 0
+        """Likewise for Flag.QUARANTINED and Flag.PENDING."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._healthy = 0
@@ -84,15 +84,11 @@ class LivenessTracker:
         self._contributing = self._contributing & ~live_peers | contributing
         self.full = self.full & ~live_peers | _select_peers(entries, _FULL)
         self.quarantined = self.quarantined & ~live_peers | _select_peers(entries, _QUARANTINED)
+        self.pending = self.pending & ~live_peers | _select_peers(entries, int(Flag.PENDING))
         return promised
 
     def get_live_peers(self, now: float) -> int:
         return self._live_peers.get_bitmap(now)
-
-    def have_responded(self, peers: int, since_time: float, now: float) -> bool:
-        """Return whether every peer of the bitmap peers has answered after since_time, and within the timeout."""
-        age = self._live_peers.get_quorum_age(lambda live_peers: not peers & ~live_peers, now)
-        return age is not None and now - age >= since_time
 
     def get_healthy(self, now: float) -> int:
         return self.get_live_peers(now) & self._healthy

@@ -11,7 +11,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import Draft, DraftProgress, merge_draft_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 6
+FLAG_BIT_COUNT = 7
 
 
 class Flag(enum.IntEnum):
@@ -23,6 +23,7 @@ class Flag(enum.IntEnum):
     VOTED = 8
     FULL = 16  # Its disk has space for a vote, but for no further archive copy (rule S9).
     QUARANTINED = 32  # It has just found a wrong result or a failed read of its own.
+    PENDING = 64  # It has an own update that is not settled.
 
 
 class Condition(enum.IntEnum):
@@ -108,6 +109,8 @@ class HeartbeatResponse(Message, frozen=True):
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
     notices: tuple[Notice, ...] = ()
+    slow_holders: tuple[tuple[PeerId, PeerId], ...] = ()
+    """Each uploading peer, with a holder that needs a backup by the progress rule."""
     faulty_peers: tuple[PeerId, ...] = ()
     """Peers that a responding peer has recently found to compute or read wrongly."""
     draft_progress: DraftProgress | None = None
@@ -128,6 +131,7 @@ def merge_heartbeat_responses(first: HeartbeatResponse, second: HeartbeatRespons
         first.expiring_owners + second.expiring_owners,
         first.is_awaited or second.is_awaited,
         first.notices + second.notices,
+        first.slow_holders + second.slow_holders,
         first.faulty_peers + second.faulty_peers,
         merge_draft_progress(first.draft_progress, second.draft_progress),
     )

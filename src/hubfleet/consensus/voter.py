@@ -29,6 +29,8 @@ class Voter:
         *,
         is_disk_full: Callable[[], bool],
         list_archived_rounds: Callable[[], tuple[int, ...]],
+        has_pending_update: Callable[[], bool],
+        list_slow_holders: Callable[[], tuple[int, ...]],
         list_owners: Callable[[int], tuple[int, ...]],
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
@@ -42,6 +44,8 @@ class Voter:
         self._disseminator = disseminator
         self._is_disk_full = is_disk_full
         self._list_archived_rounds = list_archived_rounds
+        self._has_pending_update = has_pending_update
+        self._list_slow_holders = list_slow_holders
         self._list_owners = list_owners
         self._durable_acceptor = Acceptor(0)
         """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
@@ -176,6 +180,7 @@ class Voter:
         flags = (
             Flag.HEALTHY * is_healthy
             | Flag.CONTRIBUTING * (is_healthy and self.is_contributing())
+            | Flag.PENDING * (is_healthy and self._has_pending_update())
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
             | Flag.FULL * self._is_disk_full()
@@ -193,6 +198,7 @@ class Voter:
             expiring_owners=self._list_expiring_owners(heartbeat),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
+            slow_holders=tuple((self._context.peer_id, holder) for holder in self._list_slow_holders()),
             faulty_peers=self._context.faults.list_faulty_peers(),
             draft_progress=self._disseminator.get_draft_progress() if heartbeat.draft else None,
         )
@@ -203,7 +209,7 @@ def _get_content(response: HeartbeatResponse) -> tuple[object, ...]:
     return (
         response.round,
         response.ballot,
-        response.entries,
+        [entry & ~Flag.PENDING for entry in response.entries],
         response.higher_ballot,
         response.archived_rounds,
         response.faulty_peers,

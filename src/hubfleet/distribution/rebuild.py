@@ -24,7 +24,7 @@ def rebuild_model(
     round_number: int,
     needs_magnitudes: bool,
 ) -> tuple[Buffer, DraftResult]:
-    """Return the model of round_number. manifest describes parent, and delta may be empty. Raises ValueError for a NaN."""
+    """Return the model of round_number. manifest describes parent, and delta may be empty."""
     model = layout.apply_delta(parent, delta, round_number) if len(delta) else parent
     # In store version 1, small models have chunks of the usual size too.
     chunk_size = None if len(delta) and manifest.chunk_size == USUAL_CHUNK_BYTES else manifest.chunk_size

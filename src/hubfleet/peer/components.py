@@ -1,5 +1,6 @@
 """Constructs the components of one peer and connects them."""
 
+from hubfleet.aggregation.holder import HolderClient
 from hubfleet.aggregation.inbox import Inbox
 from hubfleet.aggregation.reduction import ShardReducer
 from hubfleet.aggregation.relay import Relay
@@ -48,9 +49,10 @@ class PeerComponents:
             state.changed,
             lambda: state.fence is not None,
         )
-        self.replicator = UpdateReplicator(context, current_plan, routes, inbox, transfers)
+        holder_client = HolderClient(context, current_plan, routes, transfers)
+        self.replicator = UpdateReplicator(context, current_plan, routes, inbox, transfers, holder_client)
         self.site_wait = SiteWait(context, current_plan, routes, transfers)
-        self.relay = Relay(context, current_plan, routes, inbox, transfers, self.site_wait)
+        self.relay = Relay(context, current_plan, routes, inbox, transfers, holder_client, self.site_wait)
 
         # A commit is announced first, so that neighbours have it before anything about the next round.
         self.records = records = RecordExchange(context, links, store)
@@ -89,11 +91,13 @@ class PeerComponents:
             disseminator,
             is_disk_full=lambda: archive.space.is_full,
             list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
+            has_pending_update=lambda: bool(self.replicator.list_own()),
+            list_slow_holders=lambda: tuple(+transfers.slow_holders),
             list_owners=inbox.list_owners,
         )
 
         self.locator = ReplicaLocator(context, routes, inbox, self.history)
-        self.replica_repair = ReplicaRepair(context, routes, inbox, transfers, self.locator)
+        self.replica_repair = ReplicaRepair(context, routes, inbox, holder_client, self.locator)
         self.drain = UpdateDrain(context, inbox, self.history, self.locator, self.replica_repair)
         self.outcomes = UpdateOutcomes(context, store, self.history)
         self.expiry_log = ExpiryLog(context, inbox, self.history, self.outcomes)

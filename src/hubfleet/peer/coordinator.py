@@ -138,7 +138,7 @@ class Coordinator:
         self._check_running()
         context.messenger.prepare_calls(self.round.assignment.hubs)
         self.changed.notify()
-        return self.round.on_submit(request)
+        return self.round.on_submit(request, get_time())
 
     async def on_change(self, request: ProposeChange) -> int:
         context, ledger = self._context, self._ledger

@@ -1,6 +1,7 @@
 """The hubs of one ballot, and the peers that it excludes. No I/O: time is an argument."""
 
 import logging
+from collections import defaultdict
 from collections.abc import Callable
 from typing import TypeAlias
 
@@ -36,6 +37,7 @@ class HubAssignment:
         """The peers that count as dead until they respond."""
         self.excluded_peers = 0
         """See Plan.excluded_peers."""
+        self._reporting_sites: defaultdict[int, set[str]] = defaultdict(set)
         self._roster = ledger.roster
         self._expected_peers = ledger.record.live_peers or ledger.roster.bitmap
         self._coordinator = coordinator
@@ -59,6 +61,16 @@ class HubAssignment:
         self.slow_peers |= make_bitmap(
             roster.by_site[roster.by_id[peer_id].site] if has_spare_site else [peer_id]
         )
+
+    def add_slow_report(self, sender: int, holder: int, now: float) -> None:
+        """A hub is slow if most sites with an update have found that. One of them may be slow itself."""
+        by_id, pending = self._roster.by_id, self._liveness.pending & self._liveness.get_live_peers(now)
+        if holder in self.hubs and sender in by_id and not has_bit(self.slow_peers, holder):
+            self._reporting_sites[holder].add(by_id[sender].site)
+            sites = {member.site for member in self._roster.members if has_bit(pending, member.id)}
+            if len(self._reporting_sites[holder]) > max(1, len(sites) / 2):
+                logger.warning("hub %s needs a backup, since it receives too slowly", by_id[holder].name)
+                self.mark_slow(holder)
 
     def is_liveness_check_over(self, now: float) -> bool:
         """Return whether the live peers of the last record have all responded, or have had time to."""

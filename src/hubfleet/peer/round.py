@@ -45,7 +45,6 @@ from hubfleet.transport.progress import Progress, get_expected_seconds
 logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the coordinator steps down.
-EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the close time, for an update in its last round.
 
 
 class Phase(enum.IntEnum):
@@ -146,6 +145,8 @@ class Round:
             self._close_by(now + self._settings.request_timeout)
         if response.open_milliseconds is not None and not self._plan_id:
             self._timing.open_time = min(self._timing.open_time, now - response.open_milliseconds / 1000)
+        for sender, holder in response.slow_holders:
+            self.assignment.add_slow_report(sender, holder, now)
         if response.draft_progress:
             self._add_draft_progress(response.draft_progress, now)
         if new_voters := split_entries(response.entries)[-1] & ~self.voters:
@@ -166,11 +167,11 @@ class Round:
         if self.phase != Phase.COLLECT or plan_id != self._plan_id:
             raise RefusedError("the plan is not collecting updates")
 
-    def on_submit(self, request: Submit) -> list[UpdateKey]:
+    def on_submit(self, request: Submit, now: float) -> list[UpdateKey]:
         """The caller has verified the request. Return the keys that keep it out, if any. Raises RefusedError."""
         self.check_collecting(request.plan_id)
         if not (conflicts := self.collector.add(request.manifest)):
-            self._placements[request.manifest.id] = request.placement
+            self._placements[request.manifest.id], self._timing.submit_time = request.placement, now
             self._holders |= make_bitmap(holder for holder, _ in request.placement)
         return conflicts
 
@@ -346,15 +347,21 @@ class Round:
         return self._content is not None and self._content.member_ids <= self._placements.keys()
 
     def _should_close(self, now: float) -> bool:
-        timing, close_time, collector = self._timing, self._get_close_time(), self.collector
+        timing, collector = self._timing, self.collector
         if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
             # A peer that returns later may contribute, but the others do not wait for it.
             self._on_time |= self.liveness.get_contributing(now)
-        if not all(map(collector.has_key, self._expiring_keys)):  # Promise P3.
-            return now >= close_time + EXPIRY_TIMEOUT_FACTOR * self._settings.failure_timeout
-        is_complete = collector.contributors and not self.get_awaited_peers(now)
+        is_expiring = not all(map(collector.has_key, self._expiring_keys))
+        missing_count = (
+            self.liveness.pending & self.liveness.get_live_peers(now) & ~collector.contributors
+        ).bit_count()
+        arrived_count = collector.contributors.bit_count()
+        missing_ratio = missing_count / arrived_count if arrived_count else math.inf if missing_count else 0.0
+        if now >= timing.get_close_time(self.assignment.hubs, missing_ratio, is_expiring):
+            return True
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
-        return now >= close_time or self._has_all_members() or bool(is_complete and is_due)
+        is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
+        return not is_expiring and (is_complete or self._has_all_members())
 
     def _close(self, now: float) -> None:
         timing, hubs = self._timing, self.assignment.hubs

@@ -10,6 +10,7 @@ from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 COMMIT_RESERVE_SECONDS = 60.0
 """The least time that a round leaves after its close, under promise P5."""
 TRANSFER_MARGIN = 1.5
+EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the close time, for an update in its last round.
 DEGRADED_BYTES_PER_SECOND = 1.25e6
 """Every uplink may fall to this rate during a round, which no stated or earlier rate predicts."""
 
@@ -29,34 +30,51 @@ class RoundTiming:
     """When the senders were last asked to submit again."""
     resend_seconds: float = 0.0
     """How long they need for that."""
+    submit_time: float = -math.inf
+    """When the latest batch was accepted."""
 
-    def get_close_time(self, hubs: Sequence[int]) -> float:
-        """Return the end of the collect timeout, or of the time for resending if that is later.
+    def get_close_time(
+        self, hubs: Sequence[int], missing_ratio: float = 0.0, is_expiring: bool = False
+    ) -> float:
+        """Return the end of the collect timeout, or the latest of the times that closing then would waste.
 
-        Promise P5 can bring both forward. The first must leave time to lose all hubs, and the second to commit.
+        missing_ratio is the number of updates that are still on their way, per update that has arrived. Closing
+        delays the former by a dissemination, and waiting delays the latter, so the wait ends when both cost the
+        same. is_expiring says that one of them is in its last round (promise P3).
         """
-        settings = self.ledger.roster.settings
-        start_time = max(self.commit_time, self.open_time - settings.round_period * bool(self.ledger.round))
-        timeout_time, resend_time = (
-            self.open_time + settings.collect_timeout,
-            self.plan_time + self.resend_seconds,
+        roster, settings = self.ledger.roster, self.ledger.roster.settings
+        size, dissemination_seconds = (
+            self.ledger.record.body.model.size,
+            self.estimate_dissemination_seconds(hubs, 0.0),
         )
-        # Peers always get as long after a commit as they do when every round lasts until its timeout.
+        timeout_time, close_limit = self.open_time + settings.collect_timeout, math.inf
+        # Promise P5: the timeout must leave time to lose all hubs, and close_limit must leave time to commit.
+        start_time = max(self.commit_time, self.open_time - settings.round_period * bool(self.ledger.round))
         min_time = start_time + max(settings.round_period, settings.collect_timeout)
         commit_limit = start_time + COMMIT_INTERVAL_SECONDS
-        if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) < commit_limit:  # Else P5 is out of reach.
-            commit_seconds = TRANSFER_MARGIN * self.estimate_dissemination_seconds(hubs, 0.0)
-            close_limit = (
-                commit_limit - max(COMMIT_RESERVE_SECONDS, commit_seconds) - settings.failure_timeout
+        if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) < commit_limit:
+            reserve_seconds = max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * dissemination_seconds)
+            close_limit = max(
+                commit_limit - reserve_seconds - settings.failure_timeout,
+                self.plan_time + settings.request_timeout,
             )
             failover_seconds = max(
-                self.estimate_resend_seconds(hubs, 1.0) + commit_seconds,
-                2 * self.ledger.record.body.model.size / DEGRADED_BYTES_PER_SECOND,
+                self.estimate_resend_seconds(hubs, 1.0) + dissemination_seconds,
+                2 * size / DEGRADED_BYTES_PER_SECOND,
             )
             if self.commit_time > -math.inf:
-                timeout_time = min(timeout_time, max(min_time, close_limit - failover_seconds))
-            resend_time = min(resend_time, max(close_limit, self.plan_time + settings.request_timeout))
-        return min(max(timeout_time, resend_time), self.early_close_time)
+                timeout_time = min(
+                    timeout_time, max(min_time, commit_limit - reserve_seconds - failover_seconds)
+                )
+        wait_time = max(self.submit_time, self.plan_time) + min(
+            missing_ratio * dissemination_seconds, COMMIT_INTERVAL_SECONDS
+        )
+        extended_time = min(max(self.plan_time + self.resend_seconds, wait_time), close_limit)
+        close_time = min(max(timeout_time, extended_time), self.early_close_time)
+        if is_expiring:
+            upload_time = min(close_time + size / roster.slowest_uplink_bytes_per_second, close_limit)
+            return max(close_time, upload_time) + EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
+        return close_time
 
     def estimate_resend_seconds(self, hubs: Sequence[int], share: float) -> float:
         """Return how long all sites need to send this share of their batches at once, by the stated rates."""

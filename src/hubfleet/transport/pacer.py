@@ -41,8 +41,6 @@ class Pacer:
         self._max_piece_bytes = min(MAX_PIECE_BYTES, max(MIN_WINDOW_BYTES, model_size / MIN_PIECE_COUNT))
         self.window_bytes = float(initial_window_bytes or 2 * MIN_WINDOW_BYTES)
         self._bytes_per_second = INITIAL_BYTES_PER_SECOND
-        self.transfer_seconds: float | None = None
-        """How long a whole vector needs, by the latest transfer."""
         self._in_flight_bytes = 0
         self._in_flight_counts: Counter[Priority] = Counter()
         self._queues: defaultdict[Priority, deque[object]] = defaultdict(deque)

@@ -40,6 +40,9 @@ class Progress:
     def estimate_remaining_seconds(self, now: float) -> float:
         return self.remaining_count * self.estimate_chunk_seconds(now)
 
+    def estimate_duration(self, now: float) -> float:
+        return min(self.duration, now - self._start_time + self.estimate_remaining_seconds(now))
+
     def needs_backup(self, now: float, expected_seconds: float, replacement_seconds: float) -> bool:
         """Return whether the work is overdue, and its rest takes longer than a replacement would."""
         return (
