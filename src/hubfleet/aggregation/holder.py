@@ -91,7 +91,7 @@ class HolderClient:
                     return None
             except OSError as error:
                 logger.debug("peer %d is no backup: %s", others[0], error)
-            return await asyncio.get_running_loop().create_future()
+            return await asyncio.Future[tuple[int, list[UpdateKey]]]()  # The first copy goes on alone.
 
         start_time = get_time()
         result = await run_until_first(copy_to_first(), copy_to_backup())

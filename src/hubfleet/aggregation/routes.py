@@ -61,9 +61,10 @@ class Routes:
         context, plan = self._context, self._current_plan.plan
         by_id, site = context.roster.by_id, self._get_site(peer_id)
         hubs = plan.hubs if plan else context.ledger.record.body.hubs
-        hubs = tuple(hub for hub in hubs if hub in by_id and by_id[hub].site != site)
-        start = mix_seed(base_round, peer_id) % max(1, len(hubs))
-        return list(hubs[start:] + hubs[:start])
+        hubs = tuple(sorted(hub for hub in hubs if hub in by_id))
+        # Consecutive peers take consecutive hubs, so that no hub receives more copies than another.
+        start = (peer_id + 1) % max(1, len(hubs))
+        return [hub for hub in hubs[start:] + hubs[:start] if by_id[hub].site != site]
 
     def list_holders(self, base_round: int, is_replacement: bool) -> list[int]:
         """Return whom to copy this peer's update to: its relays, else a hub, else any neighbour.

@@ -17,7 +17,7 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import CurrentPlan, Plan, split_into_shards
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
-from hubfleet.transport.progress import Progress, get_expected_seconds
+from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
 
@@ -116,7 +116,7 @@ class Upload:
         estimated_seconds = (
             2 * transfers.estimate_wan_seconds() if is_rate_known else context.settings.collect_timeout
         )
-        expected_seconds = get_expected_seconds(remote, estimated_seconds)
+        expected_seconds = min([estimated_seconds, *(item.duration for item in remote)])
         for holder in dict.fromkeys(self._holders):
             task, progress = self._senders.get(holder, (None, None))
             chunks = [index for index, item in enumerate(self._holders) if item == holder]

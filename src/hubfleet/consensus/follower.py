@@ -36,7 +36,7 @@ class Follower:
         """When the open round first opened, or will open."""
         self.commit_time = -math.inf
         """When the previous round committed, if this peer followed it."""
-        self.dissemination_seconds = math.inf
+        self.dissemination_seconds: float | None = None
         """The time from the draft to the commit of the latest followed round that changed the model."""
         self.highest_ballot_number = 0
         self.heard_peer_count = 0

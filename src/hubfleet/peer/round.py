@@ -40,7 +40,7 @@ from hubfleet.peer.round_content import RoundContent
 from hubfleet.peer.round_timing import RoundTiming
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.transport.channel import RefusedError
-from hubfleet.transport.progress import Progress, get_expected_seconds
+from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
 
@@ -293,7 +293,7 @@ class Round:
     def _replace_workers(self, now: float) -> None:
         assignment, hubs, timing = self.assignment, self.assignment.hubs, self._timing
         workers = make_bitmap(hubs) | self._holders
-        estimated_seconds = timing.estimate_dissemination_seconds(hubs, self._settings.collect_timeout / 2)
+        estimated_seconds = timing.estimate_shard_seconds(hubs)
         if self.phase == Phase.DISSEMINATE:
             assert self._content is not None
             exported = self._exported_chunks.get_bitmap(now)
@@ -323,7 +323,7 @@ class Round:
         if not (progress := self._shard_progress):
             return None
         hubs, factor = self.assignment.hubs, 2**self.assignment.backup_count
-        expected_seconds = factor * get_expected_seconds(progress.values(), estimated_seconds)
+        expected_seconds = factor * estimated_seconds
         replacement_seconds = expected_seconds + factor * self._timing.estimate_resend_seconds(
             hubs, 1 / len(hubs)
         )

@@ -22,8 +22,8 @@ class RoundTiming:
     """When the round first opened, or will open, under any coordinator (rule S5). Infinite while unknown."""
     commit_time: float
     """Of the previous round, or minus infinity if this peer has not seen it."""
-    dissemination_seconds: float
-    """From the draft to the commit of the last round with updates, or infinity if this peer has not seen one."""
+    dissemination_seconds: float | None
+    """From the draft to the commit of the last round with updates, if this peer has seen one."""
     early_close_time: float = math.inf
     """Set for a roster change or a fenced peer, which wait for the commit."""
     plan_time: float = -math.inf
@@ -45,7 +45,7 @@ class RoundTiming:
         roster, settings = self.ledger.roster, self.ledger.roster.settings
         size, dissemination_seconds = (
             self.ledger.record.body.model.size,
-            self.estimate_dissemination_seconds(hubs, 0.0),
+            self.estimate_dissemination_seconds(hubs),
         )
         timeout_time, close_limit = self.open_time + settings.collect_timeout, math.inf
         # Promise P5: the timeout must leave time to lose all hubs, and close_limit must leave time to commit.
@@ -90,11 +90,14 @@ class RoundTiming:
             roster.settings.collect_timeout, roster.settings.request_timeout + TRANSFER_MARGIN * seconds
         )
 
-    def estimate_dissemination_seconds(self, hubs: Sequence[int], default_seconds: float) -> float:
+    def estimate_dissemination_seconds(self, hubs: Sequence[int]) -> float:
         """Return the time for a whole delta on the link of the slowest hub, or the measured time if longer."""
-        members = [self.ledger.roster.by_id[hub] for hub in hubs]
-        rate = min(min(item.uplink_bytes_per_second, item.downlink_bytes_per_second) for item in members)
-        measured_seconds = (
-            self.dissemination_seconds if self.dissemination_seconds < math.inf else default_seconds
-        )
-        return max(self.ledger.record.body.model.size / rate, measured_seconds)
+        rate = min(self.ledger.roster.by_id[hub].hub_bytes_per_second for hub in hubs)
+        return max(self.ledger.record.body.model.size / rate, self.dissemination_seconds or 0.0)
+
+    def estimate_shard_seconds(self, hubs: Sequence[int]) -> float:
+        """Return when a hub is overdue with its shard. Without any rate, nothing suggests that it is soon."""
+        roster = self.ledger.roster
+        if self.dissemination_seconds is None and any(roster.by_id[hub].uplink_mbit is None for hub in hubs):
+            return roster.settings.collect_timeout / 2
+        return self.estimate_dissemination_seconds(hubs)

@@ -5,7 +5,6 @@ A worker is judged only by its count of finished chunks, so the rule covers ever
 
 import math
 from collections import deque
-from collections.abc import Iterable
 
 
 class Progress:
@@ -49,8 +48,3 @@ class Progress:
             now - self._start_time > max(self._window_seconds, expected_seconds)
             and self.estimate_remaining_seconds(now) > self._window_seconds + replacement_seconds
         )
-
-
-def get_expected_seconds(workers: Iterable[Progress], estimated_seconds: float) -> float:
-    """Return how long one of workers, which have equal work, should take. A finished one proves a bound."""
-    return min([estimated_seconds, *(worker.duration for worker in workers)])
