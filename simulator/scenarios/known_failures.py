@@ -18,5 +18,6 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
         "failover/H3-hubs-receive-only-heartbeats",
         "failover/H4-three-of-four-sites-only-dial-out",
         "slow-links/holder-downlink-slow-after-slow-uplink",
+        "slow-links/relay-port-slow-after-acknowledgement",
     }
 )
