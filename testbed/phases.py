@@ -19,8 +19,8 @@ def compute_phase_seconds(history: History, view: RoundView) -> dict[str, float 
     """
     start_time, commit_time = (history.first_report_times[view.round - age] for age in (1, 0))
     keys = {(update.peer, update.base_round) for update in view.updates}
-    submit_times = (s.time for s in history.submissions if (s.peer, s.base_round) in keys)
-    training_end_time = max(submit_times, default=-math.inf)
+    submissions = [s for s in history.submissions if (s.peer, s.base_round) in keys]
+    training_end_time = max((s.time for s in submissions), default=-math.inf)
     copy_time = min(history.first_copy_times.get(view.round, commit_time), commit_time)
     uploads = [
         (start, end)
@@ -28,6 +28,7 @@ def compute_phase_seconds(history: History, view: RoundView) -> dict[str, float 
         if training_end_time < end and start < copy_time
     ]
     end_times = {
+        "idle": min((s.time - (s.training_seconds or 0) for s in submissions), default=-math.inf),
         "train": training_end_time,
         "wait": min((start for start, _ in uploads), default=-math.inf),
         "upload": min(max((end for _, end in uploads), default=-math.inf), copy_time),

@@ -27,7 +27,7 @@ def create_history() -> History:
         peer: [Sample(100.0, 0), Sample(time, 1)] for peer, time in zip("abc", (190, 191, 210), strict=True)
     }
     history.submissions = [
-        Submission(peer, 0, 1, 100.0 + s, training_seconds=s)
+        Submission(peer, 0, 1, 100.0 + s, training_seconds=s - 1)
         for peer, s in zip("abc", (2, 4, 10), strict=True)
     ]
     history.upload_intervals = [(101.0, 102.0), (115.0, 150.0), (160.0, 175.0), (195.0, 200.0)]
@@ -50,7 +50,8 @@ def test_round_is_split_into_consecutive_phases() -> None:
 
     assert (row["seconds"], row["link_bound_ratio"]) == (90, 1.5)
     assert row["phase_seconds"] == {
-        "train": 10,
+        "idle": 1,
+        "train": 9,
         "wait": 5,
         "upload": 60,
         "combine": 7,
@@ -65,7 +66,7 @@ def test_phases_without_observations_still_add_up_to_the_round() -> None:
 
     phases = summarize_history(history)["rounds"][0]["phase_seconds"]
 
-    assert phases == {"train": 10, "wait": 0, "upload": 0, "combine": 80, "vote": 0, "spread": None}
+    assert phases == {"idle": 1, "train": 9, "wait": 0, "upload": 0, "combine": 80, "vote": 0, "spread": None}
 
 
 def test_latency_usage_and_link_seconds() -> None:
@@ -73,7 +74,7 @@ def test_latency_usage_and_link_seconds() -> None:
 
     latency = summary["update_latency_seconds"]
     assert (latency["p50"], latency["max"], latency["worst_site"]) == (88, 100, "slow")
-    assert summary["latency_with_training_seconds"]["max"] == 110
+    assert summary["latency_with_training_seconds"]["max"] == 109
     assert summary["updates_per_hour"] == 120
     assert summary["cpu_seconds_per_peer_and_round"]["mean"] == 2.5, "the restarted peer b must be left out"
     assert summary["written_per_peer_and_round_in_m"]["mean"] == 3
