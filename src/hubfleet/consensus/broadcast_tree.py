@@ -6,12 +6,7 @@ once and the other links after a delay, which repairs the tree wherever it has f
 
 from collections.abc import Callable
 
-from hubfleet.consensus.messages import (
-    FLAG_BIT_COUNT,
-    Heartbeat,
-    HeartbeatResponse,
-    merge_heartbeat_responses,
-)
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Heartbeat, HeartbeatResponse, merge_responses
 from hubfleet.context import PeerContext
 from hubfleet.overlay.convergecast import Convergecast
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
@@ -42,7 +37,7 @@ class BroadcastTree:
         """The links on which a response has arrived since the latest heartbeat."""
         self._awaited_children: set[Channel] = set()
         """The previous heartbeat's _children that have not responded again. Waiting merges their responses."""
-        self._convergecast = Convergecast(merge_heartbeat_responses, deliver_response)
+        self._convergecast = Convergecast(merge_responses, deliver_response)
         links.down_callbacks.append(self._lazy_links.discard)
 
     @property

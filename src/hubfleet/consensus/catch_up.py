@@ -178,17 +178,14 @@ class StartupCatchUp:
 
     def _check_store(self) -> None:
         """Fence a store if another store of this peer is known to have started after it."""
-        state, context = self._state, self._context
-        if state.is_unused and has_bit(self.known_started, context.peer_id):
+        state, peer_id = self._state, self._context.peer_id
+        if state.is_unused and has_bit(self.known_started, peer_id):
             self.set_fence("the provisioning bundle is unused, but the fleet shows this peer as started")
-        elif (
-            state.incarnation is not None
-            and state.registry.get_incarnation(context.peer_id) > state.incarnation
-        ):
+        elif state.incarnation is not None and state.registry.get_incarnation(peer_id) > state.incarnation:
             reason = "the store is an old copy, since this peer has run from another directory"
             if self.has_read_quorum:
                 reason = "another copy of this peer directory has started; stop one of them"
-                self._superseded_round = context.ledger.round
+                self._superseded_round = self._context.ledger.round
             state.incarnation = None
             self.set_fence(reason)
 
@@ -224,7 +221,8 @@ class StartupCatchUp:
 
     def _update_state(self) -> None:
         self._check_store()
-        state, ledger, result = self._state, self._context.ledger, self.quorum_read.result
+        context, state = self._context, self._state
+        ledger, result = context.ledger, self.quorum_read.result
         state.set_held_round(self._disseminator.held_round)
         fence = state.fence
         if fence and fence.highest_round is not None and fence.roster_version < ledger.roster.version:
@@ -241,9 +239,7 @@ class StartupCatchUp:
         if state.is_unclaimed or state.incarnation is None:
             if self._may_claim_store(result):
                 if not state.is_unused:
-                    state.incarnation = state.registry.draw_incarnation(
-                        self._context.peer_id, self._context.rng
-                    )
+                    state.incarnation = state.registry.draw_incarnation(context.peer_id, context.rng)
                 state.is_unused = state.is_moved = self.has_read_quorum = False
                 self._superseded_round = None
                 state.request_save()

@@ -6,11 +6,11 @@ import operator
 from collections.abc import Callable
 
 from hubfleet.consensus.broadcast_tree import BroadcastTree
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse, Suspicion, Votes
+from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, Suspicion, Votes, select_flagged
 from hubfleet.consensus.paxos import Vote, VoteTally
 from hubfleet.context import PeerContext
 from hubfleet.distribution.records import RecordExchange
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel
@@ -21,8 +21,14 @@ TIMEOUT_GROWTH = 1.25
 MAX_TIMEOUT_FACTOR = 4.0
 SUSPECTED_TIMEOUT_SHARE = 0.45  # Of timeout: about 1.5 heartbeat intervals, which a live coordinator meets.
 
-
 _get_order = operator.attrgetter("round", "ballot", "sequence")
+
+
+def _outranks(followed: Heartbeat, challenger: Heartbeat) -> bool:
+    """A coordinator with a quorum outranks any challenger without one, except its own higher ballot."""
+    if followed.coordinator == challenger.coordinator and challenger.ballot > followed.ballot:
+        return False
+    return (challenger.has_quorum, challenger.ballot) < (followed.has_quorum, followed.ballot)
 
 
 class Follower:
@@ -86,15 +92,16 @@ class Follower:
 
     @property
     def is_live(self) -> bool:
-        return (
-            self.heartbeat is not None
-            and not self.heartbeat.is_stepping_down
-            and get_time() < self.expiry_time
-        )
+        return self.live_heartbeat is not None
 
     @property
     def live_heartbeat(self) -> Heartbeat | None:
-        return self.heartbeat if self.is_live else None
+        heartbeat = self.heartbeat
+        return (
+            heartbeat
+            if heartbeat and not heartbeat.is_stepping_down and get_time() < self.expiry_time
+            else None
+        )
 
     @property
     def parent(self) -> Channel | None:
@@ -129,7 +136,7 @@ class Follower:
             return
         self._tree.forward_response(response, is_urgent)
         if heartbeat.proposal and heartbeat is self.heartbeat:
-            voters = make_bitmap(entry >> FLAG_BIT_COUNT for entry in response.entries if entry & Flag.VOTED)
+            voters = select_flagged(response.entries, Flag.VOTED)
             self._add_votes(Vote(heartbeat.ballot, heartbeat.proposal), voters)
 
     async def run(self) -> None:
@@ -137,9 +144,8 @@ class Follower:
         while True:
             interval = self._context.heartbeat_interval
             await asyncio.sleep(interval)
-            if self._votes.voters and not (
-                self.is_live and get_time() - self.heartbeat_time < 1.5 * interval
-            ):
+            is_silent = not self.is_live or get_time() - self.heartbeat_time >= 1.5 * interval
+            if self._votes.voters and is_silent:
                 vote = max(self._votes.voters, key=lambda item: item.ballot)
                 self._links.broadcast(Votes(self._round, vote, encode_bitmap(self._votes.voters[vote])))
 
@@ -166,43 +172,29 @@ class Follower:
     def _process_heartbeat(self, channel: Channel | None, heartbeat: Heartbeat) -> None:
         if heartbeat.sequence <= self._sequences.get(heartbeat.ballot, 0):
             return
-        by_id, followed = self._context.roster.by_id, self.heartbeat
-        if heartbeat.round != self._round or not all(
-            peer_id in by_id for peer_id in (heartbeat.coordinator, *heartbeat.hubs)
-        ):
+        roster, followed, interval = self._context.roster, self.heartbeat, self._context.heartbeat_interval
+        if heartbeat.round != self._round or not roster.by_id.keys() >= {
+            heartbeat.coordinator,
+            *heartbeat.hubs,
+        }:
             return
         self.highest_ballot_number = max(self.highest_ballot_number, heartbeat.ballot[0])
         if followed is None or followed.ballot != heartbeat.ballot:
-            # A coordinator with a quorum outranks any challenger without one, whatever its ballot.
-            is_weaker = followed and (heartbeat.has_quorum, heartbeat.ballot) < (
-                followed.has_quorum,
-                followed.ballot,
-            )
-            if (
-                followed
-                and followed.coordinator == heartbeat.coordinator
-                and heartbeat.ballot > followed.ballot
-            ):
-                is_weaker = False  # The coordinator itself has ended the followed ballot.
-            if heartbeat.is_stepping_down or (self.is_live and is_weaker):
+            if heartbeat.is_stepping_down or (followed and self.is_live and _outranks(followed, heartbeat)):
                 return
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live
             self._tree.start_ballot()
-            end_time = get_time() + 0.9 * self._context.heartbeat_interval
-            self._liveness_check_end_time = max(self._liveness_check_end_time, end_time)
+            self._liveness_check_end_time = max(self._liveness_check_end_time, get_time() + 0.9 * interval)
         self._sequences[heartbeat.ballot] = heartbeat.sequence
         if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
             del self._sequences[next(iter(self._sequences))]
-        is_routine = (
-            heartbeat.has_quorum
-            and get_time() - self.heartbeat_time > 0.75 * self._context.heartbeat_interval
-        )
+        is_routine = heartbeat.has_quorum and get_time() - self.heartbeat_time > 0.75 * interval
         self.heartbeat, self.heartbeat_time = heartbeat, get_time()
         if heartbeat.candidate:
             self._candidate_time = min(self._candidate_time, self.heartbeat_time)
         is_new = self.heartbeat_time < self._liveness_check_end_time
         self.heard_peer_count = max(heartbeat.heard_peer_count, self.heard_peer_count if is_new else 0)
-        if heartbeat.heard_peer_count >= self._context.roster.quorum_size:
+        if heartbeat.heard_peer_count >= roster.quorum_size:
             self._connected_time = self.heartbeat_time
         if heartbeat.has_quorum:
             self.quorum_time = self.heartbeat_time - self._get_overdue_promise_age(heartbeat)

@@ -3,17 +3,14 @@
 from collections import deque
 from collections.abc import Callable
 
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, select_flagged
 
-_HEALTHY, _CONTRIBUTING, _PROMISED, _VOTED, _FULL, _QUARANTINED = map(
-    int, (Flag.HEALTHY, Flag.CONTRIBUTING, Flag.PROMISED, Flag.VOTED, Flag.FULL, Flag.QUARANTINED)
-)
+_HEALTHY, _CONTRIBUTING, _PROMISED = map(int, (Flag.HEALTHY, Flag.CONTRIBUTING, Flag.PROMISED))
 
 
-def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int, int]:
-    """Return bitmaps of the peers in entries: all, healthy, contributing, promised and voted."""
-    live_peers = healthy = contributing = promised = voted = 0
+def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int]:
+    """Return bitmaps of the peers in entries: all, healthy, contributing and promised."""
+    live_peers = healthy = contributing = promised = 0
     for entry in entries:
         bit = 1 << (entry >> FLAG_BIT_COUNT)
         live_peers |= bit
@@ -21,13 +18,7 @@ def split_entries(entries: tuple[int, ...]) -> tuple[int, int, int, int, int]:
         contributing = contributing | bit if entry & _CONTRIBUTING else contributing & ~bit
         if entry & _PROMISED:
             promised |= bit
-        if entry & _VOTED:
-            voted |= bit
-    return live_peers, healthy, contributing, promised, voted
-
-
-def _select_peers(entries: tuple[int, ...], flag: int) -> int:
-    return make_bitmap(entry >> FLAG_BIT_COUNT for entry in entries if entry & flag)
+    return live_peers, healthy, contributing, promised
 
 
 class FreshSet:
@@ -76,14 +67,14 @@ class LivenessTracker:
 
     def add(self, entries: tuple[int, ...], now: float) -> int:
         """Record HeartbeatResponse.entries, and return the bitmap of the peers with Flag.PROMISED."""
-        live_peers, healthy, contributing, promised, _ = split_entries(entries)
+        live_peers, healthy, contributing, promised = split_entries(entries)
         self.ever_live_peers |= live_peers
         self._live_peers.add(live_peers, now)
         self._promised.add(promised, now)
         self._healthy = self._healthy & ~live_peers | healthy
         self._contributing = self._contributing & ~live_peers | contributing
-        self.full = self.full & ~live_peers | _select_peers(entries, _FULL)
-        self.quarantined = self.quarantined & ~live_peers | _select_peers(entries, _QUARANTINED)
+        self.full = self.full & ~live_peers | select_flagged(entries, Flag.FULL)
+        self.quarantined = self.quarantined & ~live_peers | select_flagged(entries, Flag.QUARANTINED)
         return promised
 
     def get_live_peers(self, now: float) -> int:

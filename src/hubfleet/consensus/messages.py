@@ -6,6 +6,7 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from hubfleet.consensus.paxos import Ballot, Vote, choose_later_vote
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import MAX_SHARE
@@ -24,6 +25,11 @@ class Flag(enum.IntEnum):
     STAGED = 16  # It has promised, and has the model of the heartbeat's staged record on its disk.
     FULL = 32  # Its disk has space for a vote, but for no further archive copy (rule S9).
     QUARANTINED = 64  # It has just found a wrong result or a failed read of its own.
+
+
+def select_flagged(entries: tuple[int, ...], flag: Flag) -> int:
+    """Return the bitmap of the peers that have flag in any of HeartbeatResponse.entries."""
+    return make_bitmap(entry >> FLAG_BIT_COUNT for entry in entries if entry & flag)
 
 
 class Condition(enum.IntEnum):
@@ -122,7 +128,7 @@ class HeartbeatResponse(Message, frozen=True):
     """Peers at which the model of the heartbeat's candidate has failed a check."""
 
 
-def merge_heartbeat_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> HeartbeatResponse:
+def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> HeartbeatResponse:
     if (first.round, first.ballot) != (second.round, second.ballot):
         return second
     open_times = [time for time in (first.open_milliseconds, second.open_milliseconds) if time is not None]

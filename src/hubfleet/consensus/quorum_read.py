@@ -70,9 +70,7 @@ class QuorumRead:
         self._convergecast = Convergecast(merge_read_responses, self._count_response)
         context.messenger.subscribe(QuorumReadRequest, self._on_request)
         context.messenger.subscribe(QuorumReadResponse, self._on_response)
-        context.roster_changed.subscribe(
-            self._reset_live_peers
-        )  # A change may set another heartbeat_interval.
+        context.roster_changed.subscribe(self._reset_live_peers)  # failure_timeout may have changed.
 
     def _reset_live_peers(self) -> None:
         self.live_peers = FreshSet(self._context.settings.failure_timeout)
@@ -112,18 +110,19 @@ class QuorumRead:
         return self._convergecast.parent
 
     def get_running_request(self) -> QuorumReadRequest | None:
-        return self._request if self._is_read_running() else None
-
-    def _is_read_running(self) -> bool:
         is_recent = get_time() - self._request_time < 1.5 * self._context.heartbeat_interval
-        return self._request is not None and self._request.generation > 0 and is_recent
+        return self._request if self._request and self._request.generation > 0 and is_recent else None
 
     async def run(self) -> None:
         context = self._context
         while True:
             await self._progress.wait_until(self._list_waiting_nonces)
             await self.changed.wait(context.heartbeat_interval * context.rng.uniform(0.02, 0.15))
-            if self._list_waiting_nonces() and not self._is_read_running() and not context.is_stopped_by_fork:
+            if (
+                self._list_waiting_nonces()
+                and not self.get_running_request()
+                and not context.is_stopped_by_fork
+            ):
                 await self._run_as_origin()
 
     async def _run_as_origin(self) -> None:
@@ -137,13 +136,11 @@ class QuorumRead:
         while self._own_id == read_id and not context.is_stopped_by_fork:
             sequence += 1
             generation = self._generation
-            heard_peer_count = self.live_peers.get_bitmap(get_time()).bit_count()
-            self._accept_request(
-                None,
-                QuorumReadRequest(
-                    read_id, sequence, generation.number, result, heard_peer_count, generation.registry
-                ),
+            live_count = self.live_peers.get_bitmap(get_time()).bit_count()
+            request = QuorumReadRequest(
+                read_id, sequence, generation.number, result, live_count, generation.registry
             )
+            self._accept_request(None, request)
             if generation.number == 0:
                 self._own_id = None
                 return
@@ -164,9 +161,8 @@ class QuorumRead:
         new_nonces = frozenset(self._next_nonces - generation.nonces)
         if new_nonces or generation.has_new_entries(ledger):
             nonces = new_nonces if is_served else generation.nonces | new_nonces
-            self._generation = Generation(
-                generation.number + 1, nonces, generation.build_next_registry(ledger)
-            )
+            registry = generation.build_next_registry(ledger)
+            self._generation = Generation(generation.number + 1, nonces, registry)
             self._next_nonces = set()
         elif is_served:
             self._generation = Generation(0, frozenset(), Registry())
@@ -177,13 +173,8 @@ class QuorumRead:
         self._sequences[request.id] = request.sequence
         if len(self._sequences) > MAX_KNOWN_READ_COUNT:
             del self._sequences[next(iter(self._sequences))]
-        known = self._request
-        if (
-            known
-            and request.id != known.id
-            and self._is_read_running()
-            and (request.id < known.id or request.generation == 0)
-        ):
+        running = self.get_running_request()
+        if running and request.id != running.id and (request.id < running.id or request.generation == 0):
             self._take_result(request)
             return
         self._own_id = None
@@ -231,18 +222,15 @@ class QuorumRead:
     def _on_response(self, channel: Channel, response: QuorumReadResponse) -> None:
         if channel not in self._links.channels:
             return  # The link may have been retired because its peer is on another branch (rule S11).
-        if self._request and (response.id, response.generation) == (
-            self._request.id,
-            self._request.generation,
-        ):
+        request = self._request
+        if request and (response.id, response.generation) == (request.id, request.generation):
             self._convergecast.add(response, RESPONSE_DELAY)
 
     def _count_response(self, response: QuorumReadResponse) -> None:
         generation = self._generation
         if (response.id, response.generation) == (self._own_id, generation.number):
-            self.live_peers.add(
-                make_bitmap(response.intact + response.unused + response.moved + response.fenced), get_time()
-            )
+            peer_ids = response.intact + response.unused + response.moved + response.fenced
+            self.live_peers.add(make_bitmap(peer_ids), get_time())
             self.fenced.add(make_bitmap(response.fenced), get_time())
             self.intact.add(make_bitmap(response.intact), get_time())
             self._next_nonces.update(response.nonces)

@@ -268,17 +268,15 @@ class DurableState:
         self.add_commit(self._context.ledger.commit)
 
     async def run(self) -> None:
+        context = self._context
         while True:
             await self._requested.wait_until(lambda: self._saved_generation < self._requested_generation)
             if self.storage_error:
                 await asyncio.sleep(self._context.heartbeat_interval)
             # A hung disk raises no error, so without this timeout the peer would stay eligible as hub and relay.
-            timeout = max(
-                MIN_WRITE_TIMEOUT_SECONDS, WRITE_TIMEOUT_FACTOR * self._context.settings.failure_timeout
-            )
-            timer = asyncio.get_running_loop().call_later(
-                timeout, self.report_error, TimeoutError(f"a write has not finished in {timeout:.0f} s")
-            )
+            timeout = max(MIN_WRITE_TIMEOUT_SECONDS, WRITE_TIMEOUT_FACTOR * context.settings.failure_timeout)
+            timeout_error = TimeoutError(f"a write has not finished in {timeout:.0f} s")
+            timer = asyncio.get_running_loop().call_later(timeout, self.report_error, timeout_error)
             try:
                 await self._write()
             except OSError as error:
@@ -340,9 +338,7 @@ class DurableState:
             logger.warning("the state file was moved or replaced while the peer was running")
             self.incarnation = None
         self.saved, self._saved_generation, self.storage_error = state, generation, None
-        self._is_fence_saved = (
-            fence is not None and self.fence is not None and fence.reason == self.fence.reason
-        )
+        self._is_fence_saved = bool(fence and self.fence and fence.reason == self.fence.reason)
         if self._unsaved_commits:
             self.request_save()
         self.changed.notify()

@@ -1,6 +1,7 @@
 """The Paxos acceptor: promises and votes for the followed coordinator, and responds once they are durable."""
 
 import math
+import operator
 from collections.abc import Callable
 
 from hubfleet.consensus.catch_up import StartupCatchUp
@@ -14,6 +15,11 @@ from hubfleet.distribution.records import RecordExchange
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.runtime.tasks import Signal, get_time
+
+_get_urgent_fields = operator.attrgetter(
+    "round", "ballot", "entries", "higher_ballot", "archived_rounds", "faulty_peers", "objecting_peers"
+)
+"""The fields of a HeartbeatResponse whose change is sent at once."""
 
 
 class Voter:
@@ -70,16 +76,11 @@ class Voter:
             candidate = self._records.find_candidate(heartbeat.candidate if heartbeat else None)
             if candidate:
                 self._disseminator.set_candidate(candidate)
-            proposal = candidate if heartbeat and heartbeat.proposal else None
+            is_vote_due = heartbeat and heartbeat.proposal and not self._has_voted(heartbeat)
             if heartbeat and self._may_accept(heartbeat) and not self._has_promised(heartbeat):
                 await self._promise(heartbeat)
-            elif (
-                heartbeat
-                and proposal
-                and self._may_vote(heartbeat, proposal)
-                and not self._has_voted(heartbeat)
-            ):
-                await self._vote(heartbeat, proposal)
+            elif heartbeat and is_vote_due and candidate and self._may_vote(heartbeat, candidate):
+                await self._vote(heartbeat, candidate)
             else:
                 self.report_changes()
                 await self._changed.wait()
@@ -90,12 +91,8 @@ class Voter:
         self._changed.notify()
 
     def _may_accept(self, heartbeat: Heartbeat) -> bool:
-        acceptor = self._state.acceptor
-        return (
-            self._catch_up.is_voter
-            and acceptor.round == heartbeat.round
-            and acceptor.can_accept(heartbeat.ballot)
-        )
+        acceptor, is_voter = self._state.acceptor, self._catch_up.is_voter
+        return is_voter and acceptor.round == heartbeat.round and acceptor.can_accept(heartbeat.ballot)
 
     def _may_vote(self, heartbeat: Heartbeat, proposal: EncodedRecord) -> bool:
         """Rule S3: the whole verified model is on this peer's own disk.
@@ -105,20 +102,15 @@ class Voter:
         """
         if heartbeat.coordinator == self._context.peer_id and proposal.hash != self._confirmed_hash:
             return False
-        return self._may_accept(heartbeat) and self._store.has_model(
-            proposal.round, proposal.body.model.sha256
-        )
+        return self._may_accept(heartbeat) and self._has_model(proposal)
 
-    def _has_staged(self, heartbeat: Heartbeat) -> bool:
+    def _has_model(self, record: EncodedRecord | None) -> bool:
         """The store keeps a candidate's model until its round is decided, also across a restart."""
-        record = self._records.find_candidate(heartbeat.staged)
         return record is not None and self._store.has_model(record.round, record.body.model.sha256)
 
     def _has_promised(self, heartbeat: Heartbeat) -> bool:
-        return (self._durable_acceptor.round, self._durable_acceptor.promised) == (
-            heartbeat.round,
-            heartbeat.ballot,
-        )
+        acceptor = self._durable_acceptor
+        return (acceptor.round, acceptor.promised) == (heartbeat.round, heartbeat.ballot)
 
     def _has_voted(self, heartbeat: Heartbeat) -> bool:
         vote = self._durable_acceptor.vote
@@ -141,9 +133,8 @@ class Voter:
     async def _vote(self, heartbeat: Heartbeat, proposal: EncodedRecord) -> None:
         await self._wait_vote_delay()
         if self._may_vote(heartbeat, proposal):
-            await self._save_acceptor(
-                self._state.acceptor.cast_vote(Vote(heartbeat.ballot, proposal.hash), proposal.data)
-            )
+            vote = Vote(heartbeat.ballot, proposal.hash)
+            await self._save_acceptor(self._state.acceptor.cast_vote(vote, proposal.data))
 
     async def _wait_vote_delay(self) -> None:
         """Wait for vote_delay (rule S8), or until the round commits without this peer."""
@@ -179,7 +170,7 @@ class Voter:
     def report_changes(self) -> None:
         if heartbeat := self._follower.heartbeat:
             response, last = self._build_response(heartbeat), self._last_response
-            if last is None or _get_content(response) != _get_content(last):
+            if last is None or _get_urgent_fields(response) != _get_urgent_fields(last):
                 self._send(response, is_urgent=True)
 
     def report_expiring_updates(self) -> None:
@@ -206,7 +197,7 @@ class Voter:
             | Flag.CONTRIBUTING * (is_healthy and self.is_contributing())
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
-            | Flag.STAGED * (has_promised and self._has_staged(heartbeat))
+            | Flag.STAGED * (has_promised and self._has_model(self._records.find_candidate(heartbeat.staged)))
             | Flag.FULL * self._is_disk_full()
             | Flag.QUARANTINED * self._context.faults.is_quarantined()
         )
@@ -234,16 +225,3 @@ class Voter:
             faulty_peers=self._context.faults.list_faulty_peers(),
             objecting_peers=(self._context.peer_id,) if is_objecting else (),
         )
-
-
-def _get_content(response: HeartbeatResponse) -> tuple[object, ...]:
-    """Return the fields whose change triggers an urgent response."""
-    faults = response.faulty_peers, response.objecting_peers
-    return (
-        response.round,
-        response.ballot,
-        response.entries,
-        response.higher_ballot,
-        response.archived_rounds,
-        faults,
-    )

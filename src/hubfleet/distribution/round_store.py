@@ -181,9 +181,8 @@ class RoundStore:
 
     async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> bytes:
         """Return bytes that the caller must verify. Raises OSError."""
-        return await self._disk.run(
-            lambda: self._read(_format_model_name(round_number, sha256), offset, size)
-        )
+        name = _format_model_name(round_number, sha256)
+        return await self._disk.run(lambda: self._read(name, offset, size))
 
     async def verify_model(self, round_number: int, sha256: bytes) -> bool:
         """Check a model against the hash in its name, in constant memory."""
@@ -293,10 +292,8 @@ class RoundStore:
         losers = [other for other in others if other not in hashes]
 
         def move_files() -> None:
-            for name in (
-                _format_record_name(commit.round),
-                *(_format_model_name(commit.round, item) for item in hashes),
-            ):
+            model_names = [_format_model_name(commit.round, item) for item in hashes]
+            for name in (_format_record_name(commit.round), *model_names):
                 try:
                     self._disk.rename(f"{RECENT_DIRECTORY}/{name}", f"{ARCHIVE_DIRECTORY}/{name}")
                 except FileNotFoundError:

@@ -39,12 +39,8 @@ class AbsentHolders:
             return []
         # A drain or a repair may have left the updates of any removed peer on holders.
         owners = holders | await self._select_recent(removed)
-        for version in range(
-            ledger.roster.get_version(ledger.settled.oldest_base_round), len(ledger.changes)
-        ):
-            owners &= ~(
-                removed & make_bitmap(ledger.changes[version].signed.decode().abandoned_update_owners)
-            )
+        for entry in ledger.changes[ledger.roster.get_version(ledger.settled.oldest_base_round) :]:
+            owners &= ~(removed & make_bitmap(entry.signed.decode().abandoned_update_owners))
         return list_bits(owners)
 
     async def _may_share_update(self, former: FormerMember, peers: int) -> bool:

@@ -68,10 +68,8 @@ class BranchComparison:
 
         async def is_different(round_number: int) -> bool:
             own_hash = await self.fetch_own_hash(round_number)
-            return bool(own_hash) and await fetch_record_hash(context, channel, round_number) not in (
-                None,
-                own_hash,
-            )
+            other_hash = await fetch_record_hash(context, channel, round_number) if own_hash else None
+            return other_hash not in (None, own_hash)
 
         earlier, _ = await channel.call(GetBranch(0), BranchReport, timeout)
         equal_round, first_round = 0, min(earlier.latest_round, self._get_latest_round())

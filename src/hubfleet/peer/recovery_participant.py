@@ -170,11 +170,8 @@ class RecoveryParticipant:
         """Return the vote in the next round, if its model is intact."""
         acceptor = self._state.acceptor
         record, store = acceptor.decode_voted_record(), self._components.store
-        return (
-            acceptor.vote
-            if record and await store.verify_model(record.round, record.body.model.sha256)
-            else None
-        )
+        is_intact = record and await store.verify_model(record.round, record.body.model.sha256)
+        return acceptor.vote if is_intact else None
 
     def _get_parent(self, record_hash: bytes | None) -> Ledger:
         ledger = self._context.ledger

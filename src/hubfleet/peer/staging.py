@@ -6,8 +6,7 @@ roster could be bound to a round that none of its live members holds.
 """
 
 from hubfleet.consensus.liveness import LivenessTracker
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.consensus.messages import Flag, select_flagged
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import Roster
@@ -44,7 +43,7 @@ class Staging:
     def add_entries(self, entries: tuple[int, ...]) -> bool:
         """Record HeartbeatResponse.entries, and return whether a further peer has Flag.STAGED."""
         known = self._holders
-        self._holders |= make_bitmap(entry >> FLAG_BIT_COUNT for entry in entries if entry & Flag.STAGED)
+        self._holders |= select_flagged(entries, Flag.STAGED)
         return self._holders != known
 
     def get_live(self, now: float) -> int:

@@ -33,10 +33,8 @@ class Updates:
         _check_numbers(base_round, sample_count, metrics)
 
         def inspect_vector() -> tuple[Norms, Checksum, list[bytes]]:
-            norms, checksum = (
-                self._layout.measure_norms(vector),
-                self._inbox.projector.compute_checksum(vector),
-            )
+            norms = self._layout.measure_norms(vector)
+            checksum = self._inbox.projector.compute_checksum(vector)
             return norms, checksum, compute_block_digests(vector, geometry.block_size)
 
         norms, checksum, digests = await context.disk.run(inspect_vector)

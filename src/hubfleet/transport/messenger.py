@@ -132,12 +132,10 @@ class Messenger:
             for channel in list(self._channels.values()):
                 self.black_holes.check_progress(channel)
                 # The requester sends keepalives too: the reply may still be queued at an otherwise idle sender.
-                if channel.is_busy and now - channel.sent_time > self.request_timeout / 4:
-                    channel.send_keepalive()
-                elif (
-                    not channel.is_busy
-                    and now - channel.received_time > IDLE_TIMEOUT_FACTOR * self.request_timeout
-                ):
+                if channel.is_busy:
+                    if now - channel.sent_time > self.request_timeout / 4:
+                        channel.send_keepalive()
+                elif now - channel.received_time > IDLE_TIMEOUT_FACTOR * self.request_timeout:
                     channel.close()
 
     # Receiving
@@ -161,9 +159,7 @@ class Messenger:
                 message = service.decoder.decode(envelope.body)
                 serve_request = service.handler
                 if isinstance(message, Forward) and message.target == self._peer_id:
-                    service = self._services.get(
-                        message.type_name, service
-                    )  # Takes a slot of the inner type.
+                    service = self._services.get(message.type_name, service)  # For its slots.
             elif envelope.kind != Kind.KEEPALIVE:
                 channel.resolve(envelope, payload)
         except (*_DECODE_ERRORS, KeyError) as error:
@@ -186,14 +182,8 @@ class Messenger:
                 return
             service.free_slot_count -= 1
             channel.served_request_count += 1
-            self._tasks.spawn(
-                self._send_reply(
-                    channel,
-                    envelope.request_id,
-                    service,
-                    partial(serve_request, channel.peer_id, message, payload),
-                )
-            )
+            get_reply = partial(serve_request, channel.peer_id, message, payload)
+            self._tasks.spawn(self._send_reply(channel, envelope.request_id, service, get_reply))
 
     def on_close(self, connection: Connection) -> None:
         if channel := self._channels.pop(connection, None):
@@ -356,11 +346,11 @@ class Messenger:
 
     async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
         if forward.target != self._peer_id:
-            if await self._is_reachable(forward.target):
-                return await self._call_directly(
-                    forward.target, forward, ForwardReply, payload, forward.extra_timeout
-                )
-            return await self._call_next_hop(forward, payload)
+            if not await self._is_reachable(forward.target):
+                return await self._call_next_hop(forward, payload)
+            return await self._call_directly(
+                forward.target, forward, ForwardReply, payload, forward.extra_timeout
+            )
         origin = self._signer.verify_request(forward, payload)
         try:
             service = self._services[forward.type_name]

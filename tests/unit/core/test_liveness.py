@@ -1,5 +1,5 @@
 from hubfleet.consensus.liveness import LivenessTracker, split_entries
-from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, select_flagged
 from hubfleet.ledger.bitmap import list_bits
 
 TIMEOUT = 8.0
@@ -10,16 +10,17 @@ def create_entry(peer_id, *flags):
 
 
 def test_each_flag_has_its_own_bitmap():
-    """The liveness check tracks STAGED, FULL and QUARANTINED elsewhere, so peers 4 to 6 only count as heard."""
-    bitmaps = split_entries(tuple(create_entry(peer_id, flag) for peer_id, flag in enumerate(Flag)))
-    assert [list_bits(bitmap) for bitmap in bitmaps] == [[0, 1, 2, 3, 4, 5, 6], [0], [1], [2], [3]]
+    entries = tuple(create_entry(peer_id, flag) for peer_id, flag in enumerate(Flag))
+    assert list(map(list_bits, split_entries(entries))) == [[0, 1, 2, 3, 4, 5, 6], [0], [1], [2]]
+    assert [list_bits(select_flagged(entries, flag)) for flag in Flag] == [[0], [1], [2], [3], [4], [5], [6]]
 
 
-def test_later_entry_of_a_merged_report_clears_health_but_not_a_promise_or_vote():
-    assert split_entries((create_entry(0, *Flag), create_entry(0))) == (1, 0, 0, 1, 1)
+def test_later_entry_of_a_merged_response_clears_health_but_not_a_promise_or_vote():
+    entries = create_entry(0, *Flag), create_entry(0)
+    assert (*split_entries(entries), select_flagged(entries, Flag.VOTED)) == (1, 0, 0, 1, 1)
 
 
-def test_report_changes_only_the_peers_that_it_lists():
+def test_response_changes_only_the_peers_that_it_lists():
     liveness = LivenessTracker(TIMEOUT)
     assert liveness.add((create_entry(0, *Flag), create_entry(1, *Flag)), now=0.0) == 0b11
     assert liveness.add((create_entry(1, Flag.HEALTHY),), now=1.0) == 0
@@ -44,7 +45,7 @@ def test_silent_peer_expires_after_the_timeout_while_another_reports_often():
     assert liveness.ever_live_peers == 0b11
 
 
-def test_report_without_a_promise_does_not_renew_the_promise():
+def test_response_without_a_promise_does_not_renew_the_promise():
     liveness = LivenessTracker(TIMEOUT)
     liveness.add((create_entry(0, Flag.PROMISED),), now=0.0)
     liveness.add((create_entry(0, Flag.HEALTHY),), now=5.0)
