@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from hubfleet.integrity.faults import FaultTable
-from hubfleet.ledger.change import SIGNATURE_PURPOSE, SignedChange
+from hubfleet.ledger.change import SIGNATURE_PURPOSE, Change, SignedChange
 from hubfleet.ledger.fork import Branches, may_vote
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
@@ -106,6 +106,11 @@ class PeerContext:
         """Raise ValueError unless change is None or has the signature of this fleet's admin key."""
         if change and not self.keyring.verify_admin(SIGNATURE_PURPOSE, change.data, change.signature):
             raise ValueError("the roster change is not signed with this fleet's admin key")
+
+    def decode_change(self, change: SignedChange) -> Change:
+        """Raises ValueError if change is malformed, or lacks the signature of this fleet's admin key."""
+        self.verify_change(change)
+        return change.decode()
 
     def adopt(self, ledger: Ledger) -> None:
         """Move to a later round of this branch. Any other ledger is ignored (promise P4 and rule S11)."""

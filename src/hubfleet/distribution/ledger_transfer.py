@@ -93,8 +93,7 @@ class LedgerTransfer:
                 context.verify_change(commit.record.body.change)
                 return ledger.advance(commit)
             for entry in update.changes:
-                context.verify_change(entry.signed)
-                if entry.signed.decode().base_version != ledger.roster.version + len(changes):
+                if context.decode_change(entry.signed).base_version != ledger.roster.version + len(changes):
                     raise ValueError(f"peer {source.peer_id} sent roster changes out of order")
                 changes.append(entry)
             hashes += update.hashes

@@ -89,9 +89,8 @@ class BranchComparison:
             return None
         if own.branch.record_hash == other.branch.record_hash:
             return None
-        for signed in other.recoveries:
-            context.verify_change(signed)
-        timeline_ids = [timeline.id for signed in other.recoveries if (timeline := signed.decode().timeline)]
+        changes = map(context.decode_change, other.recoveries)
+        timeline_ids = [change.timeline.id for change in changes if change.timeline]
         return Divergence(own.branch, other.branch, timeline_ids, other.is_frozen)
 
     def _get_latest_round(self) -> int:

@@ -56,8 +56,7 @@ async def serve_preparation(
         drain.end_lease(lease_id)
         return PreparationState(0), b""
     try:
-        context.verify_change(request.change)
-        change = request.change.decode()
+        change = context.decode_change(request.change)
     except ValueError as error:
         raise RefusedError(str(error)) from error
     pending_count, unreadable = 0, []

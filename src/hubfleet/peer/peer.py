@@ -131,10 +131,8 @@ class Peer:
 
     def _get_published(self) -> Commit | None:
         """Return the round for the stable path. A fenced or unclaimed store may be behind the one published before."""
-        state = self.components.state
-        return (
-            self._get_reported() if state.fence or state.is_unclaimed else self.components.disseminator.held
-        )
+        state, held = self.components.state, self.components.disseminator.held
+        return self._get_reported() if state.fence or state.is_unclaimed else held
 
     def _has_quorum_contact(self) -> bool:
         catch_up = self.components.catch_up
@@ -178,9 +176,8 @@ class Peer:
         reported = self._get_reported()
         state: Literal["recovering", "active", "isolated"] = "recovering"
         if reported:
-            state = (
-                "active" if self._has_quorum_contact() and components.catch_up.is_caught_up else "isolated"
-            )
+            is_active = self._has_quorum_contact() and components.catch_up.is_caught_up
+            state = "active" if is_active else "isolated"
         heartbeat = components.follower.live_heartbeat
         hubs = list(
             heartbeat.hubs if heartbeat else components.elevator.current.hubs if self._is_started else ()

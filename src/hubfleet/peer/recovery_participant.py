@@ -210,9 +210,7 @@ class RecoveryParticipant:
         if not denied.proof or context.is_halted:
             return
         try:
-            signed = msgspec.msgpack.decode(denied.proof, type=SignedChange)
-            context.verify_change(signed)
-            change = signed.decode()
+            change = context.decode_change(msgspec.msgpack.decode(denied.proof, type=SignedChange))
         except ValueError as error:
             logger.debug("ignoring an invalid proof of removal: %s", error)
             return
