@@ -132,7 +132,8 @@ class RoundDriver:
     def _on_heartbeat(self) -> None:
         follower = self._components.follower
         heartbeat = follower.heartbeat
-        assert heartbeat is not None
+        if heartbeat is None:  # The voter's response to it has completed a quorum, and committed the round.
+            return
         self._led_attempt = self._components.elevator.current.attempt
         if heartbeat.candidate:
             self._components.current_plan.publish(None)
