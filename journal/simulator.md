@@ -80,7 +80,9 @@ to that release's interfaces, and its operator pruned only outside the staleness
 | 1 of 1,000 | Ten rounds closed early for a change and left it out. Each postponed the next opening by a period, so a healthy fleet with the default settings stalled for 50 minutes. |
 | 2 of 5,000 | A peer wrote no state file after a late download, so a hard-link backup from before it came back unfenced. It now saves. A restore within that one write is still unseen; only delaying every report by the write would close it. |
 | 1 of 1,000 | The working space of 16 rounds ignored a hub's slices: 45 models with 45 sites and one hub, and 15 with 300 sites and 20 hubs. |
-| seed 700693 | Two peers with a wrong SHA-256 restarted together and forgot their faults. Their objections deposed a healthy coordinator, which named itself as faulty. Both were fenced, since their stores failed the check at the start, and a fenced peer no longer objects. Two faults that begin in the same round, or an intermittent one that passes that check, can still do this: no model is wrong and no update is lost, but one healthy peer is named for 10 rounds. Waiting until the objections rule out a quorum would cover those, but only neighbours can object to a wrong chunk digest. |
+| seed 700693 | Two peers with a wrong SHA-256 restarted together and forgot their faults. Their objections deposed a healthy coordinator, which named itself as faulty. Both were fenced, since their stores failed the check at the start, and a fenced peer no longer objects. |
+| seed 13704790 | The same, with two faults that began in one round. Before it objects, a voter now repeats its check and runs it on the model that it holds. Two intermittent faults can still pass both at once: no model is wrong and no update is lost, but one healthy peer is named for 10 rounds. Waiting until the objections rule out a quorum would cover that, but only neighbours can object to a wrong chunk digest. |
+| seed 13704305 | A voter's response to a heartbeat completed the quorum and committed the round. The next handler of that heartbeat then failed an assertion. |
 | seed 7101662 | A `cp -al` backup was moved back, and a `cp -r` backup of the same state file was written over it. That erased the mark of the replaced inode, and the peer voted with an old state. An extended attribute now marks the inode too. See [restores.md](restores.md). |
 | seed 7101307 | Two wiped boxes forgot that they were being removed, and acknowledged an update with each other. See [removal-checks.md](removal-checks.md). |
 | seeds 8204582, 9304300 | A coordinator's promises were a quorum only with a peer that could verify no model, since two others had promised a higher ballot. It waited for the stall timeout, which was 127 s there. It now takes a higher ballot when the peers that can vote are no quorum. |
@@ -108,6 +110,7 @@ No run of 5,000 seeds has been free of violations yet.
 | 7f962f3 | 10400000 | 5,000 | 3 |
 | 4aa1bec | 11500000 | 5,000 | 3 |
 | 1cd4d27 | 12600000 | 5,000 | 1 |
+| d5baa3d | 13700000 | 5,000 | 2 |
 
 ### Wrong guesses
 - An overwriting restore did not sync its directory. In seed 9304476 a power loss undid it, and the peer rightly voted with its last durable state, while the checker expected a fence.

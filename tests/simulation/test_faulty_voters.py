@@ -1,8 +1,11 @@
 """Voters that reject right models must not depose the coordinators that computed them."""
 
+import asyncio
+
 import pytest
 
-from tests.simulation.test_membership import run_fleet
+from hubfleet.distribution import dissemination
+from tests.simulation.test_membership import PERIODIC, run_fleet
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -19,6 +22,31 @@ def test_two_peers_with_a_wrong_hash_depose_no_healthy_coordinator(is_restarted)
         for host in healthy:
             host.set_extra_disk_latency(0.2)  # The objections arrive before the first vote.
         simulation.wait_for_round(simulation.history.latest_round + 6, healthy)
+
+
+@pytest.mark.parametrize("is_transient", [False, True])
+def test_two_peers_whose_hash_fails_in_the_same_round_name_only_themselves(is_transient, monkeypatch):
+    with run_fleet(3, 3, 3, settings=PERIODIC) as simulation:
+        simulation.run_for(10.0)
+        faulty = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))[:2]
+        for host in simulation.list_other_hosts(faulty):
+            host.set_extra_disk_latency(0.2)  # The objections arrive before the first vote.
+        for host in faulty:
+            host.corrupt_arithmetic("sha256")
+        find_model_error = dissemination.find_model_error
+
+        def check_and_repair(*arguments):
+            error = find_model_error(*arguments)
+            simulation.hosts_by_name[asyncio.get_running_loop().name].repair_arithmetic()
+            return error
+
+        if is_transient:
+            monkeypatch.setattr(dissemination, "find_model_error", check_and_repair)
+
+        simulation.wait_for_round(3, simulation.hosts)
+
+        named = [host.peer.components.context.faults.list_faulty_peers() for host in simulation.hosts]
+        assert named == [(host.id,) if host in faulty else () for host in simulation.hosts]
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -228,15 +228,29 @@ class ModelDisseminator:
         if download.is_rejected and get_time() < self._next_check_time:
             await self._changed.wait(self._next_check_time - get_time())
             return False
-        model, body = download.buffer.data, record.body
-        error = await context.disk.run(
-            lambda: find_model_error(self._projector, model, body.model.sha256, body.model_checksum)
-        )
+        error = await self._find_error(record, download.buffer.data)
+        if error and not download.is_rejected and await self._is_own_check_faulty(download):
+            context.faults.report_own_fault("its check of a model gives wrong results")
         if error:
             download.is_rejected, self._next_check_time = True, get_time() + context.settings.failure_timeout
             logger.warning("not voting for the proposal of round %d: %s", record.round, error)
             self.objected.notify()
         return error is None
+
+    async def _find_error(self, record: EncodedRecord, model: Buffer) -> str | None:
+        body = record.body
+        return await self._context.disk.run(
+            lambda: find_model_error(self._projector, model, body.model.sha256, body.model_checksum)
+        )
+
+    async def _is_own_check_faulty(self, download: Download) -> bool:
+        """Return whether a failed check passes if repeated, or fails for the held model, which a quorum verified."""
+        if await self._find_error(download.record, download.buffer.data) is None:
+            return True
+        held = self.held
+        if held is None or (model := await self.read_model(held.round, held.record.body.model)) is None:
+            return False
+        return await self._find_error(held.record, model) is not None
 
     async def _finish_download(self, download: Download) -> None:
         """A committed model needs only its chunk digests, since a quorum has checked the rest."""
