@@ -26,8 +26,8 @@ from typing import TypeAlias
 from hubfleet.aggregation.collector import Collector, Submit
 from hubfleet.aggregation.manifest import Geometry, Placement
 from hubfleet.aggregation.reduction import ReduceShard, Shard
-from hubfleet.consensus.liveness import FreshSet, LivenessTracker, split_entries
-from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
+from hubfleet.consensus.liveness import FreshSet, LivenessTracker
+from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, select_flagged
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.distribution.archive_progress import compute_progress
 from hubfleet.distribution.archive_space import is_archive_full
@@ -149,7 +149,7 @@ class Round:
             self.assignment.add_slow_report(sender, holder, now)
         if response.draft_progress:
             self._add_draft_progress(response.draft_progress, now)
-        if new_voters := split_entries(response.entries)[-1] & ~self.voters:
+        if new_voters := select_flagged(response.entries, Flag.VOTED) & ~self.voters:
             self.voters |= new_voters
             self._progress_time = now
 
