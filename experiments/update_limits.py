@@ -78,7 +78,7 @@ class Aggregator:
                 for peer in range(len(norms))
             ]
             limits = Limits(self._history, updates, range(len(updates)), deltas[0].size)
-            self._history = limits.build_history([self._magnitude])
+            self._history = limits.build_history().add_magnitudes([self._magnitude])
             by_key = {item.key: item for item in limits.compute_adjustments([[item] for item in updates])}
             adjustments = [get_adjustment(by_key, update) for update, _ in updates]
             factors = np.array([item.clip_factor for item in adjustments])

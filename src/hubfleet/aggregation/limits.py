@@ -102,7 +102,6 @@ class Limits:
         self.max_sample_count = MAX_COUNT_RATIO * statistics.median(counts)
         self._usual_count = statistics.median_low(counts)
         self._norm_limits = [self._compute_norm_limit(index, value_count) for index in range(len(NORM_KINDS))]
-        self.needs_model_magnitudes = bool(peer_ids) and not history.model_magnitudes
 
     @classmethod
     def from_ledger(cls, ledger: Ledger, updates: Iterable[MeasuredUpdate], layout: Layout) -> Self:
@@ -222,8 +221,8 @@ class Limits:
                     adjustments.append(Adjustment(update.peer, update.base_round, count, factor))
         return adjustments
 
-    def build_history(self, model_magnitudes: Sequence[float] = ()) -> SizeHistory:
-        """Return the history for this round's record. model_magnitudes counts only if needs_model_magnitudes."""
+    def build_history(self) -> SizeHistory:
+        """Return the history for this round's record."""
         latest = {item.update.peer: item for item in self._updates}
         capped = {peer: item.update.sample_count > self.max_sample_count for peer, item in latest.items()}
         clipped = {
@@ -237,7 +236,7 @@ class Limits:
             self._update_bitmap(self._history.capped_peers, capped),
             self._update_bitmap(self._history.clipped_peers, clipped),
             tuple(encode_table(limit.first_values) for limit in self._norm_limits),
-            self._history.model_magnitudes or tuple(model_magnitudes),
+            self._history.model_magnitudes,
         )
 
     def _update_bitmap(self, data: bytes, bits: Mapping[int, bool]) -> bytes:

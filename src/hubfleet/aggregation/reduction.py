@@ -14,8 +14,9 @@ from hubfleet.aggregation.inbox import Inbox, Purpose, WrongSumError
 from hubfleet.aggregation.manifest import Placement, list_placed_chunks
 from hubfleet.context import PeerContext
 from hubfleet.integrity.checksum import Checksum, combine_checksums
-from hubfleet.ledger.record import Digest, RoundNumber
+from hubfleet.ledger.record import Adjustment, Batch, Digest, Rejection, RoundNumber
 from hubfleet.ledger.roster import PeerId
+from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import run_concurrently
@@ -30,6 +31,19 @@ Terms: TypeAlias = Annotated[tuple[tuple[tuple[float, float], bytes], ...], msgs
 """For each batch, its coefficients for the parameters and for the statistics, and its id."""
 
 
+class Members(Message, frozen=True):
+    """The fields of the record that follow from the close of a round. With them, any hub can finish the round."""
+
+    plan_id: int
+    submitted_ids: tuple[bytes, ...]
+    """Of the included and the rejected batches."""
+    batches: tuple[Batch, ...]
+    rejections: tuple[Rejection, ...]
+    metrics: dict[str, float]
+    adjustments: tuple[Adjustment, ...]
+    size_history: SizeHistory
+
+
 class ReduceShard(Message, frozen=True):
     """Answered with a Shard."""
 
@@ -39,6 +53,7 @@ class ReduceShard(Message, frozen=True):
     groups: Annotated[tuple[tuple[Placement, Terms], ...], msgspec.Meta(min_length=1)]
     checksum: Checksum
     """Of the whole delta."""
+    members: Members
 
 
 class Shard(Message, frozen=True):
@@ -64,9 +79,12 @@ class ShardReducer:
         self, context: PeerContext, inbox: Inbox, publish_shard: Callable[[int, int, Buffer], None]
     ) -> None:
         """publish_shard receives the round, the offset in the delta and the bytes of each finished shard."""
+        self.members: dict[int, Members] = {}
+        """By plan id, for the plans of the open round under which this peer was asked for a shard."""
         self._context = context
         self._inbox = inbox
         self._publish_shard = publish_shard
+        context.ledger_changed.subscribe(self.members.clear)
         context.messenger.serve(ReduceShard, self._serve_shard)
         context.messenger.serve(SumChunks, self._serve_sum)
 
@@ -77,6 +95,7 @@ class ShardReducer:
             geometry.is_valid_placement(placement) for placement, _ in request.groups
         ):
             raise RefusedError("the checksum or a placement does not fit the vector")
+        self.members[request.members.plan_id] = request.members
         offset = geometry.get_offset(geometry.get_blocks(shard))
         data = allocate_buffer(geometry.get_size(geometry.get_blocks(shard)))
         missing, digests = list(shard), [b""] * len(shard)

@@ -132,7 +132,9 @@ class Upload:
                     transfers.measured_wan_seconds = min(durations, default=None)
             else:
                 continue
-            usable = [hub for hub in plan.hubs if hub not in self._slow_holders]
+            # Without a hub that has finished, a move would only leave the same chunks to the hubs' links.
+            has_finished = any(not item.remaining_count for item in remote)
+            usable = [hub for hub in plan.hubs if hub not in self._slow_holders] if has_finished else []
             for index in self._unconfirmed.intersection(chunks):
                 is_owner_usable = owners[index] in usable or not usable
                 self._holders[index] = owners[index] if is_owner_usable else usable[holder % len(usable)]

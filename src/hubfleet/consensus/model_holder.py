@@ -2,6 +2,7 @@
 
 from typing import Protocol
 
+from hubfleet.consensus.paxos import Ballot
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.overlay.plan import Draft, DraftProgress
 from hubfleet.runtime.tasks import Signal
@@ -19,7 +20,7 @@ class ModelHolder(Protocol):
     def set_candidate(self, record: EncodedRecord) -> None:
         """Start to fetch, verify and store the model of a proposed record."""
 
-    def set_draft(self, draft: Draft) -> None:
+    def set_draft(self, draft: Draft, ballot: Ballot) -> None:
         """Start to fetch the delta of the open round, and to compute and store its model."""
 
     def get_draft_progress(self) -> DraftProgress | None:

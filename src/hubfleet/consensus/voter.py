@@ -139,7 +139,7 @@ class Voter:
         if heartbeat.proposal:
             self._records.request_candidate(heartbeat.proposal)
         elif heartbeat.draft:
-            self._disseminator.set_draft(heartbeat.draft)
+            self._disseminator.set_draft(heartbeat.draft, heartbeat.ballot)
         last = self._last_response
         if last is None or (last.round, last.ballot) != (heartbeat.round, heartbeat.ballot):
             # If a promise follows at once, its response also answers the liveness check.

@@ -45,6 +45,16 @@ class ChunkServer:
         }
         return round_number in self._served_times
 
+    def release_buffers(self, newest: ModelKey) -> None:
+        """Keep only the delta newest, and those that a slow neighbour is reading."""
+        self.buffers = {
+            key: buffer
+            for key, buffer in self.buffers.items()
+            if buffer.is_delta and (key == newest or self.is_being_served(key[0]))
+        }
+        if self._shard and self._shard[0] < newest[0] and not self.is_being_served(self._shard[0]):
+            self._shard = None
+
     def schedule_advert(self) -> None:
         self._advert_timer.schedule(PARTIAL_ADVERT_DELAY)
 

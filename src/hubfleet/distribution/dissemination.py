@@ -9,7 +9,7 @@ import dataclasses
 import hashlib
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from functools import partial
 
 from hubfleet.context import PeerContext
@@ -25,7 +25,7 @@ from hubfleet.integrity.checksum import Projector
 from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest
 from hubfleet.overlay.links import Links
-from hubfleet.overlay.plan import CurrentPlan, Draft, DraftProgress, DraftResult, split_into_shards
+from hubfleet.overlay.plan import CurrentPlan, Draft, DraftProgress, DraftResult
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel
@@ -38,8 +38,9 @@ LAGGING_COMMIT_COUNT = 4
 @dataclasses.dataclass
 class _DraftState:
     draft: Draft
+    ballot: Hashable
     is_evaluated: bool = False
-    """Whether this peer has rebuilt the model, or found a wrong chunk, since the latest plan of the draft."""
+    """Whether this peer has rebuilt the model, or found a wrong chunk, under ballot."""
     wrong_chunks: int = 0
     result: DraftResult | None = None
 
@@ -77,7 +78,7 @@ class ModelDisseminator:
         """The model that was stored last."""
         self._failed_delta: ModelKey | None = None
         """The latest delta from which this peer has computed another model than that of its record."""
-        self._next_check_time = self._commit_time = -math.inf
+        self._next_check_time = self._save_time = -math.inf
         self._unheld_commit_count = 0
         """How often the ledger has advanced since this peer last held its latest round."""
         self._adverts = AdvertExchange(context, links, self._on_advert)
@@ -98,14 +99,14 @@ class ModelDisseminator:
     def _on_ledger_changed(self) -> None:
         is_held = self.held_round >= self._context.ledger.round
         self._unheld_commit_count = 0 if is_held else self._unheld_commit_count + 1
-        self._draft, self._commit_time = None, get_time()
+        self._draft = None
 
-    def set_draft(self, draft: Draft) -> None:
-        """Compute the model of the open round from draft. Each new plan repeats that, in case it went wrong."""
+    def set_draft(self, draft: Draft, ballot: Hashable) -> None:
+        """Compute the model of the open round from draft. Each plan or ballot repeats that, in case it went wrong."""
         state = self._draft
-        if state is None or state.draft.plan_id != draft.plan_id:
+        if state is None or (state.draft.plan_id, state.ballot) != (draft.plan_id, ballot):
             self._draft = _DraftState(
-                draft, result=state.result if state and state.draft.id == draft.id else None
+                draft, ballot, result=state.result if state and state.draft.id == draft.id else None
             )
             self._changed.notify()
 
@@ -128,9 +129,7 @@ class ModelDisseminator:
             if len(context.site_peer_ids) >= context.roster.quorum_size
             else context.site_peer_ids
         )
-        for hub, shard in split_into_shards(
-            len(buffer.manifest.chunk_digests) if buffer else 0, state.draft.hubs
-        ).items():
+        for hub, shard in state.draft.shards.items():
             chunks &= ~make_bitmap(shard) if hub in near_peers else -1
         is_needed = download is not None and download.target.round >= context.ledger.round
         is_stored = result is not None and self._store.has_model(round_number, result.model.sha256)
@@ -162,9 +161,8 @@ class ModelDisseminator:
         while True:
             if (target := self._choose_target()) is None:
                 self._download = None
-                await self._changed.wait(
-                    self.server.retention_seconds if self._release_buffers() else math.inf
-                )
+                self._release_buffers()
+                await self._changed.wait(self.server.retention_seconds if self._cached else math.inf)
                 continue
             if self._download is None or self._download.target.key != target.key:
                 self._download = await self._start_download(target)
@@ -178,21 +176,16 @@ class ModelDisseminator:
                 await self._changed.wait(self._context.heartbeat_interval / 4)
             del download
 
-    def _release_buffers(self) -> bool:
-        """Keep only the deltas that this peer or its neighbours may still need. Return whether any is left."""
-        server, state, latest_round = self.server, self._draft, self._context.ledger.round
-        is_recent = get_time() < self._commit_time + server.retention_seconds
-        server.buffers = {
-            (number, delta_id): buffer
-            for (number, delta_id), buffer in server.buffers.items()
-            if buffer.is_delta
-            and (
-                (state and (number, delta_id) == (latest_round + 1, state.draft.id))
-                or (number == latest_round and is_recent)
-                or server.is_being_served(number)
-            )
-        }
-        return bool(server.buffers)
+    def _release_buffers(self) -> None:
+        """Keep the newest delta in memory. The newest model is also on disk, so it stays only for its first readers."""
+        context, state, now = self._context, self._draft, get_time()
+        delta, latest_round = context.ledger.record.body.delta, context.ledger.round
+        newest = (
+            (latest_round + 1, state.draft.id) if state else (latest_round, delta.sha256 if delta else b"")
+        )
+        self.server.release_buffers(newest)
+        if now > self._save_time + self.server.retention_seconds:
+            self._cached = None
 
     def _list_targets(self) -> list[Target]:
         """Return the ways to the models that this peer lacks: the newest round first, and a delta before a model."""
@@ -300,9 +293,9 @@ class ModelDisseminator:
             if (peer_id := policy.find_new_source(sources, missing, excluded, now, context.rng)) is not None:
                 self._links.add_link(peer_id)
         # The hubs exchange their shards directly. Any other peer asks them only if no neighbour has a chunk.
-        if target.parent and (context.peer_id in target.hubs or download.is_stalled(now)):
-            for hub, shard in split_into_shards(len(buffer.manifest.chunk_digests), target.hubs).items():
-                sources[hub] = sources.get(hub, 0) | make_bitmap(shard)
+        if target.parent and (context.peer_id in target.hubs or download.has_stalled(now)):
+            for hub, chunks in target.shards.items():
+                sources[hub] = sources.get(hub, 0) | chunks
                 avoided.discard(hub)
         download.was_cut_off |= not self._links.has_quorum_contact()
         policy.has_only_path = self._links.may_have_only_path()
@@ -363,7 +356,7 @@ class ModelDisseminator:
         await self._save_model(target.round, model)
 
     async def _save_model(self, round_number: int, model: ModelBuffer) -> bool:
-        self._cached = model
+        self._cached, self._save_time = model, get_time()
         try:
             await self._store.save_model(round_number, model.manifest.sha256, model.data)
         except OSError as error:

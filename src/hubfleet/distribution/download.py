@@ -1,8 +1,6 @@
 """Pulls the chunks of one model from the overlay neighbours that advertise them."""
 
 import asyncio
-import functools
-import operator
 from collections import Counter
 from collections.abc import Callable, Collection
 
@@ -57,6 +55,7 @@ class Download:
         self._context = context
         self._changed = changed
         self._start_time = self._progress_time = get_time()
+        self._has_stalled = False
         self._requested = 0
         self._overdue_count = 0
         self._last_source: int | None = None
@@ -74,8 +73,12 @@ class Download:
         is_recent = get_time() - self._progress_time < MAX_CHUNK_SECONDS
         return is_recent and any(self._request_counts[peer_id] for peer_id in neighbours)
 
-    def is_stalled(self, now: float) -> bool:
-        return now - self._progress_time > self._context.settings.failure_timeout + self.policy.step_seconds
+    def has_stalled(self, now: float) -> bool:
+        """Return whether no chunk has arrived for a failure timeout, now or at any earlier call."""
+        self._has_stalled |= (
+            now - self._progress_time > self._context.settings.failure_timeout + self.policy.step_seconds
+        )
+        return self._has_stalled
 
     def request_chunks(self, sources: dict[int, int], pacer: Pacer) -> None:
         """Start as many requests as flow control allows. sources maps peers to bitmaps of their chunks."""
@@ -102,13 +105,24 @@ class Download:
             ]
             if not candidates:
                 return
-            self._context.rng.shuffle(candidates)
+            # Each peer breaks ties from its own id on, so that peers in step ask different sources.
+            candidates.sort(key=lambda item: (item <= self._context.peer_id, item))
+            offered = common = 0
+            for chunks in sources.values():
+                offered, common = offered | chunks, common | offered & chunks
+            # Rare chunks and a hub's own shard go first, so that all uplinks carry about as much.
+            shards = self.target.shards
+            rare = {item: sources[item] & needed & (~common | shards.get(item, 0)) for item in candidates}
             # An idle connection starts with a small TCP window, which takes several round trips to grow.
-            source = min(candidates, key=lambda item: (self._estimate_delay(item), item != self._last_source))
-            # Rare chunks go first, so that a new model leaves its first site about once.
-            common = functools.reduce(operator.or_, (sources[item] for item in sources if item != source), 0)
-            available = sources[source] & needed
-            self._start_request(source, available & ~common or available, pacer)
+            source = min(
+                candidates,
+                key=lambda item: (
+                    self._estimate_delay(item),
+                    -rare[item].bit_count(),
+                    item != self._last_source,
+                ),
+            )
+            self._start_request(source, rare[source] or sources[source] & needed, pacer)
 
     def _get_plentiful_chunks(self, sources: dict[int, int], slow_source: int) -> int:
         """Sources with a lower stated rate do not count, since an outage also makes a request time out."""

@@ -1,9 +1,11 @@
 """What a download fetches: the model of a round, or the delta that turns the parent model into it."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Self
 
 from hubfleet.ledger.record import EncodedRecord, ModelManifest
+from hubfleet.overlay.plan import split_into_shards
 
 
 @dataclass(frozen=True)
@@ -22,6 +24,16 @@ class Target:
         """With parent, which needs a record that has a delta, return that delta."""
         manifest = (parent and record.body.delta) or record.body.model
         return cls(record.round, manifest, record.body.hubs, record.live_peers, record, parent)
+
+    @cached_property
+    def shards(self) -> dict[int, int]:
+        """The bitmap of the chunks that each hub has from the start."""
+        shards = (
+            split_into_shards(len(self.manifest.chunk_digests), self.hubs)
+            if self.parent and self.hubs
+            else {}
+        )
+        return {hub: (1 << shard.stop) - (1 << shard.start) for hub, shard in shards.items()}
 
     @property
     def key(self) -> tuple[int, bytes]:

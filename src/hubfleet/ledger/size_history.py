@@ -30,6 +30,10 @@ class SizeHistory(msgspec.Struct, frozen=True, array_like=True):
     model_magnitudes: tuple[float, ...] = ()
     """For each norm, Layout.measure_magnitudes of the model at which this history began. No update changes it."""
 
+    def add_magnitudes(self, magnitudes: Sequence[float]) -> "SizeHistory":
+        """Return the history with these model_magnitudes, unless it already has some."""
+        return msgspec.structs.replace(self, model_magnitudes=self.model_magnitudes or tuple(magnitudes))
+
 
 def encode_counts(counts: Mapping[int, int]) -> tuple[int, ...]:
     return tuple(counts.get(peer_id, 0) for peer_id in range(max(counts, default=-1) + 1))

@@ -49,6 +49,10 @@ class Draft(msgspec.Struct, frozen=True, array_like=True):
             raise ValueError("a draft needs at least one hub, and a checksum exactly if it has a delta")
 
     @property
+    def shards(self) -> dict[int, range]:
+        return split_into_shards(len(self.delta.chunk_digests) if self.delta else 0, self.hubs)
+
+    @property
     def id(self) -> bytes:
         return self.delta.sha256 if self.delta else b""
 

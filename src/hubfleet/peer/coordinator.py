@@ -45,6 +45,7 @@ class Coordinator:
         self.round = Round(
             ballot,
             previous,
+            components.reducer.members.get(previous.draft.plan_id) if previous and previous.draft else None,
             RoundTiming(context.ledger, open_time, follower.commit_time, follower.dissemination_seconds),
             inbox.geometry,
             inbox.projector,

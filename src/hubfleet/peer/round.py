@@ -2,9 +2,10 @@
 
     PREPARE -> COLLECT -> REDUCE -> DISSEMINATE -> ACCEPT
        |          ^---------+------------+           ^
-       +---------------------------------------------+
+       +---------------------------------+-----------+
 
 PREPARE      Paxos phase 1. If a promise reports a vote, that record goes straight to ACCEPT.
+             Otherwise a hub that succeeds a coordinator goes on with its draft.
 COLLECT      Sites submit their batches, until all have or the close time has come. That fixes the members.
 REDUCE       Each hub computes its shard of the delta, and returns the digests. Together they are the draft.
 DISSEMINATE  Peers fetch the delta, add it to the parent, store the model, and report its hash.
@@ -25,7 +26,7 @@ from typing import TypeAlias
 
 from hubfleet.aggregation.collector import Collector, Submit
 from hubfleet.aggregation.manifest import Geometry, Placement
-from hubfleet.aggregation.reduction import ReduceShard, Shard
+from hubfleet.aggregation.reduction import Members, ReduceShard, Shard
 from hubfleet.consensus.liveness import FreshSet, LivenessTracker
 from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, select_flagged
 from hubfleet.consensus.paxos import Ballot, PromiseTally
@@ -78,6 +79,7 @@ class Round:
         self,
         ballot: Ballot,
         previous: Heartbeat | None,
+        members: Members | None,
         timing: RoundTiming,
         geometry: Geometry,
         projector: Projector,
@@ -87,7 +89,7 @@ class Round:
         may_raise_ballot: bool,
         now: float,
     ) -> None:
-        """previous is the last heartbeat of an earlier ballot of this round."""
+        """previous is the last heartbeat of an earlier ballot of this round, and members belongs to its draft."""
         self.phase = Phase.PREPARE
         self.highest_ballot_number = ballot[0]
         self.may_raise_ballot = may_raise_ballot
@@ -121,8 +123,10 @@ class Round:
         self._expiring_keys: set[UpdateKey] = set()
         self._content: RoundContent | None = None
         """Of the latest close."""
+        self._member_ids = frozenset(members.submitted_ids) if members else None
         self._shard_progress: dict[int, Progress] = {}
-        self._draft: tuple[Draft, RoundContent] | None = None
+        self._draft = (previous.draft, members) if previous and previous.draft and members else None
+        self._draft_time = now
         self._exported_chunks = FreshSet(failure_timeout)
         self._results: dict[DraftResult, int] = {}
         """The bitmap of the peers that have reported each result of _draft."""
@@ -268,6 +272,10 @@ class Round:
             self._proposal = vote.record_hash
             self._enter_phase(Phase.ACCEPT, now)
             return
+        if self._draft:
+            self._plan_id = self._draft[0].plan_id
+            self._start_dissemination(*self._draft, now)
+            return
         # The first plan releases the syncs of updates, which would delay the remaining promises.
         is_early = now - self._start_time < PHASE_ONE_HEARTBEATS * self._settings.heartbeat_interval
         if is_early and not self._is_successor and not self.assignment.is_liveness_check_over(now):
@@ -292,47 +300,45 @@ class Round:
 
     def _replace_workers(self, now: float) -> None:
         assignment, hubs, timing = self.assignment, self.assignment.hubs, self._timing
-        workers = make_bitmap(hubs) | self._holders
+        workers = make_bitmap([*hubs, *self._shard_progress]) | self._holders
         estimated_seconds = timing.estimate_shard_seconds(hubs)
         if self.phase == Phase.DISSEMINATE:
-            assert self._content is not None
-            exported = self._exported_chunks.get_bitmap(now)
-            for hub, shard in self._content.shards.items():
-                self._shard_progress[hub].set_remaining_count(
-                    sum(not has_bit(exported, i) for i in shard), now
-                )
+            for hub, count in self._count_unexported_chunks(now).items():
+                self._shard_progress[hub].set_remaining_count(count, now)
             if now - self._phase_time < self._settings.progress_window + estimated_seconds:
                 # An exported shard no longer needs its hub, unless it has reached only slow peers.
                 workers = make_bitmap(
                     hub for hub, item in self._shard_progress.items() if item.remaining_count
                 )
         if (straggler := self._find_straggler(estimated_seconds, now)) is not None:
-            hub = straggler
-            assert self._content is not None
-            logger.warning("hub %s needs a backup in phase %s", self._roster.get_name(hub), self.phase.name)
-            assignment.mark_slow(hub)
-            if self.phase == Phase.REDUCE:  # hub may be waiting for a former hub.
-                assignment.failed_peers |= self._content.get_holders(hub) & ~make_bitmap(hubs)
-            self._shard_progress[hub] = Progress(len(self._content.shards[hub]), now, math.inf)
+            logger.warning(
+                "hub %s needs a backup in phase %s", self._roster.get_name(straggler), self.phase.name
+            )
+            assignment.mark_slow(straggler)
+            if self.phase == Phase.REDUCE and self._content:  # It may be waiting for a former hub.
+                assignment.failed_peers |= self._content.get_holders(straggler) & ~make_bitmap(hubs)
         if unusable := assignment.find_unusable(workers, now):
             assignment.exclude_peers(unusable, now)
             self._start_plan(now)
 
+    def _count_unexported_chunks(self, now: float) -> dict[int, int]:
+        exported, shards = self._exported_chunks.get_bitmap(now), self._draft[0].shards if self._draft else {}
+        return {hub: sum(not has_bit(exported, index) for index in shard) for hub, shard in shards.items()}
+
     def _find_straggler(self, estimated_seconds: float, now: float) -> int | None:
-        """Apply the progress rule. Each backup doubles the allowance, in case every link has become slow."""
-        if not (progress := self._shard_progress):
+        """Apply the progress rule to the slowest hub. Each backup doubles the allowance."""
+        assignment, progress = self.assignment, self._shard_progress
+        remaining = sorted((item.estimate_remaining_seconds(now), hub) for hub, item in progress.items())
+        if not remaining or not remaining[-1][0] or has_bit(assignment.slow_peers, hub := remaining[-1][1]):
             return None
-        hubs, factor = self.assignment.hubs, 2**self.assignment.backup_count
-        expected_seconds = factor * estimated_seconds
-        replacement_seconds = expected_seconds + factor * self._timing.estimate_resend_seconds(
-            hubs, 1 / len(hubs)
+        # If every link has become slow, a replacement is no faster than the fastest hub.
+        redo_seconds = estimated_seconds + min(2 * remaining[0][0], self._settings.collect_timeout)
+        resend_seconds = self._timing.estimate_resend_seconds(assignment.hubs, 1 / len(assignment.hubs))
+        factor = 2**assignment.backup_count
+        is_slow = progress[hub].needs_backup(
+            now, factor * estimated_seconds, factor * (resend_seconds + redo_seconds)
         )
-        slow = [
-            hub
-            for hub, item in progress.items()
-            if item.needs_backup(now, expected_seconds, replacement_seconds)
-        ]
-        return max(slow, key=lambda hub: progress[hub].estimate_remaining_seconds(now), default=None)
+        return hub if is_slow else None
 
     def get_awaited_peers(self, now: float) -> int:
         """Return the bitmap of the peers without whose update the round does not close before its close time."""
@@ -344,13 +350,26 @@ class Round:
 
     def _has_all_members(self) -> bool:
         """Return whether every batch of an earlier close has been submitted again."""
-        return self._content is not None and self._content.member_ids <= self._placements.keys()
+        return self._member_ids is not None and self._member_ids <= self._placements.keys()
+
+    def _is_draft_finishing(self, now: float) -> bool:
+        """Return whether the draft has left its hubs, and is not yet overdue. A close would replace it."""
+        timeout = self._settings.progress_window + 2 * self._timing.estimate_shard_seconds(
+            self.assignment.hubs
+        )
+        return (
+            bool(self._draft)
+            and now < self._draft_time + timeout
+            and not any(self._count_unexported_chunks(now).values())
+        )
 
     def _should_close(self, now: float) -> bool:
         timing, collector = self._timing, self.collector
         if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
             # A peer that returns later may contribute, but the others do not wait for it.
             self._on_time |= self.liveness.get_contributing(now)
+        if self._is_draft_finishing(now) and not self._has_all_members():
+            return False
         is_expiring = not all(map(collector.has_key, self._expiring_keys))
         missing_count = (
             self.liveness.pending & self.liveness.get_live_peers(now) & ~collector.contributors
@@ -365,16 +384,14 @@ class Round:
 
     def _close(self, now: float) -> None:
         timing, hubs = self._timing, self.assignment.hubs
-        if self._draft and self._content and self._has_all_members():
+        if self._draft and self._member_ids and self._has_all_members():
             # Further batches would change every chunk of the draft that is already spreading.
             accepted, self.collector = (
                 self.collector.accepted,
                 Collector(self._ledger, self._projector.layout),
             )
             for manifest in accepted:
-                if manifest.id in self._content.member_ids or not self._expiring_keys.isdisjoint(
-                    manifest.keys
-                ):
+                if manifest.id in self._member_ids or not self._expiring_keys.isdisjoint(manifest.keys):
                     self.collector.add(manifest)
         limits = self.collector.compute_limits()
         if keys := self.collector.return_mixed_batches(
@@ -384,12 +401,20 @@ class Round:
             self._expiring_keys.update(key for key in keys if key[1] == base_round)
             timing.plan_time = now
             timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
-            self._content = None
+            self._member_ids = None
             if not self._should_close(now):
                 return
         self._content = content = RoundContent(
-            self._ledger, self._geometry, self._projector, self.collector, limits, self._placements, hubs
+            self._ledger,
+            self._geometry,
+            self._projector,
+            self.collector,
+            limits,
+            self._placements,
+            hubs,
+            self._plan_id,
         )
+        self._member_ids = frozenset(content.members.submitted_ids)
         self._enter_phase(Phase.REDUCE, now)
         for hub in content.shards:
             self._shard_progress[hub] = Progress(1, now, self._settings.progress_window)
@@ -398,17 +423,18 @@ class Round:
     def _advance_reduce(self, now: float) -> None:
         content = self._content
         assert content is not None
-        if len(content.chunk_digests) < len(content.shards):
-            return
-        draft = content.build_draft(self._plan_id)
+        if len(content.chunk_digests) == len(content.shards):
+            self._start_dissemination(content.build_draft(), content.members, now)
+
+    def _start_dissemination(self, draft: Draft, members: Members, now: float) -> None:
         if self._draft is None or self._draft[0].id != draft.id:
             self._exported_chunks, self._results = FreshSet(self._failure_timeout), {}
-        self._draft = draft, content
+        self._draft, self._draft_time = (draft, members), now
         self._enter_phase(Phase.DISSEMINATE, now)
-        for hub, shard in content.shards.items():
+        for hub, shard in draft.shards.items():
             self._shard_progress[hub] = Progress(len(shard), now, self._settings.progress_window)
 
-    def _propose_reported_model(self, draft: Draft, content: RoundContent, now: float) -> None:
+    def _propose_reported_model(self, draft: Draft, members: Members, now: float) -> None:
         """A change of the membership also needs the model on a quorum of the new roster (rule S1)."""
         able = self.liveness.get_promised(now) & self.liveness.get_healthy(now)
         result = next(
@@ -422,7 +448,7 @@ class Round:
                 return
             logger.warning("proposing round %d without its roster change", ledger.round + 1)
             staging = self._staging = None
-        for rejection in content.rejections:
+        for rejection in members.rejections:
             logger.warning("rejecting update %s as an %s", rejection.update.id, rejection.reason)
         if staging and staging.changes_membership:
             self._archived_rounds.clear()  # The confirmations may come from peers that the change removes.
@@ -431,11 +457,11 @@ class Round:
             result.model,
             delta=draft.delta,
             hubs=draft.hubs,
-            batches=[item.batch for item in content.included],
-            rejections=content.rejections,
-            metrics=content.weighting.metrics,
-            adjustments=content.weighting.adjustments,
-            size_history=content.limits.build_history(result.parent_magnitudes),
+            batches=members.batches,
+            rejections=members.rejections,
+            metrics=members.metrics,
+            adjustments=members.adjustments,
+            size_history=members.size_history.add_magnitudes(result.parent_magnitudes),
             has_same_statistics=result.has_same_statistics,
             live_peers=self.liveness.get_healthy(now),
             promised=self._promises.promised & self._roster.bitmap,

@@ -111,14 +111,16 @@ class RoundDriver:
 
     async def _run_ballots(self, rank: int) -> None:
         components, context = self._components, self._context
-        outcome, previous = Outcome.OUTBID, components.follower.heartbeat
+        outcome = Outcome.OUTBID
         promised = components.state.acceptor.promised
         number = max(components.follower.highest_ballot_number, promised[0] if promised else 0)
         may_raise_ballot = True
         while outcome == Outcome.OUTBID:
             ballot = number + 1, -rank, context.peer_id, context.rng.getrandbits(63)
             logger.debug("coordinating round %d with ballot %s", context.ledger.round + 1, ballot)
-            self._coordinator = coordinator = Coordinator(components, ballot, previous, may_raise_ballot)
+            self._coordinator = coordinator = Coordinator(
+                components, ballot, components.follower.heartbeat, may_raise_ballot
+            )
             try:
                 outcome = await coordinator.run()
             finally:

@@ -47,7 +47,7 @@ class Fleet:
             *included,
             rejections=rejections,
             adjustments=self.weighting.adjustments,
-            size_history=limits.build_history([self.model_magnitude]),
+            size_history=limits.build_history().add_magnitudes([self.model_magnitude]),
         )
         self.ledger = self.ledger.advance(Commit(EncodedRecord.decode(record.data), 0))
         result = {item.peer: (item.capped_sample_count, item.clip_factor) for item in record.body.adjustments}
