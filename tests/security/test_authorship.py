@@ -38,23 +38,25 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
                 sign_update(SimulatedKeyring(victim.id), Update(victim.id, 1, 10, b"1" * 16)),
             ),
         }[signer]
-        single = Manifest(Batch((forged,)), {}, ((1.0, 0.0),), signatures)
-        nested = Manifest(
-            Batch((own,), (single.batch,)), {}, ((1.0, 0.0),) * 2, (sign_update(keyring, own), *signatures)
-        )
         components = forger.peer.components
-        block_count, plan_id, reasons = (
-            len(components.inbox.geometry.blocks),
-            components.current_plan.plan.id,
-            [],
+        checksum = components.inbox.projector.compute_checksum(bytes(components.inbox.geometry.vector_size))
+        single = Manifest(Batch((forged,)), {}, ((1.0, 0.0),), signatures, checksum)
+        nested = Manifest(
+            Batch((own,), (single.batch,)),
+            {},
+            ((1.0, 0.0),) * 2,
+            (sign_update(keyring, own), *signatures),
+            checksum,
         )
+        plan_id, reasons = components.current_plan.plan.id, []
+        placement = ((coordinator.id, len(components.inbox.geometry.chunks)),)
 
         async def send_forgeries():
             for target, request, response_type in (
-                (relay, Offer(single, Purpose.ORIGINAL, 0, block_count), OfferReply),
-                (relay, Offer(nested, Purpose.BATCH, 0, block_count), OfferReply),
-                (coordinator, Submit(plan_id, single), list),
-                (coordinator, Submit(plan_id, nested), list),
+                (relay, Offer(single, Purpose.ORIGINAL), OfferReply),
+                (relay, Offer(nested, Purpose.BATCH), OfferReply),
+                (coordinator, Submit(plan_id, single, placement), list),
+                (coordinator, Submit(plan_id, nested, placement), list),
             ):
                 with pytest.raises(RefusedError, match=r"is not signed by peer|has [01] signatures") as error:
                     await components.context.messenger.call(target.id, request, response_type)

@@ -28,7 +28,7 @@ def list_clipped_names(view):
 
 def count_uploads(frames, key):
     """Return the number of different batches in which an update was offered to the hubs."""
-    manifests = [frame.request.manifest for frame in list_offers(frames, Purpose.SLICE)]
+    manifests = [frame.request.manifest for frame in list_offers(frames, Purpose.SHARD)]
     return len({item.id for item in manifests if key in item.keys})
 
 

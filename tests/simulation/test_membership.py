@@ -330,7 +330,7 @@ def test_old_majority_waits_until_the_new_roster_has_the_model(seed):
 
 def test_removing_the_old_majority_without_staging_violates_rule_s1(monkeypatch):
     """Disk latencies are random, and in about one run of eight the slow peers store the model in time anyway."""
-    monkeypatch.setattr(Staging, "is_staged", lambda self, now: True)
+    monkeypatch.setattr(Staging, "is_staged", lambda self, holders, now: True)
     with pytest.raises(Violation, match="rule S1"):
         for seed in STAGING_SEEDS:
             remove_old_majority(seed)

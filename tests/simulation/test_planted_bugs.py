@@ -6,13 +6,12 @@ import pytest
 
 from hubfleet.consensus.state import DurableState
 from hubfleet.consensus.voter import Voter
-from hubfleet.distribution import dissemination
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster, Settings
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.model.layout import Layout
-from hubfleet.peer import combination
 from hubfleet.peer.peer import Peer
+from hubfleet.peer.round import Round
 from hubfleet.peer.round_driver import RoundDriver
 from simulator import FleetConfig, Simulation, Violation, create_sites
 from simulator.disk import VirtualDisk
@@ -21,7 +20,18 @@ from simulator.filesystem import make_os_error
 SETTINGS = Settings(round_period=0.0, collect_timeout=15.0, hub_count=5)
 
 
+def plant_proposal_on_the_first_report(monkeypatch):
+    add_draft_progress = Round._add_draft_progress
+
+    def count_report_as_quorum(round_state, *arguments):
+        add_draft_progress(round_state, *arguments)
+        round_state._results = dict.fromkeys(round_state._results, round_state._roster.bitmap)
+
+    monkeypatch.setattr(Round, "_add_draft_progress", count_report_as_quorum)
+
+
 def plant_vote_before_model_is_stored(monkeypatch):
+    plant_proposal_on_the_first_report(monkeypatch)  # Otherwise a quorum has the model before any vote.
     monkeypatch.setattr(Voter, "_may_vote", lambda self, heartbeat, proposal: self._may_accept(heartbeat))
 
 
@@ -68,8 +78,6 @@ def plant_pruning_before_confirmation(monkeypatch):
 
 
 def plant_delta_applied_twice(monkeypatch):
-    for module in (combination, dissemination):
-        monkeypatch.setattr(module, "find_model_error", lambda *args: None)
     apply_delta = Layout.apply_delta
     monkeypatch.setattr(
         Layout,
@@ -171,6 +179,11 @@ def test_planted_bug_is_caught(monkeypatch, plant_bug, scenario, checker_name, m
     with pytest.raises(Violation, match=message_pattern) as caught:
         run_scenario(scenario, checker_name)
     assert caught.value.checker == checker_name
+
+
+def test_voters_alone_keep_p2_if_the_coordinator_proposes_too_early(monkeypatch):
+    plant_proposal_on_the_first_report(monkeypatch)
+    assert run_scenario(run_without_faults) >= 3
 
 
 @pytest.mark.parametrize("scenario", dict.fromkeys(case[1] for case in CASES))

@@ -6,11 +6,10 @@ import re
 import pytest
 
 from hubfleet.consensus.catch_up import StartupCatchUp
-from hubfleet.distribution import dissemination, latest_model
+from hubfleet.distribution import latest_model
 from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.integrity.checksum import Projector
 from hubfleet.integrity.faults import FaultTable
-from hubfleet.peer import combination
 from hubfleet.peer.member_drain import MemberDrain
 from hubfleet.peer.peer import Peer
 from hubfleet.storage import durable
@@ -26,9 +25,7 @@ def plant_enomem_taken_for_damage(monkeypatch):
 
 
 def plant_unchecked_sums(monkeypatch):
-    monkeypatch.setattr(Projector, "matches", lambda *args: True)
-    for module in (combination, dissemination):
-        monkeypatch.setattr(module, "find_model_error", lambda *args: None)
+    monkeypatch.setattr(Projector, "find_wrong_offsets", lambda *args: set())
 
 
 def plant_blame_of_the_next_peer(monkeypatch):

@@ -115,8 +115,6 @@ def test_bug_in_another_checkout_is_caught(tmp_path: Path) -> None:
             "\n_apply_once = Layout.apply_delta\n"
             "Layout.apply_delta = lambda self, m, v, r: _apply_once(self, _apply_once(self, m, v, r), v, r)\n"
         )
-    with (package / "integrity" / "model_check.py").open("a") as file:
-        file.write("\nfind_model_error = lambda *arguments: None\n")  # Or the voters would reject the model.
     command = build_command("small", "network.provider=loopback", "load.round_count=1")
 
     report = run_scenario([*command, f"--source-directory={package.parent}"], expected_exit_code=1)

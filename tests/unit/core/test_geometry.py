@@ -1,42 +1,56 @@
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hubfleet.aggregation.manifest import MAX_BLOCK_BYTES, Geometry
-from hubfleet.overlay.plan import MAX_SHARE, Plan, compute_shares
-from tests.unit.core.builders import create_roster
+from hubfleet.aggregation.manifest import Geometry, encode_placement, list_placed_chunks
+from hubfleet.overlay.plan import split_into_shards
+from hubfleet.transport.channel import RefusedError
+from hubfleet.transport.pacer import MAX_PIECE_BYTES
 
 
-def split_vector(vector_size, hubs, shares):
-    return Geometry(vector_size).split_among_hubs(Plan(1, hubs[0], tuple(hubs), tuple(shares), 1))
-
-
-def test_slices_follow_the_downlinks_of_the_hubs():
-    roster = create_roster(1, 1, 1, site_mbit={0: 100.0, 1: 50.0, 2: 1.0})
-    hubs = [1, 0, 2]
-    slices = split_vector(70 * MAX_BLOCK_BYTES, hubs, compute_shares(hubs, roster))
-    assert slices == [(1, range(20)), (0, range(20, 60)), (2, range(60, 70))]
-
-
-def test_replacement_hub_takes_the_slice_of_the_lost_hub():
-    before, after = (dict(split_vector(10**6, hubs, [4, 1, 2])) for hubs in ([3, 5, 7], [3, 9, 7]))
+def test_replacement_hub_takes_the_shard_of_the_lost_hub():
+    before, after = (split_into_shards(31, hubs) for hubs in ([3, 5, 7], [3, 9, 7]))
     assert after == {3: before[3], 9: before[5], 7: before[7]}
 
 
-def test_hubs_without_a_block_are_omitted():
-    assert split_vector(4, [3, 5, 7], [1, 1, 1]) == [(7, range(1))]
+def test_hubs_without_a_chunk_are_omitted():
+    assert split_into_shards(len(Geometry(4).chunks), [3, 5, 7]) == {7: range(1)}
 
 
 @settings(derandomize=True, database=None, deadline=None)
-@given(
-    st.integers(1, 100) | st.integers(1, 20_000_000),
-    st.lists(st.integers(1, MAX_SHARE), min_size=1, max_size=20),
-)
-def test_slices_are_aligned_and_cover_the_vector_once(value_count, shares):
+@given(st.integers(1, 100) | st.integers(1, 200_000_000), st.integers(1, 20))
+def test_shards_are_aligned_and_equal_and_cover_the_vector_once(value_count, hub_count):
     geometry, offset = Geometry(4 * value_count), 0
-    for hub, blocks in split_vector(geometry.vector_size, range(len(shares)), shares):
+    assert geometry.chunk_size <= MAX_PIECE_BYTES
+    for chunks in split_into_shards(len(geometry.chunks), range(hub_count)).values():
+        blocks = geometry.get_blocks(chunks)
+        assert geometry.get_covering_chunks(blocks) == chunks
         assert geometry.get_offset(blocks) == offset
         assert offset % 8 == 0
         assert geometry.get_size(blocks) > 0
-        assert abs(len(blocks) - len(geometry.blocks) * shares[hub] / sum(shares)) < 1
+        assert abs(len(chunks) - len(geometry.chunks) / hub_count) < 1
         offset += geometry.get_size(blocks)
     assert offset == geometry.vector_size
+
+
+@given(st.lists(st.integers(0, 3), min_size=1), st.data())
+def test_placement_returns_the_holder_of_each_chunk_of_any_range(holders, data):
+    start = data.draw(st.integers(0, len(holders) - 1))
+    chunks = range(start, data.draw(st.integers(start + 1, len(holders))))
+    runs = list_placed_chunks(encode_placement(holders), chunks)
+    assert [(index, holder) for holder, run in runs for index in run] == [(i, holders[i]) for i in chunks]
+
+
+def test_popped_chunks_are_consecutive_and_fit_the_size_limit():
+    geometry, missing = Geometry(2**22), [0, 1, 2, 4, 5, 7]
+    sizes = [2 * geometry.chunk_size, MAX_PIECE_BYTES, 1, MAX_PIECE_BYTES]
+    assert [list(geometry.pop_chunks(missing, size)) for size in sizes] == [[0, 1], [2], [4], [5]]
+    assert missing == [7]
+
+
+@pytest.mark.parametrize(("first", "count"), [(-1, 2), (0, 0), (3, -1), (7, 2)])
+def test_chunks_outside_the_vector_are_refused(first, count):
+    geometry = Geometry(64)
+    assert geometry.get_chunks(7, 1) == range(7, 8)
+    with pytest.raises(RefusedError, match="do not fit"):
+        geometry.get_chunks(first, count)

@@ -1,6 +1,6 @@
+import dataclasses
 import random
 from collections import Counter
-from types import SimpleNamespace
 
 import msgspec
 
@@ -11,6 +11,7 @@ from hubfleet.distribution.import_policy import (
     find_upstream,
     get_site_rank,
 )
+from hubfleet.distribution.target import Target
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ranking import shuffle_peers
 from tests.unit.core.builders import build_next_record, create_ledger, create_roster
@@ -21,9 +22,13 @@ LOCAL, REMOTE, OTHER_REMOTE, SLOW_REMOTE = RANKED_PEERS[2], 4, 5, 6
 ALL_CHUNKS = 0b1111
 
 
+def create_target(roster, **fields):
+    return Target.from_record(build_next_record(create_ledger(roster), **fields))
+
+
 def create_policy(rank, absent=(), is_catch_up=False):
-    record = build_next_record(create_ledger(ROSTER), live_peers=ROSTER.bitmap & ~make_bitmap(absent))
-    return ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[rank]], record, is_catch_up)
+    target = create_target(ROSTER, live_peers=ROSTER.bitmap & ~make_bitmap(absent))
+    return ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[rank]], target, is_catch_up)
 
 
 def is_importing(policy, now):
@@ -39,6 +44,13 @@ def test_number_of_importers_doubles_per_heartbeat_without_local_progress():
 def test_absent_peer_gives_up_its_rank():
     assert is_importing(create_policy(rank=1, absent=RANKED_PEERS[:1]), 0.0)
     assert not is_importing(create_policy(rank=0, absent=RANKED_PEERS[:1]), 0.0)
+
+
+def test_hub_is_the_only_importer_of_a_delta_in_its_site():
+    target = create_target(ROSTER, hubs=[RANKED_PEERS[3]], live_peers=ROSTER.bitmap)
+    target = dataclasses.replace(target, parent=target.manifest)
+    policies = [ImportPolicy(ROSTER, ROSTER.by_id[peer_id], target, False) for peer_id in RANKED_PEERS]
+    assert [is_importing(policy, 0.0) for policy in policies] == [False, False, False, True]
 
 
 def test_progress_over_the_lan_postpones_the_import():
@@ -80,25 +92,26 @@ def test_slow_and_avoided_sources_are_used_only_after_a_stall():
     assert list_remote_sources(5.1) == [REMOTE, OTHER_REMOTE, SLOW_REMOTE]
 
 
-def test_importers_form_a_tree_below_the_first_hub_with_slow_sites_as_leaves():
+def test_importers_form_a_forest_below_the_hubs_with_slow_sites_as_leaves():
     roster = create_roster(*[3] * 20, site_mbit={4: 1.0, 9: 1.0})
     live_peers = roster.bitmap & ~make_bitmap(roster.by_site["s7"])
-    record = build_next_record(create_ledger(roster), hubs=[0, 3], live_peers=live_peers)
+    target = create_target(roster, hubs=[0, 3], live_peers=live_peers)
     importers = [
         member
         for member in roster.members
-        if get_site_rank(roster, member, 1, live_peers) == 0 and member.site not in ("s0", "s7")
+        if get_site_rank(roster, member, 1, live_peers) == 0 and member.site not in ("s0", "s1", "s7")
     ]
 
-    upstreams = {member.id: find_upstream(roster, member, record) for member in importers}
+    upstreams = {member.id: find_upstream(roster, member, target) for member in importers}
 
-    assert find_upstream(roster, roster.by_id[1], record) is None
+    assert [find_upstream(roster, roster.by_id[peer_id], target) for peer_id in (1, 4)] == [None, None]
     assert max(Counter(upstreams.values()).values()) == IMPORT_FAN_OUT
     assert not {roster.by_id[peer_id].site for peer_id in upstreams.values()} & {"s4", "s9"}
     for peer_id in upstreams:
         for _ in range(3):
             peer_id = upstreams.get(peer_id, peer_id)
-        assert peer_id == 0
+        assert peer_id in (0, 3)
+    assert {0, 3} <= set(upstreams.values())
 
 
 def test_second_importer_stops_once_a_local_neighbour_has_a_chunk_first():
@@ -109,10 +122,10 @@ def test_second_importer_stops_once_a_local_neighbour_has_a_chunk_first():
 
 
 def test_outage_during_a_download_does_not_count_as_a_stall():
-    record = build_next_record(create_ledger(ROSTER), live_peers=ROSTER.bitmap)
-    model = msgspec.structs.replace(record.body.model, chunk_digests=(bytes(32),) * 4)
-    record = SimpleNamespace(round=1, live_peers=ROSTER.bitmap, body=SimpleNamespace(model=model))
-    policy = ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[0]], record, is_catch_up=False)
+    target = create_target(ROSTER, live_peers=ROSTER.bitmap)
+    manifest = msgspec.structs.replace(target.manifest, chunk_digests=(bytes(32),) * 4)
+    target = dataclasses.replace(target, manifest=manifest)
+    policy = ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[0]], target, is_catch_up=False)
     sources = dict.fromkeys((REMOTE, SLOW_REMOTE), ALL_CHUNKS)
     policy.split_sources(sources, 0b1110, (), 0.0)
     policy.split_sources({}, 0b1110, (), 10.0)
@@ -121,17 +134,17 @@ def test_outage_during_a_download_does_not_count_as_a_stall():
 
 def test_importers_of_many_slow_sites_share_the_fast_ones():
     roster = create_roster(*[20] * 3, *[1] * 20, site_mbit=dict.fromkeys(range(3, 23), 1.0))
-    record = build_next_record(create_ledger(roster), hubs=[0], live_peers=roster.bitmap)
+    target = create_target(roster, hubs=[0], live_peers=roster.bitmap)
 
-    upstreams = [roster.by_id[find_upstream(roster, member, record)] for member in roster.members[60:]]
+    upstreams = [roster.by_id[find_upstream(roster, member, target)] for member in roster.members[60:]]
 
     assert {member.site for member in upstreams} == {"s0", "s1", "s2"}
     assert all(get_site_rank(roster, item, 1, roster.bitmap) == 0 for item in upstreams if item.site != "s0")
 
 
 def count_children_by_site(roster):
-    record = build_next_record(create_ledger(roster), hubs=[0], live_peers=roster.bitmap)
-    return Counter(roster.by_id[find_upstream(roster, member, record)].site for member in roster.members[1:])
+    target = create_target(roster, hubs=[0], live_peers=roster.bitmap)
+    return Counter(roster.by_id[find_upstream(roster, member, target)].site for member in roster.members[1:])
 
 
 def test_fastest_sites_are_the_only_parents_while_they_have_more_uplink_per_child():

@@ -10,9 +10,9 @@ def create_entry(peer_id, *flags):
 
 
 def test_each_flag_has_its_own_bitmap():
-    """The liveness check tracks STAGED and FULL elsewhere, so peers 4 and 5 only count as heard."""
+    """The liveness check tracks FULL elsewhere, so peer 4 only counts as live."""
     bitmaps = split_entries(tuple(create_entry(peer_id, flag) for peer_id, flag in enumerate(Flag)))
-    assert [list_bits(bitmap) for bitmap in bitmaps] == [[0, 1, 2, 3, 4, 5], [0], [1], [2], [3]]
+    assert [list_bits(bitmap) for bitmap in bitmaps] == [[0, 1, 2, 3, 4], [0], [1], [2], [3]]
 
 
 def test_later_entry_of_a_merged_report_clears_health_but_not_a_promise_or_vote():

@@ -1,11 +1,19 @@
 import asyncio
-import math
 from collections import deque
 from types import SimpleNamespace
 
 import pytest
 
-from hubfleet.transport.pacer import MAX_PIECE_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, TARGET_DELAY, Pacer
+from hubfleet.transport.pacer import (
+    MAX_PIECE_BYTES,
+    MAX_WINDOW_BYTES,
+    MIN_WINDOW_BYTES,
+    TARGET_DELAY,
+    Pacer,
+    Priority,
+)
+
+ROUND = Priority.ROUND
 
 
 @pytest.fixture
@@ -19,12 +27,12 @@ def saturate_link(pacer, clock, bytes_per_second, piece_count=300):
     """Keep the window full on a link with an unbounded FIFO queue. Return the delay of the last piece."""
     queue, idle_time, delay = deque(), clock.now, None
     for index in range(piece_count):
-        while pacer.has_room() and index + len(queue) < piece_count:
+        while pacer.has_room(ROUND) and index + len(queue) < piece_count:
             size = pacer.piece_bytes
             idle_time = max(idle_time, clock.now) + size / bytes_per_second
-            queue.append((size, pacer.start(size), idle_time))
+            queue.append((size, pacer.start(size, ROUND), idle_time))
         size, start_time, clock.now = queue.popleft()
-        pacer.finish(size, start_time, None)
+        pacer.finish(size, ROUND, start_time, None)
         delay = clock.now - start_time
     return delay
 
@@ -33,24 +41,22 @@ def saturate_link(pacer, clock, bytes_per_second, piece_count=300):
 def test_window_converges_to_the_target_delay_and_measures_the_link(clock, bytes_per_second):
     pacer = Pacer()
     assert saturate_link(pacer, clock, bytes_per_second) == pytest.approx(TARGET_DELAY, rel=0.3)
-    assert pacer.saturated_bytes_per_second == pytest.approx(bytes_per_second, rel=0.2)
+    assert pacer.window_bytes / TARGET_DELAY == pytest.approx(bytes_per_second, rel=0.2)
 
 
 def test_window_follows_the_link_rate_between_its_limits(clock):
     pacer = Pacer()
     saturate_link(pacer, clock, 2e4)
     assert pacer.window_bytes == MIN_WINDOW_BYTES
-    assert pacer.saturated_bytes_per_second == pytest.approx(2e4, rel=0.2)
     saturate_link(pacer, clock, 1e9)
     assert (pacer.window_bytes, pacer.piece_bytes) == (MAX_WINDOW_BYTES, MAX_PIECE_BYTES)
-    assert pacer.saturated_bytes_per_second == math.inf
 
 
 def test_one_slow_transfer_of_a_small_model_shrinks_the_window_below_the_model(clock):
     pacer = Pacer(MAX_WINDOW_BYTES, model_size=100_000)
-    start_time = pacer.start(100_000)
+    start_time = pacer.start(100_000, ROUND)
     clock.now += 6.0
-    pacer.finish(100_000, start_time, None)
+    pacer.finish(100_000, ROUND, start_time, None)
     assert pacer.window_bytes < 20_000
     saturate_link(pacer, clock, 1e9)
     assert pacer.window_bytes == MAX_WINDOW_BYTES
@@ -59,26 +65,26 @@ def test_one_slow_transfer_of_a_small_model_shrinks_the_window_below_the_model(c
 def test_long_round_trip_leaves_a_small_model_the_usual_smallest_window(clock):
     pacer = Pacer(model_size=100_000)
     for _ in range(100):
-        start_time = pacer.start(32_000)
+        start_time = pacer.start(32_000, ROUND)
         clock.now += 1.2
-        pacer.finish(32_000, start_time, None)
+        pacer.finish(32_000, ROUND, start_time, None)
     assert pacer.window_bytes == MIN_WINDOW_BYTES
 
 
 def test_two_requests_are_allowed_whatever_their_size(clock):
     pacer = Pacer()
-    pacer.start(MAX_WINDOW_BYTES)
-    assert pacer.has_room()
-    pacer.start(1)
-    assert not pacer.has_room()
+    pacer.start(MAX_WINDOW_BYTES, ROUND)
+    assert pacer.has_room(ROUND)
+    pacer.start(1, ROUND)
+    assert not pacer.has_room(ROUND)
 
 
 @pytest.mark.parametrize(("error", "expected_factor"), [(TimeoutError(), 2), (ConnectionError(), 1)])
 def test_only_a_timeout_doubles_the_extra_timeout(clock, error, expected_factor):
     pacer = Pacer()
-    pacer.start(1000)
+    pacer.start(1000, ROUND)
     extra_timeout, window_bytes = pacer.get_extra_timeout(), pacer.window_bytes
-    pacer.finish(500, pacer.start(500), error)
+    pacer.finish(500, ROUND, pacer.start(500, ROUND), error)
     assert pacer.get_extra_timeout() == expected_factor * extra_timeout > 0
     assert pacer.window_bytes == window_bytes
 
@@ -87,7 +93,7 @@ def test_reservations_are_granted_in_order_and_cancellation_releases_them():
     pacer, granted = Pacer(), []
 
     async def hold_reservation(index):
-        async with pacer.reserve(MAX_WINDOW_BYTES):
+        async with pacer.reserve(MAX_WINDOW_BYTES, ROUND):
             granted.append(index)
             await asyncio.Event().wait()
 
@@ -108,21 +114,41 @@ def test_reservations_are_granted_in_order_and_cancellation_releases_them():
     assert pacer.get_extra_timeout() == 0
 
 
-def test_slow_receiver_of_a_lone_request_does_not_count_as_a_slow_uplink(clock):
+@pytest.mark.parametrize("in_flight", Priority)
+@pytest.mark.parametrize("requested", Priority)
+def test_request_waits_only_for_a_more_urgent_one_in_flight(clock, in_flight, requested):
     pacer = Pacer()
-    start_time = pacer.start(100_000)
-    clock.now += 1.0
-    pacer.finish(100_000, start_time, None)
-    assert pacer.saturated_bytes_per_second == math.inf
+    start_time = pacer.start(1, in_flight)
+    assert pacer.has_room(requested) == (requested <= in_flight)
+    pacer.finish(1, in_flight, start_time, None)
+    assert pacer.has_room(requested)
 
 
-def test_fast_uplink_is_measured_as_slow_only_after_many_slow_bytes(clock):
+def test_round_starts_two_requests_although_the_archive_fills_the_window(clock):
     pacer = Pacer()
-    saturate_link(pacer, clock, 6e7)
-    saturate_link(pacer, clock, 5e5, piece_count=100)
-    assert pacer.saturated_bytes_per_second > 5e6
-    saturate_link(pacer, clock, 5e5, piece_count=4000)
-    assert pacer.saturated_bytes_per_second == pytest.approx(5e5, rel=0.2)
+    for priority in (Priority.ARCHIVE, Priority.ARCHIVE, ROUND, ROUND):
+        assert pacer.has_room(priority)
+        pacer.start(MAX_WINDOW_BYTES, priority)
+    assert not any(map(pacer.has_room, Priority))
+
+
+def test_queued_reservations_are_granted_by_priority():
+    pacer, granted = Pacer(), []
+
+    async def send_request(priority):
+        async with pacer.reserve(MAX_WINDOW_BYTES, priority):
+            granted.append(priority)
+            await asyncio.sleep(0)
+
+    async def run_script():
+        async with pacer.reserve(MAX_WINDOW_BYTES, ROUND), pacer.reserve(MAX_WINDOW_BYTES, ROUND):
+            tasks = [asyncio.create_task(send_request(item)) for item in [*reversed(Priority)] * 3]
+            await asyncio.sleep(0)
+            assert granted == []
+        await asyncio.gather(*tasks)
+
+    asyncio.run(run_script())
+    assert granted == sorted([*Priority] * 3)
 
 
 @pytest.mark.parametrize(

@@ -1,29 +1,32 @@
 """The checks accept every result of the real kernels, and reject results that rounding cannot explain."""
 
+import copy
 import hashlib
 
 import numpy as np
 import pytest
-from hubfleet.integrity.model_check import compute_model_checksum, find_model_error
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from hubfleet.aggregation.eight_bit import is_correctly_rounded
 from hubfleet.aggregation.manifest import Geometry
+from hubfleet.distribution.rebuild import find_wrong_chunks, rebuild_model
 from hubfleet.integrity.checksum import WEIGHT_PERIOD, Checksum, Projector, combine_checksums
+from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.record import ModelManifest
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import DTYPE_NAMES, extract_header, get_dtype, is_float_dtype
 from hubfleet.model.layout import Layout
 from hubfleet.model.quantization import dequantize, quantize
-from hubfleet.overlay.plan import Plan
+from hubfleet.overlay.plan import Draft, split_into_shards
 
 DTYPES = [get_dtype(code) for code in DTYPE_NAMES]
 
 
 def create_projector(weights, statistics=()):
     layout = Layout(extract_header(encode_weights(weights)), statistics)
-    return Projector(layout, Geometry(layout.vector_size).block_size)
+    return Projector(layout, Geometry(layout.vector_size).chunk_size)
 
 
 def sum_with_checksum(projector, terms):
@@ -32,9 +35,24 @@ def sum_with_checksum(projector, terms):
     return vector, combine_checksums([(projector.expand_coefficient(*pair), item) for pair, _, item in terms])
 
 
-def check_model(projector, parent, delta, delta_checksum, model):
-    checksum = compute_model_checksum(projector, parent, delta, delta_checksum, model)
-    return find_model_error(projector, model, hashlib.sha256(model).digest(), checksum)
+def list_wrong_chunks(projector, checksum, delta):
+    manifest = ModelManifest.from_model(delta, Geometry(len(delta)).chunk_size)
+    return list_bits(find_wrong_chunks(projector, Draft(1, (0,), manifest, checksum), delta))
+
+
+def rebuild_result(layout, parent, delta, round_number=1):
+    """Return the model, and the result that a peer reports for it."""
+    return rebuild_model(layout, parent, ModelManifest.from_model(parent), delta, round_number, True)
+
+
+def assert_rebuild_is_deterministic(layout, parent, delta, round_number=1):
+    """The second peer has a Layout of its own, and its buffers have another alignment. Return the model."""
+    model, result = rebuild_result(layout, parent, delta, round_number)
+    copies = [memoryview(bytes(8) + bytes(data))[8:] for data in (parent, delta)]
+    assert rebuild_result(copy.deepcopy(layout), *copies, round_number)[1] == result
+    assert result.model.sha256 == hashlib.sha256(model).digest()
+    assert result.model.matches(model)
+    return model
 
 
 @st.composite
@@ -73,17 +91,17 @@ def draw_sum(data, projector, depth):
 
 @settings(max_examples=300, deadline=None)
 @given(draw_weights(), st.data())
-def test_correct_sums_and_models_always_pass(weights, data):
+def test_correct_sums_always_pass_and_every_peer_rebuilds_the_same_model(weights, data):
     float_names = [name for name, values in weights.items() if is_float_dtype(values.dtype)]
     projector = create_projector(weights, [name for name in float_names if data.draw(st.booleans())])
     parent = encode_weights(weights)
 
     delta, checksum = draw_sum(data, projector, data.draw(st.integers(0, 3)))
-    model = projector.layout.apply_delta(parent, delta, data.draw(st.integers(0, 10**6)))
+    round_number = data.draw(st.integers(0, 10**6))
 
     assert projector.is_well_formed(checksum)
-    assert projector.matches(projector.measure_range(0, delta), checksum)
-    assert check_model(projector, parent, delta, checksum, model) is None
+    assert list_wrong_chunks(projector, checksum, delta) == []
+    assert_rebuild_is_deterministic(projector.layout, parent, delta, round_number)
 
 
 @settings(deadline=None)
@@ -111,7 +129,7 @@ def test_rounding_errors_that_all_move_the_projection_in_one_direction_pass():
     for _ in range(20):  # Each product is just below the midpoint between 1 and the next float32.
         vector, checksum = sum_with_checksum(projector, [((1 + 0.999 * 2.0**-24,) * 2, vector, checksum)])
 
-    assert projector.matches(projector.measure_range(0, vector), checksum)
+    assert list_wrong_chunks(projector, checksum, vector) == []
 
 
 @pytest.fixture(scope="module")
@@ -130,10 +148,10 @@ def hub_terms():
 def test_wrong_sum_is_found_in_the_shard_of_its_hub_only(hub_terms, error):
     projector, terms = hub_terms
     geometry = Geometry(projector.layout.vector_size)
-    shards = dict(geometry.split_among_hubs(Plan(1, 0, (0, 1, 2), (4, 1, 2), 1)))
+    shards = split_into_shards(len(geometry.chunks), (0, 1, 2))
     vector, checksum = sum_with_checksum(projector, terms)
-    for hub, blocks in shards.items():
-        result = bytearray(vector)
+    for chunks in shards.values():
+        result, blocks = bytearray(vector), geometry.get_blocks(chunks)
         offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
         values = projector.layout.split_range(offset, memoryview(result)[offset : offset + size])[1]
         term = terms[0][0][0] * projector.layout.split_range(offset, terms[0][1][offset : offset + size])[1]
@@ -147,55 +165,53 @@ def test_wrong_sum_is_found_in_the_shard_of_its_hub_only(hub_terms, error):
             "moved": np.roll(values, 1),
         }[error]
 
-        cells = projector.measure_range(0, result)
+        wrong_chunks = list_wrong_chunks(projector, checksum, result)
 
-        assert [
-            item
-            for item, shard in shards.items()
-            if not projector.matches(cells, checksum, geometry.get_offset(shard), geometry.get_size(shard))
-        ] == [hub]
+        assert wrong_chunks
+        assert set(wrong_chunks) <= set(chunks)
 
 
-@given(st.integers(1, 3000), st.lists(st.integers(1, 4), min_size=1, max_size=30))
-def test_shards_consist_of_whole_ranges(block_count, shares):
+@given(st.integers(1, 6000), st.integers(1, 30))
+def test_no_cell_spans_two_shards(block_count, hub_count):
     geometry = Geometry(block_count * 2**15)
     header = b'{"w":{"dtype":"F32","shape":[%d],"data_offsets":[0,%d]}}' % (
         geometry.vector_size // 4,
         geometry.vector_size,
     )
     layout = Layout(len(header).to_bytes(8, "little") + header, ())
-    projector = Projector(layout, geometry.block_size)
-    for _, blocks in geometry.split_among_hubs(Plan(1, 0, tuple(range(len(shares))), tuple(shares), 1))[1:]:
-        cells = projector.measure_range(geometry.get_offset(blocks) - 8, np.ones(4, np.float32).tobytes())
+    projector = Projector(layout, geometry.chunk_size)
+    for chunks in [*split_into_shards(len(geometry.chunks), range(hub_count)).values()][1:]:
+        offset = geometry.get_offset(geometry.get_blocks(chunks))
+        cells = projector.measure_range(offset - 8, np.ones(4, np.float32).tobytes())
         assert np.count_nonzero(cells[:, 1]) == 2
 
 
 @pytest.mark.parametrize("dtype", [dtype for dtype in DTYPES if dtype.kind != "b"], ids=str)
-@pytest.mark.parametrize("error", ["unchanged", "twice", "one value", "wrong delta"])
-def test_wrong_model_is_found_in_every_dtype(dtype, error):
-    weights = {"weight": np.full(2 * WEIGHT_PERIOD, 8, dtype)}
+@pytest.mark.parametrize("error", ["unchanged", "twice", "one value", "header", "wrong delta"])
+def test_wrong_model_is_found_in_every_dtype(dtype, error, monkeypatch):
+    """A wrong delta fails its checksum. Any other error gives a result that no correct peer reports."""
+    weights, trained = ({"weight": np.full(2 * WEIGHT_PERIOD, value, dtype)} for value in (8, 9))
     projector, parent = create_projector(weights), encode_weights(weights)
     layout = projector.layout
-    delta = layout.subtract_weights({"weight": np.full(2 * WEIGHT_PERIOD, 9, dtype)}, parent)
-    checksum = projector.compute_checksum(delta)
+    delta = layout.subtract_weights(trained, parent)
+    model, correct_result = rebuild_result(layout, parent, delta)
+    assert bytes(model) == bytes(encode_weights(trained))
     if error == "wrong delta":
-        delta = layout.sum_weighted(0, [(2.0, delta)])
-    model = parent if error == "unchanged" else layout.apply_delta(parent, delta)
-    if error == "twice":
-        model = layout.apply_delta(model, delta)
+        wrong_delta = layout.sum_weighted(0, [(2.0, delta)])
+        wrong_chunks = list_wrong_chunks(projector, projector.compute_checksum(delta), wrong_delta)
+        assert wrong_chunks == list(Geometry(layout.vector_size).chunks)
+        return
+    wrong_model = {
+        "unchanged": parent,
+        "twice": layout.apply_delta(model, delta),
+        "one value": model,
+        "header": bytes(model).replace(b"weight", b"weighT"),
+    }[error]
     if error == "one value":
-        layout.decode_weights(model)["weight"][-5] = 8
+        layout.decode_weights(wrong_model)["weight"][-5] = 8
+    monkeypatch.setattr(layout, "apply_delta", lambda *arguments: wrong_model)
 
-    assert "not its parent plus" in check_model(projector, parent, delta, checksum, model)
-
-
-def test_wrong_sha256_and_wrong_header_are_found():
-    weights = {"weight": np.ones(4, np.float32)}
-    projector, parent, delta = create_projector(weights), encode_weights(weights), bytes(16)
-    renamed = parent.replace(b"weight", b"weighT")
-
-    assert "SHA-256" in find_model_error(projector, parent, bytes(32), b"")
-    assert "header" in check_model(projector, parent, delta, projector.compute_checksum(delta), renamed)
+    assert rebuild_result(layout, parent, delta)[1] != correct_result
 
 
 def test_malformed_checksums_are_recognized():

@@ -1,4 +1,4 @@
-"""The voters accept a model in which the rounding residues of variances were cleared."""
+"""Every peer rebuilds the same model, in which the rounding residues of variances were cleared."""
 
 import ml_dtypes
 import numpy as np
@@ -6,19 +6,17 @@ import pytest
 
 from hubfleet.integrity.checksum import WEIGHT_PERIOD
 from hubfleet.model.files import encode_weights
-from tests.unit.model.test_checksum import check_model, create_projector
+from tests.unit.model.test_checksum import assert_rebuild_is_deterministic, create_projector
 
 
 @pytest.mark.parametrize("dtype", [np.float16, np.float32, np.float64])
 @pytest.mark.parametrize("length", [51, 2 * WEIGHT_PERIOD + 51])
-def test_cleared_residues_pass_in_every_block_of_adjacent_statistics(length, dtype):
+def test_residues_are_cleared_in_every_block_of_adjacent_statistics(length, dtype):
     weights = dict.fromkeys("abc", np.linspace(0.1, 9, length).astype(dtype))
-    projector = create_projector(weights, statistics=("b", "c"))
-    layout, parent = projector.layout, encode_weights(weights)
+    layout, parent = create_projector(weights, statistics=("b", "c")).layout, encode_weights(weights)
     deltas = {name: (-values).astype(ml_dtypes.bfloat16) for name, values in weights.items()}
     delta = layout.decode_delta_file(encode_weights(deltas))
-    model = layout.apply_delta(parent, delta)
+    model = assert_rebuild_is_deterministic(layout, parent, delta)
 
     result = layout.decode_weights(model)
     assert result["a"].min() < 0 == result["b"].min() == result["c"].min()
-    assert check_model(projector, parent, delta, projector.compute_checksum(delta), model) is None

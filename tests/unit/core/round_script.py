@@ -1,0 +1,166 @@
+"""Drives one Round with scripted events and a virtual clock, in place of its coordinator and the other peers."""
+
+import random
+
+import msgspec
+import numpy as np
+
+from hubfleet.aggregation.collector import Submit
+from hubfleet.aggregation.manifest import Geometry, encode_placement
+from hubfleet.aggregation.reduction import Shard
+from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse
+from hubfleet.integrity.checksum import Projector
+from hubfleet.ledger.bitmap import encode_bitmap, list_bits, make_bitmap
+from hubfleet.ledger.change import sign_change
+from hubfleet.ledger.genesis import Genesis
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import EncodedRecord, ModelManifest
+from hubfleet.model.files import encode_weights
+from hubfleet.model.header import extract_header
+from hubfleet.model.layout import Layout
+from hubfleet.overlay.plan import DraftProgress, DraftResult, split_into_shards
+from hubfleet.peer.round import Outcome, RequestShard, Round
+from hubfleet.peer.round_timing import RoundTiming
+from hubfleet.peer.staging import ProposeChange, Staging
+from hubfleet.runtime.buffers import compute_digest
+from tests.unit.core.builders import create_manifest, create_roster
+
+PEERS = range(7)
+"""Each has a site of its own. Peer 0 is the coordinator, the hubs are 0, 1 and 2, and 4 peers are a quorum."""
+BALLOT = (1, 0, 0, 0)
+LAYOUT = Layout(extract_header(encode_weights({"weight": np.zeros(12, np.float32)})))
+GEOMETRY = Geometry(LAYOUT.vector_size)  # 6 chunks, 2 for each hub.
+PROJECTOR = Projector(LAYOUT, GEOMETRY.chunk_size)
+RESULT, WRONG_RESULT = (DraftResult(ModelManifest.from_model(model)) for model in (b"correct", b"wrong"))
+USUAL_FLAGS = Flag.HEALTHY | Flag.CONTRIBUTING | Flag.PROMISED
+
+
+def create_ledger(model_size=64, mbit=100.0, **settings):
+    settings = {"round_period": 0.0, "collect_timeout": 180.0, "hub_count": 3} | settings
+    roster = create_roster(*[1] * len(PEERS), site_mbit=dict.fromkeys(PEERS, mbit), **settings)
+    genesis = Genesis.create(b"fleet id", roster, bytes(64))
+    body = EncodedRecord.decode(genesis.record).body
+    body = msgspec.structs.replace(body, model=msgspec.structs.replace(body.model, size=model_size))
+    return Ledger.from_genesis(msgspec.structs.replace(genesis, record=EncodedRecord.encode(body).data))
+
+
+class RoundScript:
+    """The previous round commits at time 0."""
+
+    def __init__(self, ledger=None, live_peers=PEERS, previous=None, now=0.0, ballot=BALLOT, open_time=0.0):
+        self.ledger, self.now, self.ballot = ledger or create_ledger(), now, ballot
+        self.settings = self.ledger.roster.settings
+        self.flags = dict.fromkeys(live_peers, USUAL_FLAGS)
+        """The peers that respond to each heartbeat."""
+        self.draft_progress = None
+        """Is repeated in each response."""
+        self.is_voter = True
+        self.heartbeat = self.record = self.outcome = None
+        self.shard_requests = {}
+        """The unanswered request of each hub."""
+        timing, rng = (
+            RoundTiming(self.ledger, open_time, 0.0, dissemination_seconds=5.0),
+            random.Random(ballot[0]),
+        )
+        timeout = self.settings.failure_timeout
+        self.round = Round(
+            ballot, previous, timing, GEOMETRY, PROJECTOR, self._extend_hubs, rng, timeout, True, now
+        )
+        self.advance()
+
+    @property
+    def phase(self):
+        return self.round.phase
+
+    def _extend_hubs(self, hubs, candidates):
+        return list(dict.fromkeys([*hubs, *list_bits(candidates)]))[: self.ledger.roster.hub_count]
+
+    def advance(self):
+        assert self.outcome is None
+        actions = self.round.advance(self.now, self.is_voter)
+        for action in actions:
+            match action:
+                case RequestShard():
+                    self.shard_requests[action.hub] = action.request
+                case EncodedRecord():
+                    assert self.record is None, "a ballot has one proposal"
+                    self.record = action
+                case Heartbeat():
+                    self.heartbeat = action
+                case Outcome():
+                    self.outcome = action
+        if self.heartbeat in actions and not self.outcome:
+            self.respond()
+
+    def respond(self, **fields):
+        entries = tuple(peer_id << FLAG_BIT_COUNT | flags for peer_id, flags in self.flags.items())
+        fields = {"ballot": self.ballot, "draft_progress": self.draft_progress} | fields
+        self.round.on_response(HeartbeatResponse(self.ledger.round + 1, entries=entries, **fields), self.now)
+        self.advance()
+
+    def run_for(self, seconds, until=lambda: False):
+        end_time = self.now + seconds
+        while self.now < end_time and not until():
+            self.now = min(end_time, self.round.get_wake_time(self.now))
+            self.advance()
+
+    def run_until(self, predicate):
+        """Return the seconds that passed."""
+        start_time = self.now
+        self.run_for(2000.0, predicate)
+        assert predicate()
+        return self.now - start_time
+
+    def run_to_next_plan(self):
+        plan_id = self.heartbeat.plan_id
+        return self.run_until(lambda: self.heartbeat.plan_id != plan_id)
+
+    def submit(self, peer_ids=PEERS, holders=None):
+        """Submit one batch for each peer. Its chunks are on holders, by default the hubs."""
+        shards = split_into_shards(len(GEOMETRY.chunks), holders or self.heartbeat.hubs)
+        placement = encode_placement([holder for holder, shard in shards.items() for _ in shard])
+        checksum = PROJECTOR.compute_checksum(bytes(GEOMETRY.vector_size))
+        for peer_id in peer_ids:
+            manifest = create_manifest(peer_id, base_round=self.ledger.round)
+            manifest = msgspec.structs.replace(manifest, checksum=checksum)
+            assert self.round.on_submit(Submit(self.heartbeat.plan_id, manifest, placement)) == []
+        self.advance()
+
+    def return_shards(self, *hubs):
+        """Answer the requests of hubs, by default all. The digests follow from the terms, as real ones do."""
+        for hub in hubs or list(self.shard_requests):
+            request = self.shard_requests.pop(hub)
+            terms = repr([terms for _, terms in request.groups]).encode()
+            chunks = range(request.first_chunk, request.first_chunk + request.chunk_count)
+            self.round.on_shard(
+                hub, Shard(tuple(compute_digest(terms + bytes([i])) for i in chunks)), self.now
+            )
+        self.advance()
+
+    def fail_shard(self, hub, failed_holder=None):
+        self.shard_requests.clear()
+        self.round.on_shard(hub, Shard(failed_holder=failed_holder), self.now)
+        self.advance()
+
+    def report_draft(self, results=None, exported_chunks=GEOMETRY.chunks, draft=None, is_advancing=False):
+        """results maps each DraftResult to the peers that have stored its model."""
+        holders = tuple((result, tuple(peer_ids)) for result, peer_ids in (results or {}).items())
+        exported = encode_bitmap(make_bitmap(exported_chunks))
+        self.draft_progress = DraftProgress(
+            (draft or self.heartbeat.draft).id, exported, is_advancing, holders
+        )
+        self.respond()
+
+    def propose_change(self, is_probe=False, **fields):
+        """Return the number of live voters in the new roster."""
+        ledger = self.ledger
+        change = sign_change(ledger.roster, ledger.round, lambda purpose, data: b"signature", **fields)
+        staging = Staging(change, ledger.roster, ledger.build_roster(change), self.round.liveness)
+        live_count = self.round.on_change(
+            ProposeChange(ledger.round + 1, change, is_probe), staging, self.now
+        )
+        self.advance()
+        return live_count
+
+    def list_included_peers(self):
+        return sorted(update.peer for batch in self.record.body.batches for update in batch.iterate_updates())
