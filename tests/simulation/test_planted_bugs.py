@@ -1,11 +1,13 @@
 """Each planted bug is caught by the named checker, in a scenario that passes without the bug."""
 
+import asyncio
 import errno
 
 import pytest
 
 from hubfleet.consensus.state import DurableState
 from hubfleet.consensus.voter import Voter
+from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster, Settings
 from hubfleet.ledger.settled import SettledKeys
@@ -146,6 +148,21 @@ def run_failing_archive_writes(simulation):
         simulation.wait_for_round(8, simulation.hosts)
 
 
+def run_slow_model_writes(simulation):
+    """A majority stores each model 2 s after the other peers."""
+
+    async def save_model_late(store, *arguments):
+        await asyncio.sleep(
+            2.0 * any(asyncio.get_running_loop() is host.loop for host in simulation.hosts[3:])
+        )
+        await save_model(store, *arguments)
+
+    save_model = RoundStore.save_model
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(RoundStore, "save_model", save_model_late)
+        simulation.wait_for_round(3, simulation.hosts)
+
+
 def run_scenario(scenario, checker_name=None):
     """Run scenario on 9 peers, with only the checker checker_name if one is given."""
     with Simulation(FleetConfig(create_sites(3, 2, 2, 1, 1), SETTINGS)) as simulation:
@@ -158,7 +175,7 @@ def run_scenario(scenario, checker_name=None):
 
 
 CASES = [
-    (plant_vote_before_model_is_stored, run_without_faults, "P2", "is durable only on|ever stored it"),
+    (plant_vote_before_model_is_stored, run_slow_model_writes, "P2", "is durable only on|ever stored it"),
     (plant_missing_model_fsync, run_without_faults, "P2", "is durable only on"),
     (plant_missing_update_directory_fsync, run_without_faults, "P3", "was acknowledged at"),
     (plant_missing_state_fsync, run_power_losses, "fencing", "is fenced with an undamaged store"),
@@ -183,7 +200,7 @@ def test_planted_bug_is_caught(monkeypatch, plant_bug, scenario, checker_name, m
 
 def test_voters_alone_keep_p2_if_the_coordinator_proposes_too_early(monkeypatch):
     plant_proposal_on_the_first_report(monkeypatch)
-    assert run_scenario(run_without_faults) >= 3
+    assert run_scenario(run_slow_model_writes) >= 3
 
 
 @pytest.mark.parametrize("scenario", dict.fromkeys(case[1] for case in CASES))
