@@ -15,7 +15,7 @@ and its relay, so the acknowledgement costs no extra transfer.
   held a 200-peer round until the collect deadline. A peer now says "yes" only for about the LAN's transit time.
 
 ## Whole batches or slices
-`experiments/whole_batches.patch` is the other design: a batch goes whole to one hub, and the hubs shard among themselves. 200 peers,
+`experiments/whole_batches.patch` (for commit 3b85f0b, deleted with the carriers that it switched on) was the other design: a batch goes whole to one hub, and the hubs shard among themselves. 200 peers,
 16 MB, a fifth of the link rates (bound 85.3 s), each run on its own 8-core VM:
 
 | | sharded (kept) | whole batches |

@@ -58,3 +58,21 @@ Two results of the product showed while restoring them:
 | `test_round_with_a_short_collect_timeout_waits…` | Polling could miss the close, so the hub failed after its sum | The hub fails within 1 ms of the close |
 
 [seed-dependence.md](seed-dependence.md) has the failure rates of the last four on other seeds.
+
+## With the round state machine
+
+The voters' checksum of a model, objections, `Flag.STAGED`, the measured uplink rate and the weighted shards no longer exist.
+
+| test | reason | replacement |
+| --- | --- | --- |
+| `test_checksum`: correct models pass, `test_negative_residues` | No voter checks a model against a tolerance. Every peer rebuilds it | For the same inputs, a second `Layout` with differently aligned buffers must report the same result. The residues must still be cleared |
+| `test_wrong_model_is_found_in_every_dtype`, `test_wrong_sha256_and_wrong_header_are_found` | The same | Each error, now with the header, must change the reported result, and a wrong delta must fail in every chunk. `test_round` requires a quorum for one result. `test_wrong_arithmetic` covers a wrong SHA-256 |
+| `test_wrong_sum_is_found_in_the_shard_of_its_hub_only`, `test_shards_consist_of_whole_ranges` | The unit of a checksum is the chunk | The same errors must be found, and only in chunks of that shard. `test_no_cell_spans_two_shards` |
+| `test_slices_follow_the_downlinks_of_the_hubs` | Shards are equal | None for the weights. Shards differ by less than one chunk, and `test_round` requires a backup for a slow hub |
+| `test_pacer`: the two tests and four assertions on `saturated_bytes_per_second` | The pacer no longer decides that an uplink is slow | The window must match the link rate. `test_progress` covers the rule that now finds a slow worker |
+| `test_importers_form_a_tree_below_the_first_hub…` | Each hub is a root | Every importer must reach a hub in 3 steps, and each hub has children |
+| `test_each_flag_has_its_own_bitmap` | One flag less | `test_round` covers staging by the reported results |
+| `plant_vote_before_model_is_stored` | A quorum has the model before the proposal, so the voters' bug alone has no effect | It is planted with an early proposal, while a majority stores models 2 s late. The early proposal alone must violate nothing |
+| `plant_delta_applied_twice`, `plant_unchecked_sums`, `test_bug_in_another_checkout_is_caught` | There is no voters' check to disable | The same bugs and checkers |
+| `test_change_that_every_round_leaves_out_postpones_no_later_round` | `Staging.has_live_quorum` now also decides whether a change is accepted | The quorum is lost at the proposal, as the test describes. The assertions are the same |
+| `test_authorship` | The coordinator refuses a batch without a checksum before it verifies signatures | The forged batches have a valid checksum and placement, and must be refused for their signatures |

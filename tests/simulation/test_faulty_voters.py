@@ -1,4 +1,4 @@
-"""Voters that reject right models must not depose the coordinators that computed them."""
+"""Voters that report wrong models must not depose or block a correct coordinator."""
 
 import pytest
 
@@ -7,7 +7,7 @@ from tests.simulation.test_membership import run_fleet
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_two_peers_with_a_wrong_hash_depose_no_healthy_coordinator(is_restarted):
-    """The blame checker fails if a coordinator steps down for their objections, since it then names itself."""
+    """The blame checker fails if their wrong results make a coordinator name itself."""
     with run_fleet(3, 3, 3) as simulation:
         faulty, healthy = simulation.hosts[:2], simulation.hosts[2:]
         for host in faulty:
@@ -17,7 +17,7 @@ def test_two_peers_with_a_wrong_hash_depose_no_healthy_coordinator(is_restarted)
             host.kill()
             host.start()
         for host in healthy:
-            host.set_extra_disk_latency(0.2)  # The objections arrive before the first vote.
+            host.set_extra_disk_latency(0.2)  # The wrong results are reported first.
         simulation.wait_for_round(simulation.history.latest_round + 6, healthy)
 
 

@@ -1,6 +1,7 @@
 """Tied tensors are equal parts of the vector. They stay bit-equal wherever the chunks of the batches are held."""
 
 import asyncio
+from operator import methodcaller
 
 import numpy as np
 
@@ -45,9 +46,7 @@ def test_tied_tensors_stay_equal_with_a_late_batch_and_a_moved_batch(monkeypatch
             """Return the ids of the hubs of the round."""
             for host in hosts:
                 vector = np.tile(rng.standard_normal(config.coordinate_count // COPY_COUNT, "f4"), COPY_COUNT)
-                simulation.call_peer(
-                    host, lambda peer, data=vector.tobytes(): peer.submit_update(base_round, 10, data)
-                )
+                simulation.call_peer(host, methodcaller("submit_update", base_round, 10, vector.tobytes()))
             return tuple(simulation.hosts_by_name[name].id for name in others[0].get_status().hubs)
 
         simulation.start_all()
