@@ -51,8 +51,10 @@ def test_wrong_result_is_not_committed(tmp_path: Path, role: str, fault: str, pe
         (tmp_path / faulty).unlink()
         workload.verify_history()
         assert len(view.updates) == peer_count
-        assert faulty not in view.hubs
+        # A wrong model is outvoted, and its peer's shard of the delta is correct.
+        assert role == "coordinator" or faulty not in view.hubs
         problem = f"wrong results or failed reads: {faulty}"
         wait_until(lambda: problem in client.get_health().problems, "the status names the faulty peer")
+        assert faulty not in client.get_round(workload.run_rounds()).hubs
         logs = "".join(path.read_text() for path in (tmp_path / "logs").iterdir())
         assert {name for name in fleet.names if f"peer {name} is faulty" in logs} == {faulty}

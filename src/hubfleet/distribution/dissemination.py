@@ -10,6 +10,7 @@ import hashlib
 import logging
 import math
 from collections.abc import Callable
+from functools import partial
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.adverts import AdvertExchange, ModelKey
@@ -316,10 +317,8 @@ class ModelDisseminator:
             self._draft if target.record is None else None,
         )
         assert target.parent is not None
-        parent, result = await self.read_model(target.round - 1, target.parent), DraftResult(target.parent)
-        if parent is None:
+        if (parent := await self.read_model(target.round - 1, target.parent)) is None:
             return  # The store has forgotten it, so it is no longer a target.
-        model = parent
         if state and state.draft.delta:
             state.wrong_chunks = await context.disk.run(
                 lambda: find_wrong_chunks(self._projector, state.draft, delta.data)
@@ -328,9 +327,12 @@ class ModelDisseminator:
                 logger.warning("the delta of round %d is not the sum of its updates", target.round)
                 state.is_evaluated = True
                 return
-        if delta.manifest.size:
-            needs_magnitudes = state is not None and not ledger.record.size_history.model_magnitudes
-            arguments = (
+        needs_magnitudes = bool(
+            state and state.draft.delta and not ledger.record.size_history.model_magnitudes
+        )
+        model, result = await context.disk.run(
+            partial(
+                rebuild_model,
                 self._projector.layout,
                 parent,
                 target.parent,
@@ -338,8 +340,7 @@ class ModelDisseminator:
                 target.round,
                 needs_magnitudes,
             )
-            model, result = await context.disk.run(lambda: rebuild_model(*arguments))
-            del arguments
+        )
         del parent
         if target.record and result.model != target.record.body.model:
             context.faults.report_own_fault("it computes another model than a quorum, from the same delta")

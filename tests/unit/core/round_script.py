@@ -123,7 +123,7 @@ class RoundScript:
         for peer_id in peer_ids:
             manifest = create_manifest(peer_id, base_round=self.ledger.round)
             manifest = msgspec.structs.replace(manifest, checksum=checksum)
-            assert self.round.on_submit(Submit(self.heartbeat.plan_id, manifest, placement)) == []
+            assert self.round.on_submit(Submit(self.heartbeat.plan_id, manifest, placement), self.now) == []
         self.advance()
 
     def return_shards(self, *hubs):

@@ -6,8 +6,12 @@ from hubfleet.consensus.messages import Flag
 from hubfleet.consensus.paxos import Vote
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
-from hubfleet.peer.round import EXPIRY_TIMEOUT_FACTOR, STALL_TIMEOUT_FACTOR, Outcome, Phase
-from hubfleet.peer.round_timing import COMMIT_RESERVE_SECONDS, DEGRADED_BYTES_PER_SECOND
+from hubfleet.peer.round import STALL_TIMEOUT_FACTOR, Outcome, Phase
+from hubfleet.peer.round_timing import (
+    COMMIT_RESERVE_SECONDS,
+    DEGRADED_BYTES_PER_SECOND,
+    EXPIRY_TIMEOUT_FACTOR,
+)
 from hubfleet.transport.channel import RefusedError
 from tests.unit.core.builders import commit_round
 from tests.unit.core.round_script import PEERS, RESULT, USUAL_FLAGS, WRONG_RESULT, RoundScript, create_ledger
