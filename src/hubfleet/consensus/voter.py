@@ -16,6 +16,14 @@ from hubfleet.ledger.record import EncodedRecord
 from hubfleet.runtime.tasks import Signal, get_time
 
 
+def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:
+    """Return the fields whose change triggers a response before the next heartbeat."""
+    entries = [entry & ~Flag.PENDING for entry in response.entries]
+    holders = response.draft_progress.holders if response.draft_progress else ()
+    ballots = response.round, response.ballot, response.higher_ballot
+    return ballots, entries, holders, response.archived_rounds, response.faulty_peers
+
+
 class Voter:
     def __init__(
         self,
@@ -64,28 +72,21 @@ class Voter:
     async def run(self) -> None:
         while True:
             heartbeat = self._follower.heartbeat
-            if proposal := self._records.find_candidate(heartbeat.proposal if heartbeat else None):
-                self._disseminator.set_candidate(proposal)
+            candidate = self._records.find_candidate(heartbeat.proposal if heartbeat else None)
+            if candidate:
+                self._disseminator.set_candidate(candidate)
+            is_vote_due = heartbeat and not self._has_voted(heartbeat)
             if heartbeat and self._may_accept(heartbeat) and not self._has_promised(heartbeat):
                 await self._promise(heartbeat)
-            elif (
-                heartbeat
-                and proposal
-                and self._may_vote(heartbeat, proposal)
-                and not self._has_voted(heartbeat)
-            ):
-                await self._vote(heartbeat, proposal)
+            elif heartbeat and is_vote_due and candidate and self._may_vote(heartbeat, candidate):
+                await self._vote(heartbeat, candidate)
             else:
                 self.report_changes()
                 await self._changed.wait()
 
     def _may_accept(self, heartbeat: Heartbeat) -> bool:
-        acceptor = self._state.acceptor
-        return (
-            self._catch_up.is_voter
-            and acceptor.round == heartbeat.round
-            and acceptor.can_accept(heartbeat.ballot)
-        )
+        acceptor, is_voter = self._state.acceptor, self._catch_up.is_voter
+        return is_voter and acceptor.round == heartbeat.round and acceptor.can_accept(heartbeat.ballot)
 
     def _may_vote(self, heartbeat: Heartbeat, proposal: EncodedRecord) -> bool:
         """Rule S3: the whole verified model is on this peer's own disk."""
@@ -94,10 +95,8 @@ class Voter:
         )
 
     def _has_promised(self, heartbeat: Heartbeat) -> bool:
-        return (self._durable_acceptor.round, self._durable_acceptor.promised) == (
-            heartbeat.round,
-            heartbeat.ballot,
-        )
+        acceptor = self._durable_acceptor
+        return (acceptor.round, acceptor.promised) == (heartbeat.round, heartbeat.ballot)
 
     def _has_voted(self, heartbeat: Heartbeat) -> bool:
         vote = self._durable_acceptor.vote
@@ -117,9 +116,8 @@ class Voter:
     async def _vote(self, heartbeat: Heartbeat, proposal: EncodedRecord) -> None:
         await self._wait_vote_delay()
         if self._may_vote(heartbeat, proposal):
-            await self._save_acceptor(
-                self._state.acceptor.cast_vote(Vote(heartbeat.ballot, proposal.hash), proposal.data)
-            )
+            vote = Vote(heartbeat.ballot, proposal.hash)
+            await self._save_acceptor(self._state.acceptor.cast_vote(vote, proposal.data))
 
     async def _wait_vote_delay(self) -> None:
         """Wait for vote_delay (rule S8), or until the round commits without this peer."""
@@ -155,7 +153,7 @@ class Voter:
     def report_changes(self) -> None:
         if heartbeat := self._follower.heartbeat:
             response, last = self._build_response(heartbeat), self._last_response
-            if last is None or _get_content(response) != _get_content(last):
+            if last is None or _get_urgent_fields(response) != _get_urgent_fields(last):
                 self._send(response, is_urgent=True)
 
     def report_expiring_updates(self) -> None:
@@ -202,16 +200,3 @@ class Voter:
             faulty_peers=self._context.faults.list_faulty_peers(),
             draft_progress=self._disseminator.get_draft_progress() if heartbeat.draft else None,
         )
-
-
-def _get_content(response: HeartbeatResponse) -> tuple[object, ...]:
-    """Return the fields whose change triggers an urgent response."""
-    return (
-        response.round,
-        response.ballot,
-        [entry & ~Flag.PENDING for entry in response.entries],
-        response.higher_ballot,
-        response.archived_rounds,
-        response.faulty_peers,
-        response.draft_progress.holders if response.draft_progress else (),
-    )

@@ -68,10 +68,8 @@ class BranchComparison:
 
         async def is_different(round_number: int) -> bool:
             own_hash = await self.fetch_own_hash(round_number)
-            return bool(own_hash) and await fetch_record_hash(context, channel, round_number) not in (
-                None,
-                own_hash,
-            )
+            other_hash = await fetch_record_hash(context, channel, round_number) if own_hash else None
+            return other_hash not in (None, own_hash)
 
         earlier, _ = await channel.call(GetBranch(0), BranchReport, timeout)
         equal_round, first_round = 0, min(earlier.latest_round, self._get_latest_round())
@@ -91,9 +89,8 @@ class BranchComparison:
             return None
         if own.branch.record_hash == other.branch.record_hash:
             return None
-        for signed in other.recoveries:
-            context.verify_change(signed)
-        timeline_ids = [timeline.id for signed in other.recoveries if (timeline := signed.decode().timeline)]
+        changes = map(context.decode_change, other.recoveries)
+        timeline_ids = [change.timeline.id for change in changes if change.timeline]
         return Divergence(own.branch, other.branch, timeline_ids, other.is_frozen)
 
     def _get_latest_round(self) -> int:
