@@ -32,6 +32,8 @@ LAYOUT = Layout(extract_header(encode_weights({"weight": np.zeros(12, np.float32
 GEOMETRY = Geometry(LAYOUT.vector_size)  # 6 chunks, 2 for each hub.
 PROJECTOR = Projector(LAYOUT, GEOMETRY.chunk_size)
 RESULT, WRONG_RESULT = (DraftResult(ModelManifest.from_model(model)) for model in (b"correct", b"wrong"))
+DISSEMINATION_SECONDS = 5.0
+"""Of the previous round."""
 USUAL_FLAGS = Flag.HEALTHY | Flag.CONTRIBUTING | Flag.PROMISED
 
 
@@ -59,7 +61,7 @@ class RoundScript:
         self.shard_requests = {}
         """The unanswered request of each hub."""
         timing, rng = (
-            RoundTiming(self.ledger, open_time, 0.0, dissemination_seconds=5.0),
+            RoundTiming(self.ledger, open_time, 0.0, DISSEMINATION_SECONDS),
             random.Random(ballot[0]),
         )
         timeout = self.settings.failure_timeout

@@ -14,7 +14,15 @@ from hubfleet.peer.round_timing import (
 )
 from hubfleet.transport.channel import RefusedError
 from tests.unit.core.builders import commit_round
-from tests.unit.core.round_script import PEERS, RESULT, USUAL_FLAGS, WRONG_RESULT, RoundScript, create_ledger
+from tests.unit.core.round_script import (
+    DISSEMINATION_SECONDS,
+    PEERS,
+    RESULT,
+    USUAL_FLAGS,
+    WRONG_RESULT,
+    RoundScript,
+    create_ledger,
+)
 
 QUORUM = (3, 4, 5, 6)
 
@@ -123,11 +131,30 @@ def test_round_without_updates_needs_no_shards_and_keeps_the_quorum_rule():
 def test_expiring_update_extends_the_round_for_a_bounded_time(is_submitted):
     script = RoundScript(create_ledger(max_staleness=0))
     script.respond(expiring_owners=(6,))
+    script.submit([5])
     script.run_for(script.settings.collect_timeout + 1.0)
     assert script.phase == Phase.COLLECT
-    script.submit([6] if is_submitted else [5])
+    script.submit([6] * is_submitted)
     expected_seconds = 0 if is_submitted else EXPIRY_TIMEOUT_FACTOR * script.settings.failure_timeout - 1.0
     assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
+
+
+@pytest.mark.parametrize("arrived_count", [1, 6])
+def test_round_waits_past_its_timeout_while_that_costs_less_than_a_further_round(arrived_count):
+    script = RoundScript()
+    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
+    script.run_for(script.settings.collect_timeout + 60.0)
+    assert script.phase == Phase.COLLECT, "no update has arrived"
+    script.submit(PEERS[:arrived_count])
+    expected_seconds = DISSEMINATION_SECONDS * (len(PEERS) - arrived_count) / arrived_count
+    assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
+
+
+def test_pending_updates_that_never_arrive_do_not_break_p5():
+    script = RoundScript()
+    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
+    close_time = script.run_until(lambda: script.phase != Phase.COLLECT)
+    assert close_time <= COMMIT_INTERVAL_SECONDS - COMMIT_RESERVE_SECONDS
 
 
 def test_fenced_peer_that_waits_for_the_commit_closes_the_round_early():
@@ -243,6 +270,16 @@ def test_failed_sum_excludes_its_holder_at_once(failed_holder, hubs):
     script.fail_shard(1, failed_holder)
     assert (script.phase, script.heartbeat.hubs, script.now) == (Phase.COLLECT, hubs, 0.0)
     assert list_excluded_peers(script) == [failed_holder or 1]
+
+
+def test_hub_gets_a_backup_in_collect_once_most_sending_sites_report_it_as_slow():
+    script = RoundScript()
+    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
+    for sender in (4, 5, 6, 6):
+        script.respond(slow_holders=((sender, 1),))
+    assert script.heartbeat.hubs == (0, 1, 2)
+    script.respond(slow_holders=((2, 1),))
+    assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 3, 2), [1])
 
 
 def test_slow_hub_gets_a_backup_in_reduce_and_the_next_one_gets_longer():
