@@ -2,7 +2,7 @@ import math
 
 import pytest
 
-from hubfleet.transport.progress import Progress, get_expected_seconds
+from hubfleet.transport.progress import Progress
 
 WINDOW_SECONDS = 10.0
 
@@ -65,8 +65,7 @@ def test_lost_chunks_restart_the_measurement():
     assert (progress.duration, progress.estimate_remaining_seconds(7.0)) == (math.inf, 8.0)
 
 
-def test_fastest_finished_worker_bounds_the_expected_time():
-    unfinished, slow, fast = (create_progress(2, times) for times in ([1.0], [1.0, 9.0], [2.0, 4.0]))
-    assert get_expected_seconds([], 60.0) == get_expected_seconds([unfinished], 60.0) == 60.0
-    assert get_expected_seconds([unfinished, slow, fast], 60.0) == 4.0
-    assert get_expected_seconds([slow], 3.0) == 3.0
+def test_duration_is_extrapolated_until_the_work_is_finished():
+    progress = create_progress(4, [2.0, 4.0])
+    assert progress.estimate_duration(6.0) == 10.0
+    assert finish_chunks(progress, [6.0, 7.0]).estimate_duration(100.0) == 7.0

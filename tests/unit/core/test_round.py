@@ -5,7 +5,7 @@ import pytest
 from hubfleet.consensus.messages import Flag
 from hubfleet.consensus.paxos import Vote
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
-from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Settings
 from hubfleet.peer.round import STALL_TIMEOUT_FACTOR, Outcome, Phase
 from hubfleet.peer.round_timing import (
     COMMIT_RESERVE_SECONDS,
@@ -25,6 +25,9 @@ from tests.unit.core.round_script import (
 )
 
 QUORUM = (3, 4, 5, 6)
+REPLACEMENT_SECONDS = DISSEMINATION_SECONDS + Settings().request_timeout
+"""What a backup needs for a shard of a small model, with the resending of its chunks."""
+BACKUP_SECONDS = Settings().progress_window + REPLACEMENT_SECONDS
 
 
 def run_to_phase(phase, **options):
@@ -291,16 +294,14 @@ def test_slow_hub_gets_a_backup_in_reduce_and_the_next_one_gets_longer():
         delays.append(1.0 + script.run_to_next_plan())
         assert (script.phase, script.heartbeat.hubs) == (Phase.COLLECT, (0, backup, 2))
         assert slow_hub in list_bits(decode_bitmap(script.heartbeat.slow_peers))
-    window = script.settings.progress_window
-    assert window < delays[0] < 2 * window
-    assert delays[1] - window == pytest.approx(2 * (delays[0] - window), abs=1.0)
+    assert delays == pytest.approx([BACKUP_SECONDS, BACKUP_SECONDS + REPLACEMENT_SECONDS], abs=0.6)
 
 
 def test_hub_whose_shard_does_not_leave_its_site_gets_a_backup_in_disseminate():
     script = run_to_phase(Phase.DISSEMINATE)
     draft = script.heartbeat.draft
     script.report_draft(exported_chunks=[0, 1, 2, 3])
-    assert script.settings.progress_window < script.run_to_next_plan() < 2 * script.settings.progress_window
+    assert script.settings.progress_window < script.run_to_next_plan() < BACKUP_SECONDS
     assert (script.phase, script.heartbeat.hubs, list_excluded_peers(script)) == (
         Phase.COLLECT,
         (0, 1, 3),
@@ -496,5 +497,5 @@ def test_coordinator_that_cannot_be_a_hub_steps_down(cause):
     elif cause == "reported fault":
         script.respond(faulty_peers=(0,))
     script.is_voter = cause != "fence"
-    assert script.run_until(lambda: script.outcome) < 2 * script.settings.progress_window
+    assert script.run_until(lambda: script.outcome) <= (BACKUP_SECONDS + 0.6) * (cause == "slow shard") + 0.5
     assert (script.outcome, script.heartbeat.is_stepping_down) == (Outcome.STEPPED_DOWN, True)
