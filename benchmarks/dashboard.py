@@ -55,7 +55,7 @@ class GeneratedMonitor:
         ledger = Ledger.from_genesis(Genesis.create(b"fleet id", Roster(members, Settings()), bytes(64)))
         self._context = SimpleNamespace(ledger=ledger, ledger_changed=Signal())
         self._round_log = RoundLog(
-            SimpleNamespace(context=self._context, recovery=SimpleNamespace(has_read_quorum=True))
+            SimpleNamespace(context=self._context, catch_up=SimpleNamespace(has_read_quorum=True))
         )
         for rounds_left in range(round_count, 0, -1):
             self._commit_round(rounds_left)
