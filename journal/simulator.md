@@ -98,7 +98,8 @@ Seeds 0 to 69, run at the same time on a loaded machine, took 4.45 s of CPU each
 simulator, and 5.39 s (median 3.33 s) with the new faults and the fixes.
 
 ### Runs of fresh seeds
-No run of 5,000 seeds has been free of violations yet.
+The last run is the first without a violation. The five runs before it
+failed in 11 of 25,000 seeds, nearly always for a new cause, so further fresh seeds will probably find more.
 
 | commit | first seed | seeds | failed |
 | --- | --- | --- | --- |
@@ -111,6 +112,7 @@ No run of 5,000 seeds has been free of violations yet.
 | 4aa1bec | 11500000 | 5,000 | 3 |
 | 1cd4d27 | 12600000 | 5,000 | 1 |
 | d5baa3d | 13700000 | 5,000 | 2 |
+| 2fc0a49 | 14800000 | 5,000 | 0 |
 
 ### Wrong guesses
 - An overwriting restore did not sync its directory. In seed 9304476 a power loss undid it, and the peer rightly voted with its last durable state, while the checker expected a fence.
