@@ -144,11 +144,15 @@ def test_mixed_batch_is_split_and_included_in_the_same_round(faulty_id, max_stal
         assert [len(simulation.history.views[number].updates) for number in range(3, 7)] == [17, 16, 17, 17]
 
 
-@pytest.mark.parametrize("seed", range(980200, 980203))
-def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_was_mixed(seed, monkeypatch):
-    """An upload takes 63 s, so the second one ends after the collect timeout and the wait for expiring updates."""
+@pytest.mark.parametrize(
+    ("seed", "uplink_mbit"), [(980200, 0.4), (980201, 0.4), (980202, 0.4), (980200, 0.125)]
+)
+def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_was_mixed(
+    seed, uplink_mbit, monkeypatch
+):
+    """An upload takes 63 or 200 s, so the second one ends after the collect timeout. The absurd update is the third."""
     config = create_config(
-        (Site(3, 0.4, 100.0), *[Site(3, 100.0, 100.0)] * 3),
+        (Site(3, uplink_mbit, 100.0), *[Site(3, 100.0, 100.0)] * 3),
         settings=Settings(round_period=0.0, collect_timeout=80.0, max_staleness=0),
         training_time=3.0,
         coordinates_per_peer=2**16,
@@ -161,12 +165,13 @@ def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_was_mixed(
         view = run_to_round(simulation, 2)
 
         faulty, *others = simulation.hosts
-        assert list_included_names(view) == sorted(host.name for host in others)
-        # The absurd update would need a third upload, and max_staleness allows no later round.
         update_id = simulation.history.submissions[faulty.name, 1][0].update_id
-        simulation.wait_for_round(2, others)
         state = simulation.call_peer(others[-1], lambda peer: peer.get_update(update_id))
-        assert (state.state, state.reason) == ("rejected", "expired")
+        if uplink_mbit == 0.4:
+            assert (len(list_included_names(view)), list_clipped_names(view)) == (12, [faulty.name])
+        else:  # Promise P5 leaves no time for the third upload, and max_staleness allows no later round.
+            assert list_included_names(view) == sorted(host.name for host in others)
+            assert (state.state, state.reason) == ("rejected", "expired")
         assert decode_bitmap(others[-1].ledger.record.size_history.clipped_peers) == 1 << faulty.id
         simulation.finish()
 

@@ -30,18 +30,18 @@ def test_two_peers_whose_hash_fails_in_the_same_round_name_only_themselves(is_tr
         simulation.run_for(10.0)
         faulty = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))[:2]
         for host in simulation.list_other_hosts(faulty):
-            host.set_extra_disk_latency(0.2)  # The objections arrive before the first vote.
+            host.set_extra_disk_latency(0.2)  # The wrong results are reported first.
         for host in faulty:
             host.corrupt_arithmetic("sha256")
-        find_model_error = dissemination.find_model_error
+        rebuild_model = dissemination.rebuild_model
 
-        def check_and_repair(*arguments):
-            error = find_model_error(*arguments)
+        def rebuild_and_repair(*arguments):
+            result = rebuild_model(*arguments)
             simulation.hosts_by_name[asyncio.get_running_loop().name].repair_arithmetic()
-            return error
+            return result
 
         if is_transient:
-            monkeypatch.setattr(dissemination, "find_model_error", check_and_repair)
+            monkeypatch.setattr(dissemination, "rebuild_model", rebuild_and_repair)
 
         simulation.wait_for_round(3, simulation.hosts)
 
