@@ -37,9 +37,12 @@ DISSEMINATION_SECONDS = 5.0
 USUAL_FLAGS = Flag.HEALTHY | Flag.CONTRIBUTING | Flag.PROMISED
 
 
-def create_ledger(model_size=64, mbit=100.0, **settings):
+def create_ledger(model_size=64, last_mbit=100.0, **settings):
+    """last_mbit is the link rate of the last peer. The others have 100 Mbit/s."""
     settings = {"round_period": 0.0, "collect_timeout": 180.0, "hub_count": 3} | settings
-    roster = create_roster(*[1] * len(PEERS), site_mbit=dict.fromkeys(PEERS, mbit), **settings)
+    roster = create_roster(
+        *[1] * len(PEERS), site_mbit=dict.fromkeys(PEERS, 100.0) | {PEERS[-1]: last_mbit}, **settings
+    )
     genesis = Genesis.create(b"fleet id", roster, bytes(64))
     body = EncodedRecord.decode(genesis.record).body
     body = msgspec.structs.replace(body, model=msgspec.structs.replace(body.model, size=model_size))

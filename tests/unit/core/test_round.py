@@ -227,6 +227,14 @@ def test_time_for_resending_extends_the_round_but_ends_early_enough_to_commit():
     assert script.now + script.settings.request_timeout < measure_close_time(script) <= close_limit
 
 
+def test_expiring_update_does_not_hold_the_round_past_the_limit_of_p5():
+    """Its upload needs 400 s."""
+    script = RoundScript(create_ledger(5_000_000, max_staleness=0, last_mbit=0.1))
+    script.respond(expiring_owners=(6,))
+    script.run_until(lambda: script.phase != Phase.COLLECT)
+    assert script.now <= COMMIT_INTERVAL_SECONDS - COMMIT_RESERVE_SECONDS
+
+
 def test_successor_keeps_the_hubs_and_the_close_time_of_its_predecessor():
     first = RoundScript()
     first.run_for(100.0)
