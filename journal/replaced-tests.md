@@ -187,3 +187,5 @@ The voters' checksum of a model, objections, `Flag.STAGED`, the measured uplink 
 | `test_change_that_every_round_leaves_out_postpones_no_later_round` | `Staging.has_live_quorum` now also decides whether a change is accepted | The quorum is lost at the proposal, as the test describes. The assertions are the same |
 | `test_authorship` | The coordinator refuses a batch without a checksum before it verifies signatures | The forged batches have a valid checksum and placement, and must be refused for their signatures |
 | `test_wrong_arithmetic`: the three faults of a coordinator | A wrong model is outvoted, so its peer stays a hub for that round | The same model, updates and blame. The peer must be no hub of the next round |
+| `test_two_peers_whose_hash_fails_in_the_same_round…` | `find_model_error` is gone | The transient fault ends after the first `rebuild_model`. The assertion is the same |
+| `test_round_waits_for_the_second_upload_of_a_slow_site…` | The round now also waits for the third upload, if P5 allows it | With the same link, all 12 updates must be included and the absurd one clipped. A slower link keeps the old assertions on its expiry |

@@ -52,7 +52,16 @@ def create_ledger(model_size=64, last_mbit=100.0, **settings):
 class RoundScript:
     """The previous round commits at time 0."""
 
-    def __init__(self, ledger=None, live_peers=PEERS, previous=None, now=0.0, ballot=BALLOT, open_time=0.0):
+    def __init__(
+        self,
+        ledger=None,
+        live_peers=PEERS,
+        previous=None,
+        members=None,
+        now=0.0,
+        ballot=BALLOT,
+        open_time=0.0,
+    ):
         self.ledger, self.now, self.ballot = ledger or create_ledger(), now, ballot
         self.settings = self.ledger.roster.settings
         self.flags = dict.fromkeys(live_peers, USUAL_FLAGS)
@@ -69,7 +78,7 @@ class RoundScript:
         )
         timeout = self.settings.failure_timeout
         self.round = Round(
-            ballot, previous, timing, GEOMETRY, PROJECTOR, self._extend_hubs, rng, timeout, True, now
+            ballot, previous, members, timing, GEOMETRY, PROJECTOR, self._extend_hubs, rng, timeout, True, now
         )
         self.advance()
 

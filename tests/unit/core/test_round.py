@@ -6,6 +6,7 @@ from hubfleet.consensus.messages import Flag
 from hubfleet.consensus.paxos import Vote
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Settings
+from hubfleet.overlay.plan import DraftProgress
 from hubfleet.peer.round import STALL_TIMEOUT_FACTOR, Outcome, Phase
 from hubfleet.peer.round_timing import (
     COMMIT_RESERVE_SECONDS,
@@ -374,6 +375,46 @@ def test_reports_of_a_replaced_draft_do_not_count_for_the_next():
     assert script.record is None
     script.report_draft({RESULT: QUORUM})
     assert script.list_included_peers() == [*PEERS[:3]]
+
+
+def succeed_coordinator(successor):
+    """The coordinator is lost once its draft has left the hubs. Return the new script and that draft."""
+    first = run_to_phase(Phase.REDUCE)
+    members = first.shard_requests[successor].members if successor in first.shard_requests else None
+    first.return_shards()
+    script = RoundScript(
+        live_peers=(), previous=first.heartbeat, members=members, now=7.0, ballot=(2, 0, successor, 0)
+    )
+    script.flags = dict.fromkeys(PEERS[1:], USUAL_FLAGS)
+    return script, first.heartbeat.draft
+
+
+def test_succeeding_hub_finishes_the_draft_without_a_submission():
+    script, draft = succeed_coordinator(1)
+    script.report_draft({RESULT: QUORUM[:-1]}, draft=draft)
+    assert (script.phase, script.heartbeat.draft) == (Phase.DISSEMINATE, draft)
+    script.report_draft({RESULT: QUORUM})
+    assert (script.record.body.delta, script.list_included_peers()) == (draft.delta, [*PEERS])
+
+
+def test_succeeding_hub_proposes_a_reported_vote_instead_of_the_draft():
+    script, draft = succeed_coordinator(1)
+    script.draft_progress = DraftProgress(draft.id, b"", False, ((RESULT, QUORUM),))
+    script.respond(latest_vote=Vote((1, 0, 0, 0), b"voted"))
+    assert (script.heartbeat.proposal, script.record) == (b"voted", None)
+
+
+def test_succeeding_hub_proposes_nothing_before_a_quorum_has_promised():
+    script, draft = succeed_coordinator(1)
+    script.flags = dict.fromkeys(PEERS[1:], Flag.HEALTHY) | dict.fromkeys(QUORUM[1:], USUAL_FLAGS)
+    script.report_draft({RESULT: PEERS}, draft=draft)
+    assert (script.phase, script.record) == (Phase.PREPARE, None)
+
+
+def test_successor_without_the_members_of_the_draft_collects_again():
+    script, draft = succeed_coordinator(5)
+    script.report_draft({RESULT: QUORUM}, draft=draft)
+    assert (script.phase, script.heartbeat.draft, script.record) == (Phase.COLLECT, None, None)
 
 
 # DISSEMINATE and ACCEPT
