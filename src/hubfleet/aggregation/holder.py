@@ -12,6 +12,7 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time, run_until_first
+from hubfleet.transport.pacer import Pacer
 from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
@@ -67,22 +68,25 @@ class HolderClient:
         """
         context, transfers = self._context, self._transfers
         holder, *others = dict.fromkeys(holders)
-        progress = self._create_progress()
+        progress, link = self._create_progress(), context.transfer_engine.get_uplink(holder)
         if not others:
-            return holder, await transfers.push_vector(vector, holder, purpose, progress)
+            return holder, await transfers.push_vector(vector, holder, purpose, progress, link)
         expected_seconds = transfers.get_stated_seconds(holder)
 
         async def copy_to_first() -> tuple[int, list[UpdateKey]] | None:
-            return holder, await transfers.push_vector(vector, holder, purpose, progress)
+            return holder, await transfers.push_vector(vector, holder, purpose, progress, link)
 
         async def copy_to_backup() -> tuple[int, list[UpdateKey]] | None:
             """Return None once the backup is projected to finish first."""
             while not progress.needs_backup(get_time(), expected_seconds, 2 * expected_seconds):
                 await asyncio.sleep(context.heartbeat_interval / 4)
-            backup = self._create_progress()
+            # The requests to holder fill the window of link.
+            backup, backup_link = self._create_progress(), Pacer(model_size=transfers.geometry.vector_size)
             try:
                 async with asyncio.timeout(context.settings.request_timeout):
-                    return others[0], await transfers.push_vector(vector, others[0], purpose, backup)
+                    return others[0], await transfers.push_vector(
+                        vector, others[0], purpose, backup, backup_link
+                    )
             except TimeoutError:
                 if (
                     backup.estimate_remaining_seconds(get_time())

@@ -302,9 +302,7 @@ class Inbox:
                 return FileNotFoundError("the vector is no longer needed here")
             if entry.is_complete:
                 return None
-            timer = asyncio.get_running_loop().call_later(
-                self._context.settings.failure_timeout, self._probe_disk
-            )
+            timer = self._schedule_probe()
             try:
                 await disk.run(write_blocks)
                 entry.used_time = get_time()
@@ -324,6 +322,10 @@ class Inbox:
             finally:
                 timer.cancel()
         return None
+
+    def _schedule_probe(self) -> asyncio.TimerHandle:
+        """Only a write of the state file reveals a hung disk."""
+        return asyncio.get_running_loop().call_later(self._context.settings.failure_timeout, self._probe_disk)
 
     def _verify_chunks(self, entry: Entry, chunks: range) -> None:
         """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed. Blocks."""
@@ -414,6 +416,7 @@ class Inbox:
                 yield coefficient, data
 
         offset, is_single = self.geometry.get_offset(blocks), len(terms) == 1 and terms[0][0] == 1.0
+        timer = self._schedule_probe()
         try:
             return await self._context.disk.run(
                 lambda: self.add_terms(offset, read_terms(), checksum, is_single)
@@ -428,6 +431,8 @@ class Inbox:
                 if is_damage(error):
                     self.remove(current)
             raise
+        finally:
+            timer.cancel()
 
     def remove(self, entries: Sequence[Entry]) -> None:
         entries = [entry for entry in entries if self.contains(entry)]

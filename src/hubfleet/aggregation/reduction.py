@@ -5,6 +5,7 @@ groups. Every chunk is summed in the same groups and order, so tied tensors stay
 batches there is one group, and each hub holds all of its shard.
 """
 
+import contextlib
 from collections.abc import Callable, Sequence
 from typing import Annotated, TypeAlias
 
@@ -125,25 +126,32 @@ class ShardReducer:
         return Shard(tuple(digests)), b""
 
     async def _sum_group(self, placement: Placement, terms: Terms, chunks: range) -> Buffer:
-        context, geometry, parts = self._context, self._inbox.geometry, []
+        geometry, parts = self._inbox.geometry, []
         for holder, held in list_placed_chunks(placement, chunks):
             request, size = (
                 SumChunks(terms, held.start, len(held)),
                 geometry.get_size(geometry.get_blocks(held)),
             )
             try:
-                if holder == context.peer_id:
-                    _, part = await self._serve_sum(holder, request, b"")
-                else:
-                    part = await context.transfer_engine.fetch_payload(
-                        holder, request, size, Priority.ROUND, may_forward=True
-                    )
+                part = await self._fetch_sum(holder, request, size)
             except OSError as error:
                 raise _HolderError(holder) from error
             if len(part) != size:
                 raise _HolderError(holder)
             parts.append(part)
         return parts[0] if len(parts) == 1 else b"".join(parts)
+
+    async def _fetch_sum(self, holder: int, request: SumChunks, size: int) -> Buffer:
+        """Either end may cause a timeout, so the coordinator's progress rule decides what follows."""
+        context, ledger = self._context, self._context.ledger
+        if holder == context.peer_id:
+            return (await self._serve_sum(holder, request, b""))[1]
+        while context.ledger is ledger:
+            with contextlib.suppress(TimeoutError):
+                return await context.transfer_engine.fetch_payload(
+                    holder, request, size, Priority.ROUND, may_forward=True
+                )
+        raise RefusedError("the round has ended")
 
     async def _serve_sum(self, sender: int, request: SumChunks, payload: Buffer) -> Reply:
         inbox, geometry = self._inbox, self._inbox.geometry
@@ -157,10 +165,8 @@ class ShardReducer:
                 raise RefusedError("a chunk to sum is not here")
             terms.append((coefficients, entry))
         expand = inbox.projector.expand_coefficient
-        checksum = await self._context.disk.run(
-            lambda: combine_checksums(
-                [(expand(*pair), entry.manifest.get_checksum()) for pair, entry in terms]
-            )
+        checksum = combine_checksums(
+            [(expand(*pair), entry.manifest.get_checksum()) for pair, entry in terms]
         )
         try:
             return True, await inbox.sum_blocks(terms, blocks, checksum)

@@ -25,7 +25,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import MAX_PIECE_BYTES
+from hubfleet.transport.pacer import MAX_PIECE_BYTES, Pacer
 from hubfleet.transport.progress import Progress
 
 LAN_WORKER_COUNT = 2
@@ -104,8 +104,13 @@ class Transfers:
         """Return the time for one vector on the uplink. The stated rate may be missing or too high."""
         return max(self.get_stated_seconds(), self.measured_wan_seconds or 0.0)
 
+    def has_slow_uplink(self) -> bool:
+        """Return whether the uplink is far below its stated rate, and too slow for one upload per round."""
+        limit_seconds = max(self._context.settings.collect_timeout, 4 * self.get_stated_seconds())
+        return (self.measured_wan_seconds or 0.0) > limit_seconds
+
     async def push_vector(
-        self, vector: Vector, target: int, purpose: Purpose, progress: Progress
+        self, vector: Vector, target: int, purpose: Purpose, progress: Progress, pacer: Pacer
     ) -> list[UpdateKey]:
         """Return once target has stored vector, or with the keys for which it declines a batch. Raises OSError."""
         missing = set(self.geometry.chunks)
@@ -118,7 +123,7 @@ class Transfers:
             missing_count, start_time = len(missing), get_time()
             try:
                 if await self._send_chunks(
-                    vector, target, purpose, [*self.geometry.chunks], confirm_chunks, reply
+                    vector, target, purpose, [*self.geometry.chunks], confirm_chunks, reply, pacer
                 ):
                     break
                 raise RefusedError(f"peer {target} lost blocks that it had received")
@@ -137,7 +142,15 @@ class Transfers:
         if reply.is_complete:
             on_confirmed(self.geometry.chunks)
         else:
-            await self._send_chunks(vector, target, Purpose.SHARD, chunks, on_confirmed, reply)
+            await self._send_chunks(
+                vector,
+                target,
+                Purpose.SHARD,
+                chunks,
+                on_confirmed,
+                reply,
+                self._context.transfer_engine.get_uplink(target),
+            )
 
     async def _send_chunks(
         self,
@@ -147,10 +160,11 @@ class Transfers:
         chunks: list[int],
         on_confirmed: Callable[[range], None],
         reply: OfferReply,
+        pacer: Pacer,
     ) -> bool:
         """Send the blocks of chunks that reply lacks. Return whether target has then stored the whole vector."""
         context, geometry, engine = self._context, self.geometry, self._context.transfer_engine
-        pacer, is_shard = engine.get_uplink(target), purpose == Purpose.SHARD
+        is_shard = purpose == Purpose.SHARD
         is_quantized = is_shard and self._encoder.is_eight_bit_batch(vector.manifest)
         manifest = await self.build_sent_manifest(vector, is_quantized)
         present = decode_bitmap(reply.present_blocks)
@@ -171,7 +185,9 @@ class Transfers:
                     ]
                 piece = Piece(manifest.id, purpose, blocks.start, len(blocks), is_quantized)
                 # Any other vector can go to another peer instead of being forwarded.
-                is_stored |= await engine.send_payload(target, piece, bool, payload, may_forward=is_shard)
+                is_stored |= await engine.send_payload(
+                    pacer, target, piece, bool, payload, may_forward=is_shard
+                )
                 if purpose != Purpose.ORIGINAL:
                     self.progress.note_progress(manifest.base_round)
             return is_stored

@@ -38,6 +38,8 @@ class Upload:
         self._senders: dict[int, tuple[asyncio.Task[None], Progress]] = {}
         """For each holder, the task that sends its chunks."""
         self._slow_holders: set[int] = set()
+        self._expected_seconds = 0.0
+        self._busy_time = get_time()
         self._changed = Signal()
 
     async def run(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
@@ -45,6 +47,12 @@ class Upload:
 
         Raises WrongSumError, or OSError if the vector cannot be encoded.
         """
+        try:
+            return await self._submit_under_each_plan(on_delivered)
+        finally:
+            self._transfers.slow_holders.subtract(self._slow_holders)
+
+    async def _submit_under_each_plan(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
         current_plan, transfers = self._current_plan, self._transfers
         manifest = await transfers.build_sent_manifest(self._vector, may_quantize=True)
         while True:
@@ -55,8 +63,6 @@ class Upload:
                 for task, _ in self._senders.values():
                     task.cancel()
                 self._senders.clear()
-                transfers.slow_holders.subtract(self._slow_holders)
-                self._slow_holders.clear()
             request = Submit(plan.id, manifest, encode_placement(self._holders))
             on_delivered()
             with transfers.progress.count_as_progress(manifest.base_round):
@@ -90,7 +96,7 @@ class Upload:
         """Return the current plan once every chunk is confirmed by a holder that the plan does not exclude."""
         context, chunks = self._context, self._transfers.geometry.chunks
         start_time, self._unconfirmed = get_time(), set(chunks)
-        is_first_attempt = not self._holders
+        first_holders = None
         while True:
             for task, _ in self._senders.values():
                 if task.done():
@@ -98,49 +104,70 @@ class Upload:
             if plan := self._current_plan.plan:
                 shards = split_into_shards(len(chunks), plan.hubs)
                 owners = [hub for hub, shard in shards.items() for _ in shard]
-                self._holders = self._holders or owners
+                if not self._holders:
+                    self._holders, first_holders = list(owners), owners
                 self._move_chunks(plan, owners)
                 if not self._unconfirmed:
                     break
                 self._start_senders()
             await self._changed.wait(context.heartbeat_interval / 2)
-        if is_first_attempt and (count := sum(not context.is_in_site(item) for item in self._holders)):
+        if first_holders == self._holders and (
+            count := sum(not context.is_in_site(item) for item in self._holders)
+        ):
             self._transfers.measured_wan_seconds = (get_time() - start_time) * len(chunks) / count
         return plan
 
     def _move_chunks(self, plan: Plan, owners: list[int]) -> None:
         """Give all chunks of an excluded holder, and the unconfirmed ones of a slow holder, to other hubs."""
-        context, transfers, now = self._context, self._transfers, get_time()
-        remote = [item for holder, (_, item) in self._senders.items() if not context.is_in_site(holder)]
-        is_rate_known = context.member.uplink_mbit is not None or transfers.measured_wan_seconds is not None
-        estimated_seconds = (
-            2 * transfers.estimate_wan_seconds() if is_rate_known else context.settings.collect_timeout
-        )
-        expected_seconds = min([estimated_seconds, *(item.duration for item in remote)])
-        for holder in dict.fromkeys(self._holders):
-            task, progress = self._senders.get(holder, (None, None))
-            chunks = [index for index, item in enumerate(self._holders) if item == holder]
-            if has_bit(plan.excluded_peers, holder):
-                self._unconfirmed.update(chunks)
-            elif progress and progress.needs_backup(now, expected_seconds, 0.0):
-                transfers.slow_holders[holder] += holder not in self._slow_holders
-                self._slow_holders.add(holder)
-                if (
-                    expected_seconds == estimated_seconds
-                ):  # This link may be the slow one, so expect no more of it.
-                    durations = (item.estimate_duration(now) for item in remote)
-                    transfers.measured_wan_seconds = min(durations, default=None)
-            else:
-                continue
-            # Without a hub that has finished, a move would only leave the same chunks to the hubs' links.
-            has_finished = any(not item.remaining_count for item in remote)
-            usable = [hub for hub in plan.hubs if hub not in self._slow_holders] if has_finished else []
-            for index in self._unconfirmed.intersection(chunks):
+        slow_holders, has_idle_link = self._find_slow_holders(plan)
+        # While this link is busy, a move would only leave the same chunks to the hubs' links.
+        usable = [hub for hub in plan.hubs if hub not in self._slow_holders] if has_idle_link else []
+        for index, holder in enumerate(self._holders):
+            if has_bit(plan.excluded_peers, holder) or (
+                holder in slow_holders and index in self._unconfirmed
+            ):
                 is_owner_usable = owners[index] in usable or not usable
                 self._holders[index] = owners[index] if is_owner_usable else usable[holder % len(usable)]
-            if task and not self._list_unconfirmed(holder):
+                self._unconfirmed.add(index)
+        for holder, (task, _) in list(self._senders.items()):
+            if not task.done() and not self._list_unconfirmed(holder):
                 task.cancel()
                 del self._senders[holder]
+
+    def _find_slow_holders(self, plan: Plan) -> tuple[list[int], bool]:
+        """Apply the progress rule. Also return whether the uplink has finished a shard, and then had spare capacity."""
+        context, now = self._context, get_time()
+        remote = [item for holder, (_, item) in self._senders.items() if not context.is_in_site(holder)]
+        if context.transfer_engine.wan_uplink.has_queue or all(item.remaining_count for item in remote):
+            self._busy_time = now
+        has_idle_link = now - self._busy_time > context.settings.progress_window
+        expected_seconds = (
+            0.0 if has_idle_link else max(self._expected_seconds, 2 * self._estimate_seconds(plan))
+        )
+        slow = {
+            holder: item
+            for holder, (_, item) in self._senders.items()
+            if item.needs_backup(now, expected_seconds, 0.0)
+        }
+        for holder, progress in slow.items():
+            is_late = now + progress.estimate_remaining_seconds(now) > self._current_plan.deadline
+            if (has_idle_link or is_late) and holder not in self._slow_holders:
+                self._slow_holders.add(holder)
+                self._transfers.slow_holders[holder] += 1
+        if (
+            slow and self._slow_holders and not has_idle_link
+        ):  # If this link is the slow one, no other hub is faster.
+            self._expected_seconds = min((item.estimate_duration(now) for item in remote), default=0.0)
+        return list(slow), has_idle_link
+
+    def _estimate_seconds(self, plan: Plan) -> float:
+        context, transfers = self._context, self._transfers
+        if context.member.uplink_mbit is None and transfers.measured_wan_seconds is None:
+            return context.settings.collect_timeout / 2
+        return max(
+            transfers.estimate_wan_seconds(),
+            context.roster.estimate_intake_seconds(plan.hubs, transfers.geometry.vector_size),
+        )
 
     def _list_unconfirmed(self, holder: int) -> list[int]:
         return sorted(index for index in self._unconfirmed if self._holders[index] == holder)

@@ -2,7 +2,7 @@
 
 import bisect
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Annotated, Literal, TypeAlias
 
@@ -278,6 +278,11 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         """Of the sites with one peer, or infinity if there is none."""
         members = (self.by_id[ids[0]] for ids in self.by_site.values() if len(ids) == 1)
         return min((member.uplink_bytes_per_second for member in members), default=math.inf)
+
+    def estimate_intake_seconds(self, hubs: Sequence[int], model_size: int) -> float:
+        """Return how long the slowest of hubs needs to receive its shard from every site, by the stated rates."""
+        rate = min(self.all_by_id[hub].downlink_bytes_per_second for hub in hubs)
+        return len(self.by_site) * model_size / len(hubs) / rate
 
     def is_slow_source(self, peer_id: int) -> bool:
         """Return whether peer_id serves other sites only as a last resort, since its batch needs its uplink.

@@ -220,7 +220,7 @@ class Election:
         def get_rank(peer_id: int) -> tuple[object, ...]:
             filters = link_deficits[peer_id], peer_id in self.previous_hubs, statuses[peer_id]
             frequency = self._frequencies[by_id[peer_id].site]
-            return filters if is_filtered else (), -frequency, self._get_tie_break(peer_id)
+            return filters if is_filtered or chosen else (), -frequency, self._get_tie_break(peer_id)
 
         return _interleave_sites(sorted(statuses, key=get_rank), self.roster, chosen)
 

@@ -24,9 +24,11 @@ class Elevator:
         links: Links,
         *,
         can_lead: Callable[[], bool],
+        has_slow_uplink: Callable[[], bool],
     ) -> None:
         self.changed = Signal()
         self._can_lead = can_lead
+        self._has_slow_uplink = has_slow_uplink
         self._slow_until_round = 0
         self._context = context
         self._links = links
@@ -89,7 +91,7 @@ class Elevator:
                 self._schedule_all_cycles()
 
     def _has_slow_link(self) -> bool:
-        return self._context.ledger.round < self._slow_until_round
+        return self._context.ledger.round < self._slow_until_round or self._has_slow_uplink()
 
     def _iterate_neighbours(self) -> Iterator[Descriptor]:
         return (caches[max(caches)].sender for caches in self._caches.values() if caches)

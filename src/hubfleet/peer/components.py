@@ -60,6 +60,7 @@ class PeerComponents:
             context,
             links,
             can_lead=self._can_lead,
+            has_slow_uplink=transfers.has_slow_uplink,
         )
         self.disseminator = disseminator = ModelDisseminator(
             context,

@@ -47,6 +47,9 @@ class HubAssignment:
         if previous and previous.plan_id:
             replaced = None if coordinator in previous.hubs else previous.coordinator
             self.hubs = [coordinator if hub == replaced else hub for hub in previous.hubs]
+            self.excluded_peers = (
+                decode_bitmap(previous.excluded_peers) | self.unreachable_peers
+            ) & ~make_bitmap(self.hubs)
         else:
             self.hubs = extend_hubs([coordinator], self._expected_peers & ~self.slow_peers)
 
@@ -54,13 +57,14 @@ class HubAssignment:
     def backup_count(self) -> int:
         return len({member.site for member in self._roster.members if has_bit(self.slow_peers, member.id)})
 
-    def mark_slow(self, peer_id: int) -> None:
-        """A site shares one link, so the replacement comes from another site if there are enough."""
+    def get_site_peers(self, peer_id: int) -> int:
+        """Return the bitmap of the peers that share the link of peer_id, if enough other sites can have hubs."""
         roster = self._roster
         has_spare_site = 2 * (len(roster.by_site) - 1) > roster.hub_count
-        self.slow_peers |= make_bitmap(
-            roster.by_site[roster.by_id[peer_id].site] if has_spare_site else [peer_id]
-        )
+        return make_bitmap(roster.by_site[roster.by_id[peer_id].site] if has_spare_site else [peer_id])
+
+    def mark_slow(self, peer_id: int) -> None:
+        self.slow_peers |= self.get_site_peers(peer_id)
 
     def add_slow_report(self, sender: int, holder: int, now: float) -> None:
         """A hub is slow if most sites with an update have found that. One of them may be slow itself."""
@@ -96,16 +100,17 @@ class HubAssignment:
             usable |= ~self._liveness.ever_live_peers & ~self.unreachable_peers & ~self.slow_peers
         return peers & ~usable if self.is_liveness_check_over(now) else 0
 
-    def exclude_peers(self, peers: int, now: float) -> None:
-        """A replacement takes the index of an excluded hub, so that the other hubs keep their shards."""
+    def replace_hubs(self, peers: int, now: float) -> list[int]:
+        """Return the hubs without peers. A replacement takes the same index, so the others keep their shards."""
         kept = [hub for hub in self.hubs if not has_bit(peers, hub)]
-        if lost := [hub for hub in self.hubs if hub not in kept]:
-            replacements = self._extend_hubs(kept, self.get_candidates(now))[len(kept) :]
-            get_name = self._roster.get_name
-            logger.info("replacing hubs %s by %s", [*map(get_name, lost)], [*map(get_name, replacements)])
-            self.hubs = [
-                hub if hub in kept else replacements.pop(0)
-                for hub in self.hubs
-                if hub in kept or replacements
-            ]
+        if len(kept) == len(self.hubs):
+            return kept
+        added = self._extend_hubs(kept, self.get_candidates(now) & ~peers)[len(kept) :]
+        return [hub if hub in kept else added.pop(0) for hub in self.hubs if hub in kept or added]
+
+    def exclude_peers(self, peers: int, now: float) -> None:
+        previous, self.hubs = self.hubs, self.replace_hubs(peers, now)
+        if lost := [self._roster.get_name(hub) for hub in previous if hub not in self.hubs]:
+            added = [self._roster.get_name(hub) for hub in self.hubs if hub not in previous]
+            logger.info("replacing hubs %s by %s", lost, added)
         self.excluded_peers = (self.excluded_peers | peers) & ~make_bitmap(self.hubs)

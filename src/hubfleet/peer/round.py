@@ -120,7 +120,8 @@ class Round:
         self._holders = 0
         """Bitmap of the peers in _placements."""
         self._on_time = ledger.record.live_peers or ledger.roster.bitmap
-        self._expiring_keys: set[UpdateKey] = set()
+        self._expiring_keys: dict[UpdateKey, float] = {}
+        """When each update in its last round was last reported."""
         self._content: RoundContent | None = None
         """Of the latest close."""
         self._member_ids = frozenset(members.submitted_ids) if members else None
@@ -141,7 +142,7 @@ class Round:
         self.assignment.faulty_peers |= make_bitmap(response.faulty_peers)
         self._archived_rounds.update(response.archived_rounds)
         base_round = self._ledger.round - self._settings.max_staleness
-        self._expiring_keys.update((owner, base_round) for owner in response.expiring_owners)
+        self._expiring_keys.update(((owner, base_round), now) for owner in response.expiring_owners)
         if response.higher_ballot:
             self._is_outbid = True
             self.highest_ballot_number = max(self.highest_ballot_number, response.higher_ballot[0])
@@ -294,6 +295,13 @@ class Round:
         self._plan_id = 1 + self._rng.getrandbits(31)
         self.collector = Collector(self._ledger, self._projector.layout, self.collector.separated_peers)
         self._placements, self._holders = {}, 0
+        # The plan renews the wait for an expiring update, unless its owner still responds but no longer reports it.
+        live_peers, oldest_time = self.liveness.get_live_peers(now), now - 2 * self._settings.failure_timeout
+        self._expiring_keys = {
+            key: time
+            for key, time in self._expiring_keys.items()
+            if time > oldest_time or not has_bit(live_peers, key[0])
+        }
         self._timing.plan_time = now
         self._timing.resend_seconds = self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
         self._enter_phase(Phase.COLLECT, now)
@@ -331,13 +339,16 @@ class Round:
         remaining = sorted((item.estimate_remaining_seconds(now), hub) for hub, item in progress.items())
         if not remaining or not remaining[-1][0] or has_bit(assignment.slow_peers, hub := remaining[-1][1]):
             return None
+        if not progress[hub].needs_backup(now, estimated_seconds, 0.0):
+            return None
+        hubs = assignment.replace_hubs(assignment.get_site_peers(hub), now) or assignment.hubs
         # If every link has become slow, a replacement is no faster than the fastest hub.
-        redo_seconds = estimated_seconds + min(2 * remaining[0][0], self._settings.collect_timeout)
-        resend_seconds = self._timing.estimate_resend_seconds(assignment.hubs, 1 / len(assignment.hubs))
-        factor = 2**assignment.backup_count
-        is_slow = progress[hub].needs_backup(
-            now, factor * estimated_seconds, factor * (resend_seconds + redo_seconds)
+        seconds = self._timing.estimate_shard_seconds(hubs) + min(
+            2 * remaining[0][0], self._settings.collect_timeout
         )
+        seconds += self._timing.estimate_resend_seconds(hubs, 1 / len(hubs), loses_copies=False)
+        factor = 2**assignment.backup_count
+        is_slow = progress[hub].needs_backup(now, factor * estimated_seconds, factor * seconds)
         return hub if is_slow else None
 
     def get_awaited_peers(self, now: float) -> int:
@@ -391,14 +402,16 @@ class Round:
                 Collector(self._ledger, self._projector.layout),
             )
             for manifest in accepted:
-                if manifest.id in self._member_ids or not self._expiring_keys.isdisjoint(manifest.keys):
+                if manifest.id in self._member_ids or not self._expiring_keys.keys().isdisjoint(
+                    manifest.keys
+                ):
                     self.collector.add(manifest)
         limits = self.collector.compute_limits()
         if keys := self.collector.return_mixed_batches(
             limits
         ):  # Their relays split them, and send them again.
             base_round = self._ledger.round - self._settings.max_staleness
-            self._expiring_keys.update(key for key in keys if key[1] == base_round)
+            self._expiring_keys.update((key, now) for key in keys if key[1] == base_round)
             timing.plan_time = now
             timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
             self._member_ids = None

@@ -55,7 +55,9 @@ class RoundTiming:
         if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) < commit_limit:
             reserve_seconds = max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * dissemination_seconds)
             close_limit = max(
-                commit_limit - reserve_seconds - settings.failure_timeout,
+                commit_limit
+                - (reserve_seconds if missing_ratio < math.inf else dissemination_seconds)
+                - settings.failure_timeout,
                 self.plan_time + settings.request_timeout,
             )
             failover_seconds = max(
@@ -76,15 +78,16 @@ class RoundTiming:
             return max(close_time, upload_time) + EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
         return close_time
 
-    def estimate_resend_seconds(self, hubs: Sequence[int], share: float) -> float:
-        """Return how long all sites need to send this share of their batches at once, by the stated rates."""
+    def estimate_resend_seconds(self, hubs: Sequence[int], share: float, loses_copies: bool = True) -> float:
+        """Return how long all sites need to send this share of their batches at once, by the stated rates.
+
+        With loses_copies, a site of one peer has lost its second copy with a hub, and sends the whole update again.
+        """
         roster, size = self.ledger.roster, self.ledger.record.body.model.size
-        hub_rate = min(roster.by_id[hub].downlink_bytes_per_second for hub in hubs)
         seconds = max(
-            len(roster.by_site) * size / len(hubs) / hub_rate,
+            roster.estimate_intake_seconds(hubs, size),
             share * size / roster.slowest_uplink_bytes_per_second,
-            # A site of one peer can lose its second copy with a hub, and then sends the whole update again.
-            size / roster.slowest_lone_uplink_bytes_per_second,
+            loses_copies * size / roster.slowest_lone_uplink_bytes_per_second,
         )
         return min(
             roster.settings.collect_timeout, roster.settings.request_timeout + TRANSFER_MARGIN * seconds

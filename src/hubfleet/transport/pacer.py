@@ -51,6 +51,10 @@ class Pacer:
         """The size that the next request should have."""
         return int(min(self._max_piece_bytes, self.window_bytes / 4))
 
+    @property
+    def has_queue(self) -> bool:
+        return any(self._queues.values())
+
     def has_room(self, priority: Priority) -> bool:
         """Two requests are always allowed, so that one slow peer cannot stop the others."""
         if any(self._in_flight_counts[item] or self._queues[item] for item in Priority if item < priority):

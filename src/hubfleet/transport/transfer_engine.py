@@ -23,6 +23,7 @@ class TransferEngine:
 
     async def send_payload(
         self,
+        pacer: Pacer,
         target: int,
         request: Message,
         response_type: type[ResponseT],
@@ -30,7 +31,6 @@ class TransferEngine:
         may_forward: bool,
     ) -> ResponseT:
         """Raises OSError."""
-        pacer = self.get_uplink(target)
         async with pacer.reserve(len(payload), Priority.ROUND):
             response, _ = await self._messenger.call(
                 target,
@@ -45,15 +45,10 @@ class TransferEngine:
     async def fetch_payload(
         self, source: int, request: Message, size: int, priority: Priority, may_forward: bool
     ) -> Buffer:
-        """Return the payload of the response, which should have size bytes. Raises OSError.
-
-        Nothing detects the loss of source sooner than a timeout, but the uplink of source may be slower than any
-        measured so far, so the timeout is doubled.
-        """
+        """Return the payload of the response, which should have size bytes. Raises OSError."""
         pacer = self.get_downlink(source)
         async with pacer.reserve(size, priority):
-            extra_timeout = self._messenger.request_timeout + pacer.get_extra_timeout()
             _, payload = await self._messenger.call(
-                source, request, bool, may_forward=may_forward, extra_timeout=extra_timeout
+                source, request, bool, may_forward=may_forward, extra_timeout=pacer.get_extra_timeout()
             )
         return payload
