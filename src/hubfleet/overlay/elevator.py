@@ -1,10 +1,13 @@
 """Runs the elections of the open round and of the next one over the overlay links."""
 
 import asyncio
+import functools
 import itertools
+import operator
 from collections.abc import Callable, Collection, Iterator
 
 from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.dial_back import DialBackProbe
 from hubfleet.overlay.election import Cache, Descriptor, Election, Status
 from hubfleet.overlay.links import Links
@@ -29,7 +32,8 @@ class Elevator:
         self.changed = Signal()
         self._can_lead = can_lead
         self._has_slow_uplink = has_slow_uplink
-        self._slow_until_round = 0
+        self._penalties: dict[int, int] = {}
+        """The bitmap of the peers that have needed a backup, by the round before."""
         self._context = context
         self._links = links
         self._elections: dict[int, Election] = {}
@@ -52,9 +56,18 @@ class Elevator:
             ledger.round + 1, 0, ledger.record.body.hubs
         )
 
-    def note_slow_link(self, round_count: int = SLOW_ROUND_COUNT) -> None:
-        """Make this peer, and its neighbours in the site, ineligible for round_count rounds."""
-        self._slow_until_round = max(self._slow_until_round, self._context.ledger.round + round_count)
+    def add_penalty(self, peers: int) -> None:
+        """Make the peers of a bitmap, which have needed a backup, ineligible for SLOW_ROUND_COUNT rounds."""
+        if peers:
+            round_number = self._context.ledger.round
+            self._penalties[round_number] = self._penalties.get(round_number, 0) | peers
+
+    def get_penalized_peers(self) -> int:
+        oldest_round = self._context.ledger.round - SLOW_ROUND_COUNT
+        self._penalties = {
+            number: peers for number, peers in self._penalties.items() if number > oldest_round
+        }
+        return functools.reduce(operator.or_, self._penalties.values(), 0)
 
     def is_site_slow(self) -> bool:
         """Return whether this peer, or a neighbour in its site, has measured a link too slow for a hub."""
@@ -91,7 +104,7 @@ class Elevator:
                 self._schedule_all_cycles()
 
     def _has_slow_link(self) -> bool:
-        return self._context.ledger.round < self._slow_until_round or self._has_slow_uplink()
+        return has_bit(self.get_penalized_peers(), self._context.peer_id) or self._has_slow_uplink()
 
     def _iterate_neighbours(self) -> Iterator[Descriptor]:
         return (caches[max(caches)].sender for caches in self._caches.values() if caches)

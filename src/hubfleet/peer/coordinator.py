@@ -57,8 +57,12 @@ class Coordinator:
         )
 
     def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
-        election = self._components.elevator.current
-        return election.extend_hubs(hubs, list_bits(candidates & self._ledger.roster.bitmap))
+        elevator, candidates = self._components.elevator, candidates & self._ledger.roster.bitmap
+        unpenalized = candidates & ~elevator.get_penalized_peers()
+        return elevator.current.extend_hubs(
+            hubs,
+            list_bits(unpenalized if 2 * unpenalized.bit_count() > candidates.bit_count() else candidates),
+        )
 
     async def run(self) -> Outcome:
         components, context, follower = self._components, self._context, self._components.follower

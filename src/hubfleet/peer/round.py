@@ -346,7 +346,7 @@ class Round:
         seconds = self._timing.estimate_shard_seconds(hubs) + min(
             2 * remaining[0][0], self._settings.collect_timeout
         )
-        seconds += self._timing.estimate_resend_seconds(hubs, 1 / len(hubs), loses_copies=False)
+        seconds += self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
         factor = 2**assignment.backup_count
         is_slow = progress[hub].needs_backup(now, factor * estimated_seconds, factor * seconds)
         return hub if is_slow else None

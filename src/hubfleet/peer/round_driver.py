@@ -6,7 +6,7 @@ import math
 
 from hubfleet.aggregation.collector import Submit
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
-from hubfleet.ledger.bitmap import decode_bitmap, has_bit
+from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.coordinator import Coordinator
@@ -22,7 +22,7 @@ logger = logging.getLogger(__name__)
 
 STAGGER_HEARTBEATS = 0.25  # Each hub waits this much longer than the one ranked before it.
 SLOW_SITE_RANK_OFFSET = 4  # The coordinator is a hub, so fast sites go first.
-SUCCESSOR_COUNT = 3  # Hubs of a lost coordinator's plan that may take over before a new election counts.
+SUCCESSOR_COUNT = 3  # Hubs of a lost coordinator's plan, or of the last round, that go before a new election.
 
 
 class RoundDriver:
@@ -97,9 +97,12 @@ class RoundDriver:
 
     def _get_rank(self, lost: Heartbeat | None) -> int | None:
         own_id, election = self._context.peer_id, self._components.elevator.current
-        hubs = lost.hubs if lost and len(lost.hubs) > 1 else self._context.ledger.record.body.hubs
-        hubs = tuple(hub for hub in hubs if hub in self._context.roster.by_id)
-        successors = [hub for hub in hubs if hub != lost.coordinator][:SUCCESSOR_COUNT] if lost else []
+        successors = []
+        if lost:
+            hubs = dict.fromkeys((*lost.hubs, *self._context.ledger.record.body.hubs))
+            successors = [hub for hub in hubs if hub != lost.coordinator and hub in election.roster.by_id][
+                :SUCCESSOR_COUNT
+            ]
         is_faulty = own_id in self._context.faults.list_faulty_peers()
         if own_id in successors and not is_faulty and not self._components.elevator.is_site_slow():
             return successors.index(own_id)
@@ -152,8 +155,7 @@ class RoundDriver:
             self._components.current_plan.publish(
                 plan, follower.heartbeat_time + heartbeat.left_milliseconds / 1000
             )
-        if has_bit(decode_bitmap(heartbeat.slow_peers), self._context.peer_id):
-            self._components.elevator.note_slow_link()
+        self._components.elevator.add_penalty(decode_bitmap(heartbeat.slow_peers))
         if heartbeat.has_quorum:
             self._components.elevator.elect_next(heartbeat.hubs)
         if self._coordinator:

@@ -71,27 +71,30 @@ class RoundTiming:
         wait_time = max(self.submit_time, self.plan_time) + min(
             missing_ratio * dissemination_seconds, COMMIT_INTERVAL_SECONDS
         )
-        extended_time = min(max(self.plan_time + self.resend_seconds, wait_time), close_limit)
+        extended_time = min(
+            max(
+                self.plan_time
+                + min(self.resend_seconds, max(settings.collect_timeout, 2 * settings.failure_timeout)),
+                wait_time,
+            ),
+            close_limit,
+        )
         close_time = min(max(timeout_time, extended_time), self.early_close_time)
         if is_expiring:
             upload_time = min(close_time + size / roster.slowest_uplink_bytes_per_second, close_limit)
             return max(close_time, upload_time) + EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
         return close_time
 
-    def estimate_resend_seconds(self, hubs: Sequence[int], share: float, loses_copies: bool = True) -> float:
-        """Return how long all sites need to send this share of their batches at once, by the stated rates.
-
-        With loses_copies, a site of one peer has lost its second copy with a hub, and sends the whole update again.
-        """
+    def estimate_resend_seconds(self, hubs: Sequence[int], share: float) -> float:
+        """Return how long all sites need to send this share of their batches at once, by the stated rates."""
         roster, size = self.ledger.roster, self.ledger.record.body.model.size
         seconds = max(
             roster.estimate_intake_seconds(hubs, size),
             share * size / roster.slowest_uplink_bytes_per_second,
-            loses_copies * size / roster.slowest_lone_uplink_bytes_per_second,
+            # A site of one peer can lose its second copy with a hub, and then sends the whole update again.
+            size / roster.slowest_lone_uplink_bytes_per_second,
         )
-        return min(
-            roster.settings.collect_timeout, roster.settings.request_timeout + TRANSFER_MARGIN * seconds
-        )
+        return roster.settings.request_timeout + TRANSFER_MARGIN * seconds
 
     def estimate_dissemination_seconds(self, hubs: Sequence[int]) -> float:
         """Return the time for a whole delta on the link of the slowest hub, or the measured time if longer."""
