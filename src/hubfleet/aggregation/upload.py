@@ -38,6 +38,8 @@ class Upload:
         self._senders: dict[int, tuple[asyncio.Task[None], Progress]] = {}
         """For each holder, the task that sends its chunks."""
         self._slow_holders: set[int] = set()
+        self._is_link_bound = False
+        """Whether the duration of the upload measures the uplink: no holder has failed or left it idle."""
         self._expected_seconds = 0.0
         self._busy_time = get_time()
         self._changed = Signal()
@@ -96,7 +98,7 @@ class Upload:
         """Return the current plan once every chunk is confirmed by a holder that the plan does not exclude."""
         context, chunks = self._context, self._transfers.geometry.chunks
         start_time, self._unconfirmed = get_time(), set(chunks)
-        first_holders = None
+        self._is_link_bound = not self._holders
         while True:
             for task, _ in self._senders.values():
                 if task.done():
@@ -104,16 +106,13 @@ class Upload:
             if plan := self._current_plan.plan:
                 shards = split_into_shards(len(chunks), plan.hubs)
                 owners = [hub for hub, shard in shards.items() for _ in shard]
-                if not self._holders:
-                    self._holders, first_holders = list(owners), owners
+                self._holders = self._holders or list(owners)
                 self._move_chunks(plan, owners)
                 if not self._unconfirmed:
                     break
                 self._start_senders()
             await self._changed.wait(context.heartbeat_interval / 2)
-        if first_holders == self._holders and (
-            count := sum(not context.is_in_site(item) for item in self._holders)
-        ):
+        if self._is_link_bound and (count := sum(not context.is_in_site(item) for item in self._holders)):
             self._transfers.measured_wan_seconds = (get_time() - start_time) * len(chunks) / count
         return plan
 
@@ -129,6 +128,7 @@ class Upload:
                 is_owner_usable = owners[index] in usable or not usable
                 self._holders[index] = owners[index] if is_owner_usable else usable[holder % len(usable)]
                 self._unconfirmed.add(index)
+                self._is_link_bound &= holder in slow_holders and not has_idle_link
         for holder, (task, _) in list(self._senders.items()):
             if not task.done() and not self._list_unconfirmed(holder):
                 task.cancel()
