@@ -1,6 +1,8 @@
 """Voters that reject right models must not depose the coordinators that computed them."""
 
 import asyncio
+import contextlib
+from unittest import mock
 
 import pytest
 
@@ -22,6 +24,30 @@ def test_two_peers_with_a_wrong_hash_depose_no_healthy_coordinator(is_restarted)
         for host in healthy:
             host.set_extra_disk_latency(0.2)  # The objections arrive before the first vote.
         simulation.wait_for_round(simulation.history.latest_round + 6, healthy)
+
+
+def test_restarted_peers_with_a_wrong_hash_and_no_model_to_test_it_on_do_not_object():
+    with run_fleet(3, 3, 3, settings=PERIODIC) as simulation:
+        simulation.run_for(10.0)
+        faulty = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))[:2]
+        healthy = simulation.list_other_hosts(faulty)
+        for host in faulty:
+            host.kill()
+            host.corrupt_arithmetic("sha256")
+        follower = healthy[0].peer.components.follower
+        with contextlib.ExitStack() as patches:
+            for host in healthy:  # The objections arrive before the first vote.
+                patches.enter_context(
+                    mock.patch.object(host.peer.components.voter, "_may_vote", return_value=False)
+                )
+            simulation.run_until(lambda: follower.heartbeat and follower.heartbeat.proposal, 90, "a proposal")
+            for host in faulty:
+                host.start()
+                patches.enter_context(
+                    mock.patch.object(host.peer.components.disseminator, "read_model", return_value=None)
+                )
+            simulation.run_for(10.0)
+        simulation.wait_for_round(3, healthy)
 
 
 @pytest.mark.parametrize("is_transient", [False, True])
