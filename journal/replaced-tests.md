@@ -158,7 +158,7 @@ D is the time of one download at the link's rate.
 | `test_stale_download.py` | `partial-model-deleted-everywhere` | 60 s; the audit | Cut after half a model was sent |
 | `test_site_restart.py` | `site-of-96-restarts` | 30 s | The root and the relays follow from the traffic |
 | `test_fast_rounds.py` | `rounds-of-half-a-second`, `chunk-outlasts-rounds-*` (3) | 5 s; 60 s | |
-| `test_black_holes.py`: `updates_of_connected_peers…` | `black-holes/*` (45) | No lost update; 12 rounds in 120 s; no faulty hub | The exemption starts 0.1 s before the model is first stored, which is after the close, so it is narrower |
+| `test_black_holes.py`: `updates_of_connected_peers…` | `black-holes/*` (45) | No lost update; 12 rounds in 120 s; no faulty hub | The exemption starts 0.1 s before the hubs' last exchange for that model, which is after the close, so it is narrower |
 | `test_black_holes.py`: `probes_do_not_keep…` | `black-holes/repair-at-*` (2) | All active after 120 s | |
 
 The tests of the archive, of fences and of random seeds in those files stay as they were. The two of the repair's bandwidth moved to `test_repair_bandwidth.py`.

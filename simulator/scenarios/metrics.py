@@ -2,7 +2,6 @@
 
 import abc
 import itertools
-import math
 import operator
 from collections import Counter
 from collections.abc import Callable
@@ -268,7 +267,7 @@ class PendingCount(Metric):
     """The updates of hosts that were acknowledged between the marks since and until, and are in no record.
 
     Promise P3 exempts an update that is acknowledged while its last round closes. That is taken to be from
-    REPORT_SECONDS before a disk first stored the round's model.
+    REPORT_SECONDS before the hubs last exchanged payload for that round's model, which follows the close.
     """
 
     hosts: Hosts
@@ -286,9 +285,18 @@ class PendingCount(Metric):
 
 def _is_exempt(context: Context, item: Acknowledgement) -> bool:
     last_round = context.simulation.membership.get_last_round(item.submission.base_round)
-    report = context.history.reports.get(last_round)
-    model_time = context.observer.model_times[last_round, report.model_hash] if report else math.inf
-    return item.time + REPORT_SECONDS > model_time
+    if last_round > context.history.latest_round:
+        return False
+    view = context.get_view(last_round)
+    store_time = context.observer.model_times[last_round, view.model_hash]
+    exchange_times = [
+        transfer.time
+        for transfer in context.observer.transfers
+        if view.updates  # An empty round has no sums.
+        and _get_commit_time(context, last_round - 1) < transfer.time < store_time
+        and {transfer.source.name, transfer.destination.name} <= set(view.hubs)
+    ]
+    return item.time + REPORT_SECONDS > max(exchange_times, default=store_time)
 
 
 @expression
