@@ -109,7 +109,7 @@ Differences that apply to many rows:
 | `coordinator_and_carrier_is_bypassed…` | `slow-links/coordinator-holds-second-copies` | 60 s | Until every acknowledged update of the others is in a record |
 | `coordinator_that_has_abandoned_its_model…` | `slow-links/slow-coordinator-is-not-elected-again` | Round 13 in 120 s; no hub in rounds 6 to 13; back in 200 s | Its other reason to withdraw is no longer patched out |
 | `failover_does_not_renew_the_wait…` | `slow-links/failover-with-unacknowledged-update` | Open for 32 s; commit 20 s after the kill | The test and the row both fail on the seeds on which the slow peer replaces the killed hub |
-| `acknowledged_updates_leave_a_relay…` | `slow-links/relay-port-slow-after-acknowledgement` | 40 s | A real port of 0.2 Mbit/s and 1 s of delay, instead of two patches. The product fails that on most seeds |
+| `acknowledged_updates_leave_a_relay…` | `slow-links/relay-port-slow-after-acknowledgement` | 40 s | A real port of 0.2 Mbit/s and 1 s of delay, instead of two patches. The product fails that on half of the seeds |
 | `failover_renews_the_wait…` | `slow-links/failover-with-silent-site` | 30 s; 10 updates | |
 | `round_includes_most_updates_in_time` | `commit-gap/{hub,coordinator}-{uplink,downlink}-slow-in-*` (5) | 600 s; over half of the updates | |
 | `round_commits_in_time_if_the_uplink_slows…` | `slow-links/uplink-*-in-mid-spread-*` (3) | 600 s; three sites' updates | |
