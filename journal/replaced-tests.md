@@ -109,7 +109,7 @@ Differences that apply to many rows:
 | `coordinator_and_carrier_is_bypassed…` | `slow-links/coordinator-holds-second-copies` | 60 s | Until every acknowledged update of the others is in a record |
 | `coordinator_that_has_abandoned_its_model…` | `slow-links/slow-coordinator-is-not-elected-again` | Round 13 in 120 s; no hub in rounds 6 to 13; back in 200 s | Its other reason to withdraw is no longer patched out |
 | `failover_does_not_renew_the_wait…` | `slow-links/failover-with-unacknowledged-update` | Open for 32 s; commit 20 s after the kill | The test and the row both fail on the seeds on which the slow peer replaces the killed hub |
-| `acknowledged_updates_leave_a_relay…` | `slow-links/relay-port-slow-after-acknowledgement` | 40 s | A real port of 0.2 Mbit/s and 1 s of delay, instead of two patches. The product fails that on most seeds |
+| `acknowledged_updates_leave_a_relay…` | `slow-links/relay-port-slow-after-acknowledgement` | 40 s | A real port of 0.2 Mbit/s and 1 s of delay, instead of two patches. The product fails that on half of the seeds |
 | `failover_renews_the_wait…` | `slow-links/failover-with-silent-site` | 30 s; 10 updates | |
 | `round_includes_most_updates_in_time` | `commit-gap/{hub,coordinator}-{uplink,downlink}-slow-in-*` (5) | 600 s; over half of the updates | |
 | `round_commits_in_time_if_the_uplink_slows…` | `slow-links/uplink-*-in-mid-spread-*` (3) | 600 s; three sites' updates | |
@@ -158,7 +158,7 @@ D is the time of one download at the link's rate.
 | `test_stale_download.py` | `partial-model-deleted-everywhere` | 60 s; the audit | Cut after half a model was sent |
 | `test_site_restart.py` | `site-of-96-restarts` | 30 s | The root and the relays follow from the traffic |
 | `test_fast_rounds.py` | `rounds-of-half-a-second`, `chunk-outlasts-rounds-*` (3) | 5 s; 60 s | |
-| `test_black_holes.py`: `updates_of_connected_peers…` | `black-holes/*` (45) | No lost update; 12 rounds in 120 s; no faulty hub | The exemption starts 0.1 s before the model is first stored, which is after the close, so it is narrower |
+| `test_black_holes.py`: `updates_of_connected_peers…` | `black-holes/*` (45) | No lost update; 12 rounds in 120 s; no faulty hub | The exemption starts 0.1 s before the hubs' last exchange for that model, which is after the close, so it is narrower |
 | `test_black_holes.py`: `probes_do_not_keep…` | `black-holes/repair-at-*` (2) | All active after 120 s | |
 
 The tests of the archive, of fences and of random seeds in those files stay as they were. The two of the repair's bandwidth moved to `test_repair_bandwidth.py`.
