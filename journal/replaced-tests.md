@@ -189,3 +189,4 @@ The voters' checksum of a model, objections, `Flag.STAGED`, the measured uplink 
 | `test_wrong_arithmetic`: the three faults of a coordinator | A wrong model is outvoted, so its peer stays a hub for that round | The same model, updates and blame. The peer must be no hub of the next round |
 | `test_two_peers_whose_hash_fails_in_the_same_round…` | `find_model_error` is gone | The transient fault ends after the first `rebuild_model`. The assertion is the same |
 | `test_round_waits_for_the_second_upload_of_a_slow_site…` | The round now also waits for the third upload, if P5 allows it | With the same link, all 12 updates must be included and the absurd one clipped. A slower link keeps the old assertions on its expiry |
+| `test_parent_that_changes_in_the_memory_of_the_coordinator…` | An idle peer releases its cached model after 25 s, so the damaged copy was never read | Training takes 8 s instead of 30 s. The assertions are the same |

@@ -116,8 +116,11 @@ def test_wrong_8_bit_coding_is_not_committed(kernel, role, monkeypatch):
 
 
 def test_parent_that_changes_in_the_memory_of_the_coordinator_is_not_built_on():
+    """The round is short, since an idle peer releases its cached model."""
     timeline = io.StringIO()
-    with Simulation(create_config(create_sites(3, 3, 3, 3)), 1, timeline, True) as simulation:
+    with Simulation(
+        create_config(create_sites(3, 3, 3, 3), training_time=8.0), 1, timeline, True
+    ) as simulation:
         run_to_round(simulation, 1)
         simulation.run_for(1.0)
         host = find_host_with_role(simulation, "coordinator")

@@ -154,11 +154,19 @@ def test_round_waits_past_its_timeout_while_that_costs_less_than_a_further_round
     assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
 
 
-def test_pending_updates_that_never_arrive_do_not_break_p5():
+def test_pending_updates_that_never_arrive_leave_time_for_an_empty_round_under_p5():
     script = RoundScript()
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
     close_time = script.run_until(lambda: script.phase != Phase.COLLECT)
-    assert close_time <= COMMIT_INTERVAL_SECONDS - COMMIT_RESERVE_SECONDS
+    assert close_time + DISSEMINATION_SECONDS + script.settings.failure_timeout <= COMMIT_INTERVAL_SECONDS
+
+
+def test_only_update_of_a_round_does_not_hold_it_past_p5_if_it_expires():
+    script = RoundScript(create_ledger(max_staleness=0))
+    script.flags[6] |= Flag.PENDING
+    script.respond(expiring_owners=(6,))
+    close_time = script.run_until(lambda: script.phase != Phase.COLLECT)
+    assert close_time + DISSEMINATION_SECONDS <= COMMIT_INTERVAL_SECONDS
 
 
 def test_fenced_peer_that_waits_for_the_commit_closes_the_round_early():
