@@ -8,6 +8,7 @@ import pytest
 
 from hubfleet.ledger.roster import Settings
 from hubfleet.overlay import reachability
+from hubfleet.overlay.dial_back import DialBackProbe
 from hubfleet.overlay.links import REDRAW_HEARTBEATS
 from hubfleet.overlay.search import NEWEST_COUNT
 from simulator import FleetConfig, Simulation, create_sites
@@ -87,6 +88,7 @@ def test_large_minority_probes_each_member_once_per_site_and_scan(monkeypatch):
         await probe(interface, peer_id, address)
 
     monkeypatch.setattr(NetworkInterface, "probe_port", record_probe)
+    monkeypatch.setattr(DialBackProbe, "send_request_if_due", lambda self: None)  # It probes ports too.
     with run_regular_fleet(*[4] * 9) as simulation:
         assert not probes
         cut_id = simulation.partition(simulation.hosts[:16], simulation.hosts[16:])

@@ -2,7 +2,6 @@
 
 import bisect
 import math
-import statistics
 from collections.abc import Iterable
 from functools import cached_property
 from typing import Annotated, Literal, TypeAlias
@@ -15,6 +14,8 @@ from hubfleet.runtime.buffers import compute_digest
 MIN_QUORUM_SIZE = 3
 MAX_PEER_ID = 2**16 - 1
 DEFAULT_LINK_MBIT = 1000.0
+HUB_RATE_MARGIN = 2.0
+MAX_DERIVED_HUB_COUNT = 64  # Every heartbeat lists the hubs, and every site connects to each.
 MAX_CATCH_UP_HEARTBEAT_SECONDS = 2.0
 COMMIT_INTERVAL_SECONDS = 600.0  # Promise P5.
 
@@ -45,6 +46,11 @@ class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def downlink_bytes_per_second(self) -> float:
         return (self.downlink_mbit or DEFAULT_LINK_MBIT) * 125_000
+
+    @property
+    def hub_bytes_per_second(self) -> float:
+        """A hub receives its shard from every site and returns it, so the slower direction limits it."""
+        return min(self.uplink_bytes_per_second, self.downlink_bytes_per_second)
 
 
 class Settings(msgspec.Struct, frozen=True):
@@ -207,34 +213,67 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return make_bitmap(self.by_id)
 
     @cached_property
+    def hub_count(self) -> int:
+        """The configured number of hubs, or the number that the link rates need. See journal/hub-election.md.
+
+        That is the count nearest to sqrt(peers / 10) whose capacity reaches _required_hub_capacity. If none
+        does, it is the count with the highest capacity.
+        """
+        if self.settings.hub_count:
+            return min(self.settings.hub_count, len(self.members))
+        default = max(2, round(math.sqrt(len(self.members) / 10)))
+
+        def get_rank(count: int) -> tuple[float, int]:
+            return -min(self._compute_hub_capacity(count), self._required_hub_capacity), abs(count - default)
+
+        counts = range(2, max(default, MAX_DERIVED_HUB_COUNT) + 1)
+        return min(min(counts, key=get_rank), len(self.members))
+
+    @cached_property
+    def _site_rates(self) -> list[float]:
+        """The hub_bytes_per_second of the sites, in descending order."""
+        return sorted(
+            (self.by_id[ids[0]].hub_bytes_per_second for ids in self.by_site.values()), reverse=True
+        )
+
+    @cached_property
+    def _required_hub_capacity(self) -> float:
+        """The bytes per second at which the hubs exchange a model with every other site in 1 / HUB_RATE_MARGIN
+        of the time that the slowest stated uplink needs for one model. It is 0 if no uplink is stated."""
+        uplinks = (member.uplink_bytes_per_second for member in self.members if member.uplink_mbit)
+        return HUB_RATE_MARGIN * (len(self.by_site) - 1) * min(uplinks, default=0.0)
+
+    def _compute_hub_capacity(self, hub_count: int) -> float:
+        """Return the total bytes per second of hub_count hubs with equal shards, at the fastest sites."""
+        rates = self._site_rates[:hub_count]
+        return len(rates) * rates[-1]
+
+    @cached_property
     def link_deficits(self) -> dict[int, float]:
-        """The bytes per second by which each peer's link is below half the rate of the hub_count-th best site."""
-        rates = {
-            member.site: min(member.uplink_bytes_per_second, member.downlink_bytes_per_second)
-            for member in self.members
-        }
-        threshold = sorted(rates.values(), reverse=True)[: self.hub_count][-1] / 2
-        return {member.id: max(0.0, threshold - rates[member.site]) for member in self.members}
+        """The bytes per second by which each peer's site is too slow for a hub.
+
+        A site is fast enough if it has its share of _required_hub_capacity, or at least 1 / HUB_RATE_MARGIN of
+        the rate of the slowest site that hub_count hubs need.
+        """
+        rates = self._site_rates[: self.hub_count]
+        threshold = min(self._required_hub_capacity / len(rates), rates[-1] / HUB_RATE_MARGIN)
+        return {member.id: max(0.0, threshold - member.hub_bytes_per_second) for member in self.members}
 
     @cached_property
     def well_connected(self) -> frozenset[int]:
+        """The peers whose site is fast enough for a hub."""
         return frozenset(peer_id for peer_id, deficit in self.link_deficits.items() if not deficit)
 
     @cached_property
     def slowest_uplink_bytes_per_second(self) -> float:
         return min(member.uplink_bytes_per_second for member in self.members)
 
-    @cached_property
-    def _min_source_bytes_per_second(self) -> float:
-        return statistics.median_low(member.uplink_bytes_per_second for member in self.members) / 2
-
     def is_slow_source(self, peer_id: int) -> bool:
         """Return whether peer_id serves other sites only as a last resort, since its batch needs its uplink.
 
         A peer that is not enrolled has no known rate, and is not slow.
         """
-        member = self.by_id.get(peer_id)
-        return member is not None and member.uplink_bytes_per_second < self._min_source_bytes_per_second
+        return self.link_deficits.get(peer_id, 0.0) > 0
 
     @cached_property
     def encoded(self) -> bytes:
@@ -247,12 +286,6 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     @property
     def quorum_size(self) -> int:
         return compute_quorum_size(len(self.members))
-
-    @property
-    def hub_count(self) -> int:
-        """The configured number of hubs, or about sqrt(peers / 10): 2 of 20, 10 of 1,000, 20 of 4,000."""
-        default = max(2, round(math.sqrt(len(self.members) / 10)))
-        return min(self.settings.hub_count or default, len(self.members))
 
     def is_quorum(self, bitmap: int) -> bool:
         """Rule S1: a majority of the enrolled peers, and at least 3."""

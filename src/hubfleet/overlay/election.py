@@ -1,24 +1,51 @@
-"""One peer's part in one Elevator election. No I/O: time is an argument.
+"""One peer's part in one Elevator election. No I/O and no clock.
 
-A peer's cache holds its hubs (preferential attachment) and its links (random attachment). In each
-cycle it counts how many of its neighbours' caches hold each peer, and keeps the most frequent as its
-hubs, with frequencies capped. A peer that is chosen appears in more caches in the next cycle, so the
-caches converge. The seed breaks ties, and starting again with a new seed each round rotates the hubs.
+A peer's cache lists the hubs and a few backups, and starts with the peer itself. In each of the first
+COUNTING_CYCLE_COUNT cycles, a gateway counts how many of its neighbouring sites list a peer of each site. All
+neighbours in one site are one voice. It keeps the most frequent entries, which makes them more frequent in
+the next cycle. The seed breaks ties.
+
+An entry carries the highest frequency that any gateway has counted for its site. So any connected set of
+peers ends with the same cache, and a peer without links to other sites takes the result from its gateways.
+Each round and attempt has a new election. See journal/hub-election.md.
 """
 
-from collections import Counter
+import enum
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
+from typing import Annotated
 
+import msgspec
+
+from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.ranking import mix_seed
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId, Roster
-from hubfleet.overlay.gateways import GATEWAY_COUNT
 from hubfleet.transport.channel import Message
 
-# Links inside a site form clusters, and with uncapped frequencies each cluster locks in on its own hubs.
-# Above the cap the seed decides, so one set of hubs can displace another. See journal/hub-election.md.
-FREQUENCY_CAP = 2
+BACKUP_COUNT = 4  # The entries of a cache beyond roster.hub_count.
+COUNTING_CYCLE_COUNT = 3  # The caches agree after this many cycles plus the diameter of the overlay.
+EXPIRY_REFRESH_COUNT = 6  # An entry expires if its counter has not increased in this many refreshes.
 FILTERED_ATTEMPT_COUNT = 3  # Later attempts drop the filters, in case no peer that passes them can lead.
+MAX_COUNTER = 2**48
+
+
+class Status(enum.IntEnum):
+    """A peer's statement about itself. From INTERIOR on, it is elected only if no peer has a lower status."""
+
+    REACHABLE = 0  # A gateway to which a peer of another site has connected.
+    UNVERIFIED = 1  # A gateway that has no such evidence yet.
+    INTERIOR = 2  # It keeps no links to other sites.
+    UNREACHABLE = 3  # A peer of another site has failed to connect to it.
+    INELIGIBLE = 4  # It cannot lead, or a neighbour in its site has the status SLOW_LINK.
+    SLOW_LINK = 5  # It has measured that its site's link is too slow for a hub.
+
+
+class Descriptor(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    peer_id: PeerId
+    counter: Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNTER)]
+    """Only peer_id increases it. A higher value replaces status, and is evidence that the peer is alive."""
+    status: Status
 
 
 class Cache(Message, frozen=True):
@@ -26,156 +53,194 @@ class Cache(Message, frozen=True):
 
     round: RoundNumber
     attempt: RoundNumber
-    hubs: tuple[PeerId, ...]
-    hub_counters: tuple[int, ...]
-    """The latest known heartbeat_counter of each hub. Only the hub increases it, which proves that it is alive."""
-    links: tuple[PeerId, ...]
-    """The sender's neighbours that have not withdrawn."""
-    heartbeat_counter: int
-    is_ineligible: bool = False
-    """The sender cannot lead, or its site's link is too slow for a hub."""
-    has_slow_link: bool = False
-    """The sender itself has measured that, which tells its neighbours in the site."""
+    sender: Descriptor
+    cycle: Annotated[int, msgspec.Meta(ge=0, le=COUNTING_CYCLE_COUNT)]
+    """The number of counting cycles that the sender has completed."""
+    entries: tuple[Descriptor, ...]
+    frequencies: tuple[int, ...]
+    """One for each entry."""
+    corrections: tuple[Descriptor, ...] = ()
+    """Of peers that are not in entries, and that a neighbour lists with an outdated status."""
 
 
 def select_hubs(ranked: Iterable[int], roster: Roster, chosen: Sequence[int] = ()) -> list[int]:
     """Extend chosen to roster.hub_count peers from ranked, one per site while there are enough sites."""
-    hubs, hub_count = list(chosen), roster.hub_count
-    sites = {roster.by_id[peer_id].site for peer_id in hubs}
-    repeats: list[int] = []
-    for peer_id in ranked:
-        if len(hubs) >= hub_count:
-            break
+    return _interleave_sites(ranked, roster, chosen)[: roster.hub_count]
+
+
+def _interleave_sites(ranked: Iterable[int], roster: Roster, chosen: Sequence[int]) -> list[int]:
+    """Return chosen, then the first peer of each site in the order of ranked, then the second, and so on."""
+    site_counts: dict[str, int] = {}
+    indexes: dict[int, int] = {}
+    for peer_id in dict.fromkeys((*chosen, *ranked)):
         site = roster.by_id[peer_id].site
-        if site not in sites:
-            sites.add(site)
-            hubs.append(peer_id)
-        elif peer_id not in hubs and peer_id not in repeats:
-            repeats.append(peer_id)
-    return (hubs + repeats)[:hub_count]
+        site_counts[site] = site_counts.get(site, 0) + 1
+        indexes[peer_id] = 0 if peer_id in chosen else site_counts[site]
+    return sorted(indexes, key=indexes.__getitem__)
 
 
 class Election:
-    def __init__(
-        self,
-        peer_id: int,
-        roster: Roster,
-        round_number: int,
-        attempt: int,
-        seed: bytes,
-        evidence_timeout: float,
-    ) -> None:
+    def __init__(self, peer_id: int, roster: Roster, round_number: int, attempt: int, seed: bytes) -> None:
         self.round = round_number
         self.attempt = attempt
         self.roster = roster
         self.previous_hubs: Collection[int] = ()
+        self.presumed_peers = 0
+        """Bitmap of peers that are presumed alive. They replace slow peers in hubs, but enter no cache."""
         self.hubs: dict[int, int] = {}
         """The frequency of each hub, in rank order."""
-        self.is_ineligible = self.has_slow_link = False
         self.cycle_count = 0
-        self.heartbeat_counter = 0
         self._peer_id = peer_id
         self._seed = mix_seed(int.from_bytes(seed[:8], "little"), attempt)
-        self._evidence_timeout = evidence_timeout
-        self._heartbeat_counters: dict[int, int] = {}
-        self._evidence_times: dict[int, float] = {}
-        self._tie_breaks: dict[int, int] = {}
+        self._counted_cycle_count = self._refresh_count = 0
+        self._frequencies: Counter[str | None] = Counter()
+        self._descriptors = {peer_id: Descriptor(peer_id, 0, Status.UNVERIFIED)}
+        self._expiries: dict[int, int] = {}
+        """The value of _refresh_count at which each descriptor expires."""
+        self._entries: list[int] = []
+        self._corrections: list[int] = []
+        self._summary: object = None
+        self._tie_breaks: dict[int, tuple[int, int]] = {}
 
     @property
     def is_filtered(self) -> bool:
         return self.attempt < FILTERED_ATTEMPT_COUNT
 
-    @property
-    def avoids_ineligible(self) -> bool:
-        """Most later attempts do too, since a fenced peer wastes the attempt that elects it."""
-        return self.attempt % (FILTERED_ATTEMPT_COUNT + 1) != FILTERED_ATTEMPT_COUNT
+    def refresh(self) -> None:
+        """Increase this peer's counter and age the other descriptors. The next cycle requests a broadcast."""
+        self._refresh_count += 1
+        self._replace_own_descriptor(
+            self._descriptors[self._peer_id], self._descriptors[self._peer_id].status
+        )
 
-    def note_evidence(self, sender: int, cache: Cache, now: float) -> None:
-        """Record which peers cache shows to be alive."""
-        for peer_id, heartbeat_counter in (
-            *zip(cache.hubs, cache.hub_counters, strict=False),
-            (sender, cache.heartbeat_counter),
-        ):
-            if heartbeat_counter > self._heartbeat_counters.get(peer_id, -1):
-                self._heartbeat_counters[peer_id] = heartbeat_counter
-                self._evidence_times[peer_id] = now
-        self._evidence_times.update(dict.fromkeys(cache.links, now))
-
-    def run_cycle(self, caches: Iterable[tuple[int, Cache]], now: float) -> bool:
-        """Choose hubs from the neighbours' caches. Return whether the set of hubs changed."""
-        frequencies = Counter({self._peer_id: 0})
-        ineligible_peers = {self._peer_id} if self.is_ineligible else set()
-        for sender, cache in caches:
-            is_current = (cache.round, cache.attempt) == (self.round, self.attempt)
-            # The links of an earlier attempt include the hubs that have just failed.
-            links = cache.links if is_current or not self.attempt else ()
-            frequencies.update({sender, *links, *(cache.hubs if is_current else ())})
-            if is_current and self._is_in_large_site(sender):
-                frequencies.update(cache.hubs)
-            if cache.is_ineligible:
-                ineligible_peers.add(sender)
-        self._evidence_times[self._peer_id] = now
-        oldest_time = now - self._evidence_timeout
-        candidates = [
-            peer_id
-            for peer_id in frequencies
-            if peer_id in self.roster.by_id and self._evidence_times.get(peer_id, now) >= oldest_time
-        ]
-        if self.avoids_ineligible:
-            candidates = [peer_id for peer_id in candidates if peer_id not in ineligible_peers] or candidates
-        hubs = self.extend_hubs([], candidates, frequencies, self.is_filtered)
-        has_changed = self.hubs.keys() != set(hubs)
-        # Frequencies differ with a peer's neighbourhood, so only the seed can give all peers the same order.
-        self.hubs = {
-            peer_id: frequencies[peer_id] for peer_id in self._rank_peers(hubs, Counter(), self.is_filtered)
-        }
+    def run_cycle(self, caches: Iterable[Cache], status: Status) -> bool:
+        """Choose the entries from the neighbours' latest caches. Return whether the cache must be broadcast."""
+        caches = [cache for cache in caches if (cache.round, cache.attempt) == (self.round, self.attempt)]
+        for cache in caches:
+            for entry, frequency in zip(cache.entries, cache.frequencies, strict=False):
+                site = self._get_site(entry.peer_id)
+                self._frequencies[site] = max(self._frequencies[site], frequency)
+        own_site = self._get_site(self._peer_id)
+        if remote := [cache for cache in caches if self._get_site(cache.sender.peer_id) != own_site]:
+            self._run_counting_cycle(remote)
+        listed = [item for cache in caches for item in (cache.sender, *cache.entries)]
+        self._merge_descriptors([*listed, *(item for cache in caches for item in cache.corrections)], status)
+        neighbours = {self._peer_id, *(cache.sender.peer_id for cache in caches)}
+        others = {*self._entries, *(item.peer_id for item in listed)} - neighbours
+        candidates = [*neighbours, *(item for item in others if self._expiries[item] > self._refresh_count)]
+        self._entries = self._rank_peers(candidates)[: self.roster.hub_count + BACKUP_COUNT]
+        outdated = {item.peer_id for item in listed if item.status != self._descriptors[item.peer_id].status}
+        self._corrections = sorted(outdated.difference(self._entries))
+        self.hubs = {hub: self._frequencies[self._get_site(hub)] for hub in self._choose_hubs()}
         self.cycle_count += 1
+        # The counters of other peers wait for the next refresh.
+        cache = self.build_cache()
+        statuses = [(item.peer_id, item.status) for item in cache.entries]
+        summary = cache.sender, cache.cycle, cache.frequencies, statuses, cache.corrections, [*self.hubs]
+        has_changed, self._summary = summary != self._summary, summary
         return has_changed
 
-    def _is_in_large_site(self, peer_id: int) -> bool:
-        """Such a site has few links for its size, so each counts twice, or the site would keep its own hubs."""
-        member = self.roster.by_id.get(peer_id)
-        return member is not None and len(self.roster.by_site[member.site]) > GATEWAY_COUNT
-
-    def extend_hubs(
-        self,
-        hubs: Sequence[int],
-        candidates: Iterable[int],
-        frequencies: Counter[int],
-        is_filtered: bool = True,
-    ) -> list[int]:
-        """Fill hubs with the best candidates. The last round's hubs are chosen only if there is nobody else."""
-        ranked = self._rank_peers(candidates, frequencies, is_filtered)
-        eligible = (peer_id for peer_id in ranked if not is_filtered or peer_id not in self.previous_hubs)
-        return select_hubs(ranked, self.roster, select_hubs(eligible, self.roster, hubs))
-
-    def _rank_peers(self, peer_ids: Iterable[int], frequencies: Counter[int], is_filtered: bool) -> list[int]:
-        """Sort by eligibility, then link capacity, then frequency, then the seeded tie-break."""
-        link_deficits = self.roster.link_deficits if is_filtered else {}
-        ineligible = self.previous_hubs if is_filtered else ()
-
-        def get_rank(peer_id: int) -> tuple[bool, float, int, int]:
-            tie_break = self._tie_breaks.get(peer_id)
-            if tie_break is None:
-                tie_break = self._tie_breaks[peer_id] = mix_seed(self._seed, peer_id)
-            return (
-                peer_id in ineligible,
-                link_deficits.get(peer_id, 0.0),
-                -min(FREQUENCY_CAP, frequencies.get(peer_id, 0)),
-                tie_break,
-            )
-
-        return sorted(peer_ids, key=get_rank)
-
-    def build_cache(self, links: Iterable[int]) -> Cache:
-        hub_counters = tuple(self._heartbeat_counters.get(peer_id, 0) for peer_id in self.hubs)
+    def build_cache(self) -> Cache:
         return Cache(
             self.round,
             self.attempt,
-            tuple(self.hubs),
-            hub_counters,
-            tuple(links),
-            self.heartbeat_counter,
-            self.is_ineligible,
-            self.has_slow_link,
+            self._descriptors[self._peer_id],
+            self._counted_cycle_count,
+            tuple(self._descriptors[peer_id] for peer_id in self._entries),
+            tuple(self._frequencies[self._get_site(peer_id)] for peer_id in self._entries),
+            tuple(self._descriptors[peer_id] for peer_id in self._corrections),
         )
+
+    def list_candidates(self, live_peers: Iterable[int] = ()) -> list[int]:
+        """Return the hubs, and then the cache's backups and live_peers by rank, those of new sites first."""
+        return self._rank_peers((*self._entries, *live_peers), list(self.hubs))
+
+    def extend_hubs(self, hubs: Sequence[int], candidates: Iterable[int]) -> list[int]:
+        """Extend hubs with the best of candidates, to at most roster.hub_count peers."""
+        return self._rank_peers(candidates, hubs)[: self.roster.hub_count]
+
+    def _get_site(self, peer_id: int) -> str | None:
+        member = self.roster.by_id.get(peer_id)
+        return member.site if member else None
+
+    def _run_counting_cycle(self, remote: Sequence[Cache]) -> None:
+        """Count the voices of the caches from other sites. A cycle ends when all of them have reached it."""
+        cycles = [cache.cycle for cache in remote]
+        if COUNTING_CYCLE_COUNT in (self._counted_cycle_count, *cycles):
+            self._counted_cycle_count = COUNTING_CYCLE_COUNT  # A peer that joins late does not count.
+            return
+        self._counted_cycle_count = max(self._counted_cycle_count, min(cycles) + 1)
+        voices: defaultdict[str | None, set[str | None]] = defaultdict(set)
+        for cache in remote:
+            voices[self._get_site(cache.sender.peer_id)].update(
+                self._get_site(entry.peer_id) for entry in cache.entries
+            )
+        self._frequencies |= Counter(site for sites in voices.values() for site in sites)
+
+    def _merge_descriptors(self, received: Iterable[Descriptor], status: Status) -> None:
+        """Keep the latest descriptor of each peer. This peer's own has status, and the highest counter."""
+        if status != self._descriptors[self._peer_id].status:
+            self._replace_own_descriptor(self._descriptors[self._peer_id], status)
+        for item in received:
+            known = self._descriptors.get(item.peer_id)
+            if known and (item.counter, item.status) <= (known.counter, known.status):
+                continue
+            if item.peer_id == self._peer_id:
+                self._replace_own_descriptor(item, status)  # An earlier process of this peer issued item.
+            else:
+                self._descriptors[item.peer_id] = item
+                self._expiries[item.peer_id] = self._refresh_count + EXPIRY_REFRESH_COUNT
+
+    def _replace_own_descriptor(self, replaced: Descriptor, status: Status) -> None:
+        counter = min(replaced.counter + 1, MAX_COUNTER)
+        self._descriptors[self._peer_id] = Descriptor(self._peer_id, counter, status)
+
+    def _choose_hubs(self) -> list[int]:
+        """Return the first entries. In place of slow ones, take presumed peers of fast sites not yet heard of."""
+        roster, hubs = self.roster, self._entries[: self.roster.hub_count]
+        if not self.presumed_peers or not self.is_filtered or roster.well_connected.issuperset(hubs):
+            return hubs
+        known_sites = set(map(self._get_site, self._descriptors))
+        presumed = {
+            site: peer_id
+            for peer_id in reversed(list_bits(self.presumed_peers))
+            if peer_id in roster.well_connected and (site := self._get_site(peer_id)) not in known_sites
+        }
+        return self.extend_hubs([], (*hubs, *presumed.values()))
+
+    def _rank_peers(self, peer_ids: Iterable[int], chosen: Sequence[int] = ()) -> list[int]:
+        """Return chosen, then peer_ids: by site diversity, link rate, rotation, status, frequency and seed."""
+        by_id, link_deficits, is_filtered = self.roster.by_id, self.roster.link_deficits, self.is_filtered
+        statuses = self._get_statuses([peer_id for peer_id in peer_ids if peer_id in by_id])
+        # One attempt in FILTERED_ATTEMPT_COUNT + 1 ignores the statuses too.
+        if statuses and self.attempt % (FILTERED_ATTEMPT_COUNT + 1) != FILTERED_ATTEMPT_COUNT:
+            limit = Status.INTERIOR if chosen else max(Status.UNVERIFIED, min(statuses.values()))
+            statuses = {peer_id: status for peer_id, status in statuses.items() if status <= limit}
+
+        def get_rank(peer_id: int) -> tuple[object, ...]:
+            filters = link_deficits[peer_id], peer_id in self.previous_hubs, statuses[peer_id]
+            frequency = self._frequencies[by_id[peer_id].site]
+            return filters if is_filtered else (), -frequency, self._get_tie_break(peer_id)
+
+        return _interleave_sites(sorted(statuses, key=get_rank), self.roster, chosen)
+
+    def _get_statuses(self, peer_ids: Sequence[int]) -> dict[int, Status]:
+        """A peer without a descriptor is UNVERIFIED, or UNREACHABLE if a peer of its site is."""
+        descriptors = self._descriptors
+        statuses = {peer_id: descriptors[peer_id].status for peer_id in peer_ids if peer_id in descriptors}
+        if unknown := set(peer_ids).difference(statuses):
+            sites = {
+                self._get_site(x.peer_id) for x in descriptors.values() if x.status == Status.UNREACHABLE
+            }
+            for peer_id in unknown:
+                statuses[peer_id] = (
+                    Status.UNREACHABLE if self._get_site(peer_id) in sites else Status.UNVERIFIED
+                )
+        return statuses
+
+    def _get_tie_break(self, peer_id: int) -> tuple[int, int]:
+        """The site's value comes first, so that a site's chance does not grow with its number of peers."""
+        if peer_id not in self._tie_breaks:
+            first_peer_id = self.roster.by_site[self.roster.by_id[peer_id].site][0]
+            self._tie_breaks[peer_id] = mix_seed(self._seed, first_peer_id), mix_seed(~self._seed, peer_id)
+        return self._tie_breaks[peer_id]

@@ -2,19 +2,19 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 
 from hubfleet.context import PeerContext
-from hubfleet.overlay.election import Cache, Election
+from hubfleet.overlay.dial_back import DialBackProbe
+from hubfleet.overlay.election import Cache, Descriptor, Election, Status
 from hubfleet.overlay.links import Links
-from hubfleet.runtime.tasks import Debouncer, Signal, get_time
+from hubfleet.runtime.tasks import Debouncer, Signal
 from hubfleet.transport.channel import Channel
 
 FIRST_CYCLE_DELAY = 0.004
 CYCLE_DELAY_GROWTH = 1.5  # Bounds the messages of an election that does not converge.
 REFRESH_HEARTBEATS = 10
 SLOW_ROUND_COUNT = 10
-EVIDENCE_REFRESH_COUNT = 6  # A heartbeat counter travels one hop per refresh.
 
 
 class Elevator:
@@ -24,7 +24,7 @@ class Elevator:
         links: Links,
         *,
         can_lead: Callable[[], bool],
-        has_slow_link: Callable[[], bool],
+        has_slow_link: Callable[[], bool] = lambda: False,
     ) -> None:
         self.changed = Signal()
         self._can_lead = can_lead
@@ -34,8 +34,11 @@ class Elevator:
         self._links = links
         self._elections: dict[int, Election] = {}
         self._caches: dict[Channel, dict[int, Cache]] = {}
-        self._stale_rounds: dict[int, None] = {}
-        self._cycle_timer = Debouncer(self._run_cycles)
+        self._is_starting = True
+        """No coordinator has had a quorum since this process started, so its elections have had no lead time."""
+        self._cycle_timer = Debouncer(self._run_stale_cycles)
+        self._stale_rounds: set[int] = set()
+        self._probe = DialBackProbe(context, links, self._schedule_all_cycles)
         context.messenger.subscribe(Cache, self._on_cache)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         links.up_callbacks.append(self._on_link_up)
@@ -44,35 +47,28 @@ class Elevator:
     @property
     def current(self) -> Election:
         """The election of the round after the latest commit."""
-        round_number = self._context.ledger.round + 1
-        return self._elections.get(round_number) or self._start(
-            round_number, 0, self._context.ledger.record.body.hubs
+        ledger = self._context.ledger
+        return self._elections.get(ledger.round + 1) or self._start(
+            ledger.round + 1, 0, ledger.record.body.hubs
         )
 
-    def note_slow_link(self) -> None:
-        """Withdraw from the next elections, since this peer's link has just cost a round its model."""
-        self._slow_until_round = self._context.ledger.round + SLOW_ROUND_COUNT
-
-    def _has_slow_link(self) -> bool:
-        return self._context.ledger.round < self._slow_until_round or self._has_slow_uploads()
+    def note_slow_link(self, round_count: int = SLOW_ROUND_COUNT) -> None:
+        """Make this peer, and its neighbours in the site, ineligible for round_count rounds."""
+        self._slow_until_round = max(self._slow_until_round, self._context.ledger.round + round_count)
 
     def is_site_slow(self) -> bool:
         """Return whether this peer, or a neighbour in its site, has measured a link too slow for a hub."""
         return self._has_slow_link() or any(
-            caches and caches[max(caches)].has_slow_link and self._context.is_in_site(channel.peer_id)
-            for channel, caches in self._caches.items()
+            item.status == Status.SLOW_LINK and self._context.is_in_site(item.peer_id)
+            for item in self._iterate_neighbours()
         )
 
-    def _update_eligibility(self, election: Election) -> bool:
-        """Return whether anything changed."""
-        known = election.has_slow_link, election.is_ineligible
-        election.has_slow_link = self._has_slow_link()
-        election.is_ineligible = self.is_site_slow() or not self._can_lead()
-        return known != (election.has_slow_link, election.is_ineligible)
+    def get_ineligible_neighbours(self) -> set[int]:
+        return {item.peer_id for item in self._iterate_neighbours() if item.status >= Status.INELIGIBLE}
 
     def elect_next(self, current_hubs: Collection[int]) -> None:
         """Elect the hubs of the next round while current_hubs work, so that rotation adds no latency."""
-        round_number = self._context.ledger.round + 2
+        self._is_starting, round_number = False, self._context.ledger.round + 2
         if election := self._elections.get(round_number):
             self._set_previous_hubs(election, current_hubs)
         else:
@@ -83,48 +79,47 @@ class Elevator:
         self._start(self.current.round, self.current.attempt + 1, self.current.previous_hubs)
 
     async def run(self) -> None:
+        status = self._get_status()
         for heartbeat_count in itertools.count(1):
             await asyncio.sleep(self._context.heartbeat_interval)
+            self._probe.send_request_if_due()
             election = self._elections.get(self.current.round + 1, self.current)
-            if not self._update_eligibility(election) and heartbeat_count % REFRESH_HEARTBEATS:
-                continue
-            election.heartbeat_counter += 1
-            self._run_cycle(election)
-            self._links.broadcast(self._build_cache(election))
+            if heartbeat_count % REFRESH_HEARTBEATS == 0:
+                election.refresh()
+                self._run_cycle(election)
+            if status != (status := self._get_status()):
+                self._schedule_all_cycles()
+
+    def _has_slow_link(self) -> bool:
+        return self._context.ledger.round < self._slow_until_round or self._has_slow_uploads()
+
+    def _iterate_neighbours(self) -> Iterator[Descriptor]:
+        return (caches[max(caches)].sender for caches in self._caches.values() if caches)
+
+    def _get_status(self) -> Status:
+        if self._has_slow_link():
+            return Status.SLOW_LINK
+        if self.is_site_slow() or not self._can_lead():
+            return Status.INELIGIBLE
+        return (
+            self._probe.status if self._links.is_gateway() and self._links.list_remote() else Status.INTERIOR
+        )
 
     def _start(self, round_number: int, attempt: int, previous_hubs: Collection[int]) -> Election:
         context, record = self._context, self._context.ledger.record
         seed = record.body.parent_hash if round_number == record.round + 1 else record.hash
-        evidence_timeout = EVIDENCE_REFRESH_COUNT * REFRESH_HEARTBEATS * context.heartbeat_interval
-        election = Election(context.peer_id, context.roster, round_number, attempt, seed, evidence_timeout)
+        election = Election(context.peer_id, context.roster, round_number, attempt, seed)
         election.previous_hubs = frozenset(previous_hubs)
-        self._update_eligibility(election)
+        if self._is_starting:
+            election.presumed_peers = record.live_peers or context.roster.bitmap
         self._elections[round_number] = election
-        for channel, caches in self._caches.items():
-            if (cache := caches.get(round_number)) and cache.attempt == attempt:
-                election.note_evidence(channel.peer_id, cache, get_time())
         self._run_cycle(election)
-        self._links.broadcast(self._build_cache(election))
         return election
-
-    def get_ineligible_neighbours(self) -> set[int]:
-        return {
-            channel.peer_id
-            for channel, caches in self._caches.items()
-            if caches and caches[max(caches)].is_ineligible
-        }
-
-    def _build_cache(self, election: Election) -> Cache:
-        ineligible_peers = self.get_ineligible_neighbours() if election.avoids_ineligible else ()
-        return election.build_cache(
-            peer_id for peer_id in self._links.get_peer_ids() if peer_id not in ineligible_peers
-        )
 
     def _set_previous_hubs(self, election: Election, hubs: Collection[int]) -> None:
         if election.previous_hubs != frozenset(hubs):
             election.previous_hubs = frozenset(hubs)
             self._run_cycle(election)
-            self._schedule_cycle(election)
 
     def _on_ledger_changed(self) -> None:
         ledger = self._context.ledger
@@ -137,7 +132,7 @@ class Elevator:
 
     def _on_cache(self, channel: Channel, cache: Cache) -> None:
         caches = self._caches.get(channel)
-        if caches is None:
+        if caches is None or cache.sender.peer_id != channel.peer_id:
             return
         caches[cache.round] = cache
         if len(caches) > 2:
@@ -145,37 +140,34 @@ class Elevator:
         election = self._elections.get(cache.round)
         if election and cache.attempt > election.attempt:
             self._start(cache.round, cache.attempt, election.previous_hubs)
-            self.changed.notify()
         elif election and cache.attempt == election.attempt:
-            election.note_evidence(channel.peer_id, cache, get_time())
             self._schedule_cycle(election)
 
     def _on_link_up(self, channel: Channel) -> None:
         self._caches[channel] = {}
         for election in self._elections.values():
-            channel.send(self._build_cache(election))
+            channel.send(election.build_cache())
 
     def _on_link_down(self, channel: Channel) -> None:
         del self._caches[channel]
+        self._schedule_all_cycles()
+
+    def _schedule_all_cycles(self) -> None:
         for election in self._elections.values():
             self._schedule_cycle(election)
 
     def _schedule_cycle(self, election: Election) -> None:
-        self._stale_rounds[election.round] = None
+        self._stale_rounds.add(election.round)
         delay = FIRST_CYCLE_DELAY * CYCLE_DELAY_GROWTH ** min(election.cycle_count, 30)
         self._cycle_timer.schedule(min(delay, self._context.heartbeat_interval / 4))
 
-    def _run_cycles(self) -> None:
-        stale_rounds, self._stale_rounds = self._stale_rounds, {}
-        for round_number in stale_rounds:
-            if (election := self._elections.get(round_number)) and self._run_cycle(election):
-                self._links.broadcast(self._build_cache(election))
-                self.changed.notify()
+    def _run_stale_cycles(self) -> None:
+        stale_rounds, self._stale_rounds = self._stale_rounds, set()
+        for round_number in sorted(stale_rounds & self._elections.keys()):
+            self._run_cycle(self._elections[round_number])
 
-    def _run_cycle(self, election: Election) -> bool:
-        caches = [
-            (channel.peer_id, caches.get(election.round) or caches[max(caches)])
-            for channel, caches in self._caches.items()
-            if caches
-        ]
-        return election.run_cycle(caches, get_time())
+    def _run_cycle(self, election: Election) -> None:
+        caches = [item[election.round] for item in self._caches.values() if election.round in item]
+        if election.run_cycle(caches, self._get_status()):
+            self._links.broadcast(election.build_cache())
+            self.changed.notify()

@@ -74,6 +74,16 @@ class Links:
     def get_peer_ids(self) -> list[int]:
         return list(dict.fromkeys(channel.peer_id for channel in self.channels))
 
+    def list_remote(self) -> list[Channel]:
+        """Return the links to other sites."""
+        return [channel for channel in self.channels if not self._context.is_in_site(channel.peer_id)]
+
+    def is_gateway(self) -> bool:
+        """Return whether this peer keeps links to other sites: it is selected, or was recently isolated."""
+        context = self._context
+        gateways = select_gateways(context.site_peer_ids, context.ledger.record.live_peers)
+        return self._isolated_round is not None or context.peer_id in gateways
+
     def may_have_only_path(self) -> bool:
         """Return whether this peer was recently isolated, and its dials to other sites still fail."""
         return self._isolated_round is not None and self._has_remote_dial_failed
@@ -160,8 +170,7 @@ class Links:
         """Return the least and the most links to dial, by whether they are in the site."""
         context, site = self._context, self._context.site_peer_ids
         remote_peer_count = max(0, len(context.roster.members) - len(site))
-        gateways = select_gateways(site, context.ledger.record.live_peers)
-        if remote_peer_count and self._isolated_round is None and context.peer_id not in gateways:
+        if remote_peer_count and not self.is_gateway():
             is_needed = get_time() - self._request_time < REDRAW_HEARTBEATS * context.heartbeat_interval
             return {True: (INTERIOR_LINK_COUNT, INTERIOR_LINK_COUNT), False: (0, int(is_needed))}
         most = min(DIALLED_LINK_COUNT - min(DIALLED_SITE_LINK_COUNT, len(site) - 1), remote_peer_count)

@@ -1,7 +1,6 @@
 """The coordinator's choice of hubs, and their replacement when they fail."""
 
 import logging
-from collections import Counter
 
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
@@ -85,7 +84,7 @@ class HubPlan:
     def _mark_excluded(self, peer_id: int) -> None:
         """A site shares one link, so the replacement comes from another site if there are enough."""
         roster = self._ledger.roster
-        has_spare_site = len(roster.by_site) > roster.hub_count
+        has_spare_site = 2 * (len(roster.by_site) - 1) > roster.hub_count
         self._excluded_peers |= make_bitmap(
             roster.by_site[roster.by_id[peer_id].site] if has_spare_site else [peer_id]
         )
@@ -105,7 +104,7 @@ class HubPlan:
 
     def _add_hubs(self, hubs: list[int], candidates: int) -> list[int]:
         election, roster = self._components.elevator.current, self._ledger.roster
-        return election.extend_hubs(hubs, list_bits(candidates & roster.bitmap), Counter(election.hubs))
+        return election.extend_hubs(hubs, list_bits(candidates & roster.bitmap))
 
     def is_liveness_check_over(self) -> bool:
         """The peers of the last liveness check have all answered, or have had time to."""
@@ -126,7 +125,7 @@ class HubPlan:
         # Many named peers may be one peer's false accusations, or long repaired. A quarantine is neither.
         healthy = healthy & ~self._liveness.quarantined or healthy
         fit = healthy & ~self._excluded_peers
-        return fit if fit.bit_count() >= len(self.hubs) else healthy
+        return fit if 2 * fit.bit_count() > len(self.hubs) else healthy
 
     def is_coordinator_excluded(self) -> bool:
         """The coordinator is a hub, and every model starts from its uplink, so it leaves the round to another."""
