@@ -29,9 +29,7 @@ class DialBackProbe:
         self._on_change = on_change
         self._request_time = -math.inf
         """When the next request is due."""
-        context.messenger.subscribe(
-            DialBackRequest, lambda channel, _: context.tasks.spawn(self._dial(channel))
-        )
+        context.messenger.subscribe(DialBackRequest, self._on_request)
         context.messenger.subscribe(DialBackResult, lambda _, result: self._set_status(result.is_reachable))
         links.up_callbacks.append(self._on_link_up)
 
@@ -45,9 +43,12 @@ class DialBackProbe:
             self._set_status(is_reachable=True)
         self.send_request_if_due()
 
-    async def _dial(self, channel: Channel) -> None:
-        timeout = self._context.settings.request_timeout
-        channel.send(DialBackResult(await self._context.messenger.is_listening(channel.peer_id, timeout)))
+    def _on_request(self, channel: Channel, request: DialBackRequest) -> None:
+        async def dial_back() -> None:
+            timeout = self._context.settings.request_timeout
+            channel.send(DialBackResult(await self._context.messenger.is_listening(channel.peer_id, timeout)))
+
+        self._context.tasks.spawn(dial_back())
 
     def _set_status(self, is_reachable: bool) -> None:
         self._request_time = get_time() + PROBE_HEARTBEATS * self._context.heartbeat_interval

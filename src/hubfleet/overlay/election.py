@@ -116,14 +116,14 @@ class Election:
     def run_cycle(self, caches: Iterable[Cache], status: Status) -> bool:
         """Choose the entries from the neighbours' latest caches. Return whether the cache must be broadcast."""
         caches = [cache for cache in caches if (cache.round, cache.attempt) == (self.round, self.attempt)]
-        for cache in caches:
-            for entry, frequency in zip(cache.entries, cache.frequencies, strict=False):
-                site = self._get_site(entry.peer_id)
-                self._frequencies[site] = max(self._frequencies[site], frequency)
+        counted = set().union(*(zip(cache.entries, cache.frequencies, strict=False) for cache in caches))
+        for entry, frequency in counted:
+            if frequency > self._frequencies[site := self._get_site(entry.peer_id)]:
+                self._frequencies[site] = frequency
         own_site = self._get_site(self._peer_id)
         if remote := [cache for cache in caches if self._get_site(cache.sender.peer_id) != own_site]:
             self._run_counting_cycle(remote)
-        listed = [item for cache in caches for item in (cache.sender, *cache.entries)]
+        listed = {entry for entry, _ in counted}.union(cache.sender for cache in caches)
         self._merge_descriptors([*listed, *(item for cache in caches for item in cache.corrections)], status)
         neighbours = {self._peer_id, *(cache.sender.peer_id for cache in caches)}
         others = {*self._entries, *(item.peer_id for item in listed)} - neighbours
