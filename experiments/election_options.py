@@ -1,53 +1,73 @@
-"""Cycle-level comparison of frequency caps for the hub election, on graphs drawn as the overlay draws them."""
+"""Cycle-level comparison of ways to count frequencies in the hub election. See journal/hub-election.md.
 
-import random
+python -m experiments.election_options FLEET OPTION SEED_COUNT
+
+FLEET is a file in benchmarks/fleets without its suffix, or SITESxPEERS for equal sites with 20 hubs. OPTION is a
+number of counting cycles, or "local" for the published rule, by which a gateway uses only its own latest count.
+"""
+
 import statistics
 import sys
+from collections import Counter
 
-from hubfleet.ledger.roster import Member, Roster, Settings
+import msgspec
+
 from hubfleet.overlay import election
-from hubfleet.overlay.gateways import select_gateways
+from tests.unit.core.builders import create_roster
+from tests.unit.core.election_overlay import Overlay, load_roster
 
 MAX_CYCLE_COUNT = 20
-SEED_COUNT = 6
 
 
-def draw_links(roster, rng):
-    links = {member.id: set() for member in roster.members}
-    gateways = [peer_id for site in roster.by_site.values() for peer_id in select_gateways(site, 0)]
-    for member in roster.members:
-        site = [peer_id for peer_id in roster.by_site[member.site] if peer_id != member.id]
-        others = [item for item in rng.sample(gateways, 20) if roster.by_id[item].site != member.site]
-        for peer_id in rng.sample(site, 2) + others[:3] if member.id in gateways else rng.sample(site, 3):
-            links[member.id].add(peer_id)
-            links[peer_id].add(member.id)
-    return links
+def use_local_counts():
+    run_cycle = election.Election.run_cycle
+
+    def run_local_cycle(self, caches, status):
+        self._frequencies.clear()
+        caches = [msgspec.structs.replace(item, frequencies=(0,) * len(item.entries)) for item in caches]
+        return run_cycle(self, caches, status)
+
+    election.Election.run_cycle = run_local_cycle
+    election.COUNTING_CYCLE_COUNT = 2 * MAX_CYCLE_COUNT
 
 
-def run_election(roster, links, seed):
-    """Return the cycle count, the share of peers with the commonest hubs, the would-be coordinators and the hubs."""
-    peers = {item: election.Election(item, roster, 1, 0, bytes([seed] * 8), 100.0) for item in links}
-    cycle_count, has_changed = 0, True
-    while has_changed and cycle_count < MAX_CYCLE_COUNT:
-        caches = {item: peer.build_cache(links[item]) for item, peer in peers.items()}
-        changes = [peer.run_cycle([(n, caches[n]) for n in links[item]], 0.0) for item, peer in peers.items()]
-        cycle_count, has_changed = cycle_count + 1, any(changes)
-    views = [tuple(peer.hubs) for peer in peers.values()]
-    hubs = statistics.mode(views)
-    coordinator_count = sum(view[0] == item for item, view in enumerate(views))
-    return cycle_count, round(views.count(hubs) / len(views), 2), coordinator_count, hubs
+def run_election(roster, seed):
+    """Return the cycle from which the gateways have one set of hubs, or None, and the commonest set."""
+    overlay, agreed_cycle = Overlay(roster, seed), None
+    for cycle in range(1, MAX_CYCLE_COUNT + 1):
+        has_ended = not overlay.run_cycles(1)
+        hub_sets = Counter(frozenset(overlay.elections[peer_id].hubs) for peer_id in overlay.gateways)
+        agreed_cycle = (agreed_cycle or cycle) if len(hub_sets) == 1 else None
+        if has_ended:
+            break
+    return agreed_cycle, hub_sets.most_common(1)[0][0]
+
+
+def main(fleet, option, seed_count):
+    if fleet[0].isdigit():
+        site_count, site_size = map(int, fleet.split("x"))
+        roster = create_roster(*[site_size] * site_count, hub_count=20)
+    else:
+        roster = load_roster(fleet)
+    if option == "local":
+        use_local_counts()
+    else:
+        election.COUNTING_CYCLE_COUNT = int(option)
+    cycles, differences, site_counts = Counter(), [], Counter()
+    for seed in range(int(seed_count)):
+        cycle, hubs = run_election(roster, seed)
+        sites = {roster.by_id[hub].site for hub in hubs}
+        by_seed = election.Election(0, roster, 1, 0, seed.to_bytes(8, "little")).extend_hubs([], roster.by_id)
+        cycles[cycle] += 1
+        differences.append(len(sites - {roster.by_id[hub].site for hub in by_seed}))
+        site_counts.update(sites)
+    counts = [site_counts[site] for site, ids in roster.by_site.items() if ids[0] in roster.well_connected]
+    print(
+        f"{fleet} {option}: runs by cycle count {dict(cycles)}; {statistics.mean(differences):.1f} of "
+        f"{roster.hub_count} hub sites differ from the seed's order; elections per fast site {min(counts)} to "
+        f"{max(counts)}, mean {statistics.mean(counts):.1f}"
+    )
 
 
 if __name__ == "__main__":
-    peer_count, site_count, election.FREQUENCY_CAP = map(int, sys.argv[1:])
-    members = tuple(Member(index, f"p{index}", f"s{index % site_count}", "") for index in range(peer_count))
-    roster = Roster(members, Settings())
-    links = draw_links(roster, random.Random(0))
-    cycles, shares, coordinators, hubs = zip(
-        *(run_election(roster, links, seed) for seed in range(SEED_COUNT)), strict=True
-    )
-    distinct_count = len({hub for item in hubs for hub in item})
-    print(
-        sys.argv[1:],
-        f"{cycles=} {shares=} {coordinators=} distinct hubs {distinct_count}/{sum(map(len, hubs))}",
-    )
+    main(*sys.argv[1:])
