@@ -226,7 +226,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         def get_rank(count: int) -> tuple[float, int]:
             return -min(self._compute_hub_capacity(count), self._required_hub_capacity), abs(count - default)
 
-        counts = range(2, max(default, MAX_DERIVED_HUB_COUNT) + 1)
+        counts = range(1, max(default, MAX_DERIVED_HUB_COUNT) + 1)
         return min(min(counts, key=get_rank), len(self.members))
 
     @cached_property

@@ -32,6 +32,7 @@ def test_fleet_without_rates_has_the_default_count_and_no_slow_site(peer_count, 
         (create_rated_roster(*[100] * 70, *[10] * 131), 40, {100}),
         (create_rated_roster(*[100] * 15, *[10] * 86), 15, {100}),
         (create_rated_roster(*[10] * 8), 8, {10}),
+        (create_rated_roster(500, *[10] * 5), 1, {500}),
         (create_roster(*[100] * 40, site_mbit=dict.fromkeys(range(40), 10) | {0: 999, 1: 999}), 2, {999}),
     ],
 )
