@@ -26,7 +26,7 @@ The earlier simulation had uniformly random links. Ours have 4 of 10 inside the 
 which its own members are the most frequent, and stay so. The fix caps the frequency: a peer must still be seen
 in enough caches to be promoted, and above the cap the seed decides.
 
-`python experiments/election_options.py PEERS SITES CAP`, simulated at cycle level, 6 seeds, at most 20 cycles:
+`python experiments/election_options.py PEERS SITES CAP` at commit 58b758e, simulated at cycle level, 6 seeds, at most 20 cycles:
 
 | peers, sites | cap | cycles | share of peers with the commonest ranked list | would-be coordinators |
 | --- | --- | --- | --- | --- |
@@ -41,10 +41,79 @@ in enough caches to be promoted, and above the cap the seed decides.
 | 1,000, 75 | **2** | 7 | 1.00 | 1 |
 
 A share counts only peers whose whole list is the same. Without a cap, large fleets often agreed on the coordinator
-but almost never on all hubs. These runs predate the [gateways](control-traffic.md), which the script now models.
+but almost never on all hubs. These runs predate the [gateways](control-traffic.md). The cap is gone: see below.
 
 Considered and not built: spreading each peer's highest count as a score. That converges in the graph's diameter,
 but the best-linked peers would win every round.
+
+## With the cap, it was a hash sort
+Release 0.2.4 elected the hubs of a seeded sort of the roster in 200 of 200 runs, with or without frequencies. The new
+design was to count uncapped, between sites only, with one voice per site. A model of that had agreed in 3 to 7 cycles
+among 300 sites with 8 or 12 random links each.
+
+**On our links it does not.** The idle traffic budget allows a gateway about 6 links to other sites. The last entries of the
+caches then compete by local majority, slowly or for ever. The first build also had a distance vector by which a site's peers
+followed their nearest gateway. With the fleet of 4,000 peers, its gateways agreed after 11, 12 and 15 cycles, and once not in 20.
+
+A throwaway cycle-level model with site-level candidates then compared variants: 10 seeds, 20 hubs, median / worst cycles
+to one ordered list, and in brackets the runs that had not agreed after 20.
+
+| variant | 300 one-peer sites | `sites-4000` | `sites-4000` without rates | hubs not in the seed's order, same three fleets |
+| --- | --- | --- | --- | --- |
+| own count, 4 backups | (6) | 15 (3) | 18 (3) | 0.8, 0.3, 4.9 |
+| the same, with the own cache as a voice | (10) | 18 (4) | 20 (4) | 4.4, 0.4, 4.7 |
+| the neighbours' links count too, as published | 20 (4) | 14 (3) | 17 (3) | 0.8, 0.3, 4.9 |
+| the same, with 24 backups | 9 / 10 | 7 / 10 | 18 (2) | 0, 0, 4.8 |
+| the neighbours' counts are added up (two hops) | (10) | (6) | (8) | 10.3, 3.0, 8.5 |
+| a site's gateways pool their counts | (6) | 7 / 9 | 9 / 11 | 0.8, 3.9, 12.1 |
+| the highest count spreads, counting for ever | 13 / 15 | 13 / 15 | 13 / 15 | 14.3, 5.1, 12.3 |
+| **the highest count spreads, 3 counting cycles** | 8 / 8 | 8 / 8 | 8 / 8 | 15.2, 10.5, 14.6 |
+
+Larger caches converge only because everything ties, which is the hash sort again. Adding up counts was a wrong guess: it
+removes the ties that let one region displace another. Pooling does nothing for small sites.
+
+Chosen: the last row. A maximum can be merged in any order, so the caches cannot lock in, a healed partition merges over a
+single link, and peers without remote links need no rule of their own. It is the option that an earlier section rejects because
+the best-linked peers would always win. They do have an advantage, which lasts until the links are redrawn: with links that never
+changed, one of 16 fast sites was not elected in 100 rounds. Small sites have fewer gateways and are elected less often.
+
+`python -m experiments.election_options FLEET OPTION SEEDS` runs the product's state machine, with new links for each seed:
+
+| fleet | counting | seeds | cycles until the gateways agree | hub sites not in the seed's order | elections per fast site |
+| --- | --- | --- | --- | --- | --- |
+| `300x1` | `local` | 20 | 19, 20, and 18 times not in 20 | 3.0 of 20 | |
+| `300x1` | 40 cycles | 20 | 11 to 17 | 13.3 | |
+| `300x1` | 2 cycles | 20 | 7 | 17.7 | |
+| `300x1` | **3 cycles** | 200 | 8 (195 runs) or 7 | 15.0 | 5 to 24, mean 13.3 |
+FLEETROWS
+
+Two cycles are faster, but then the count is only that of common neighbours, and nothing is reinforced. Three is the most that
+agrees within 8. Real cycles are not synchronous, so a gateway's counting cycle ends when all its remote neighbours have reached it, and
+a peer that joins after a neighbour has finished does not count. Otherwise a restart would raise every frequency to that peer's degree.
+
+Only gateways are candidates while one is eligible. They alone have evidence of being reachable, and a candidate from deep in
+a site would add the site's diameter to the cycles.
+
+## Round 1 had hubs at slow sites
+At 4,000 peers, a coordinator used a cache that had not converged. Now the roster's fast sites replace slow entries in the hub list until
+the peer has heard a coordinator. They never enter a cache: as every peer would start with the same ones, the seed would decide again. They
+are not used later, since a fast site that is dead or has withdrawn would keep its place.
+
+## Peers that can only dial out
+With three of four sites behind NAT, nothing committed for 205 s in one run of three. Inbound links alone are not enough evidence: in a
+small fleet, the peer that starts last has dialled all its links. So a gateway asks a neighbour to open a TCP connection to it. Its status
+travels with its counter. A peer that knows a newer status sends it to neighbours that still list the old one; before, only a hub's own
+neighbours dropped it when it withdrew.
+
+## The hub count
+It was sqrt(peers / 10) whatever the links, and "slow site" had two definitions: below half of the h-th best site for hubs, and below
+half of the median uplink for sources. [The architecture](../docs/architecture.md#hub-election) has the one rule that replaces them. The reference
+fleets keep 4, 10 and 20 hubs.
+
+- A minimum of 2 was tried first. One fast site among five slow ones then got 6 hubs, no site counted as slow, and a catch-up took 36 s, not under 32 s.
+- Equal sites make every site a hub. A slow hub then has no replacement, and was kept: no commit for 600 s with 8 sites. The plan now shrinks.
+- The link rate now ranks before the rotation. Two fast one-peer sites used to alternate with 10 Mbit/s sites.
+- One very slow site lowers the threshold for all, since the rule only asks that hubs do not outlast it.
 
 ## Filters can stall a fleet
 Preferring fast links came before the tie-break. A simulator seed had 5 peers, one hub, and one fast peer, which was

@@ -37,6 +37,8 @@ class SeedResult:
     acknowledged_update_count: int
     included_update_count: int
     """Of the acknowledged updates."""
+    has_lost_stores: bool
+    """Whether the faults have destroyed so many stores that no progress is promised."""
     faults: tuple[str, ...]
     change_count: int
     """Of the roster and the settings, committed."""
@@ -106,6 +108,7 @@ def run_seed(
             included_update_count=len(
                 exactly_once.acknowledgements.keys() & exactly_once.included_rounds.keys()
             ),
+            has_lost_stores=simulation.has_lost_stores,
             faults=tuple(fault for injector in injectors for fault in injector.started_faults),
             change_count=len(simulation.membership.versions) - 1,
             pruned_round_count=simulation.membership.versions[-1].pruned_round_count,

@@ -31,7 +31,7 @@ def init_fleet(
         float, typer.Option(help="Maximum seconds that a round waits for updates.")
     ] = _DEFAULTS.collect_timeout,
     hub_count: Annotated[
-        int | None, typer.Option(help="Hubs per round.", show_default="about sqrt(peers / 10)")
+        int | None, typer.Option(help="Hubs per round.", show_default="by fleet size and link rates")
     ] = None,
     max_staleness: Annotated[
         int, typer.Option(help="Rounds after which an update that was not included expires.")
