@@ -85,7 +85,8 @@ changed, one of 16 fast sites was not elected in 100 rounds. Small sites have fe
 | `300x1` | 40 cycles | 20 | 11 to 17 | 13.3 | |
 | `300x1` | 2 cycles | 20 | 7 | 17.7 | |
 | `300x1` | **3 cycles** | 200 | 8 (195 runs) or 7 | 15.0 | 5 to 24, mean 13.3 |
-FLEETROWS
+| `sites-1000` | 3 cycles | 30 | 7 (28 runs) or 8 | 2.7 of 10 | 14 to 24, mean 18.8 |
+| `sites-4000` | 3 cycles | 40 | 8 | 11.7 of 20 | 6 to 22, mean 13.1 |
 
 Two cycles are faster, but then the count is only that of common neighbours, and nothing is reinforced. Three is the most that
 agrees within 8. Real cycles are not synchronous, so a gateway's counting cycle ends when all its remote neighbours have reached it, and
@@ -97,13 +98,14 @@ a site would add the site's diameter to the cycles.
 ## Round 1 had hubs at slow sites
 At 4,000 peers, a coordinator used a cache that had not converged. Now the roster's fast sites replace slow entries in the hub list until
 the peer has heard a coordinator. They never enter a cache: as every peer would start with the same ones, the seed would decide again. They
-are not used later, since a fast site that is dead or has withdrawn would keep its place.
+are not used later, since a fast site that is dead or has withdrawn would stay in the list.
 
 ## Peers that can only dial out
 With three of four sites behind NAT, nothing committed for 205 s in one run of three. Inbound links alone are not enough evidence: in a
 small fleet, the peer that starts last has dialled all its links. So a gateway asks a neighbour to open a TCP connection to it. Its status
 travels with its counter. A peer that knows a newer status sends it to neighbours that still list the old one; before, only a hub's own
-neighbours dropped it when it withdrew.
+neighbours dropped it when it withdrew. A dropped SYN takes 5 s to show, and round 1 had such a hub while untested peers ranked as
+reachable ones did. They are now left out once a fast peer is known to be reachable.
 
 ## The hub count
 It was sqrt(peers / 10) whatever the links, and "slow site" had two definitions: below half of the h-th best site for hubs, and below

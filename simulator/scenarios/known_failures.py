@@ -2,8 +2,6 @@
 
 KNOWN_FAILURES: frozenset[str] = frozenset(
     {
-        "capacity/H1-overload",
-        "capacity/H1-overload-default-timing",
         "capacity/eight-boxes-at-10-mbit",
         "capacity/sweep-140-percent",
         "capacity/sweep-100-percent",
@@ -16,7 +14,6 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
         "catch-up/fast-neighbour-congested",
         "failover/H2-fastest-sites-cut-others-slow",
         "failover/H3-hubs-receive-only-heartbeats",
-        "failover/H4-three-of-four-sites-only-dial-out",
         "slow-links/holder-downlink-slow-after-slow-uplink",
         "slow-links/relay-port-slow-after-acknowledgement",
     }

@@ -69,7 +69,8 @@ def test_sides_without_a_quorum_merge_their_hubs_after_the_partition(seed):
 @pytest.mark.parametrize("site_size", [3, 8])
 @pytest.mark.parametrize("firewall", ["dropped_dials", "rejected_dials"])
 def test_peers_that_can_only_dial_out_are_no_hubs(firewall, site_size, seed):
-    with Simulation(FleetConfig(create_sites(*[site_size] * 4)), seed) as simulation:
+    config = FleetConfig(create_sites(*[site_size] * 4), irregular_update_probability=0.0)
+    with Simulation(config, seed) as simulation:
         getattr(simulation.network, firewall).update(
             (source.id, target.id)
             for source, target in itertools.product(simulation.hosts, simulation.hosts[site_size:])
@@ -78,8 +79,7 @@ def test_peers_that_can_only_dial_out_are_no_hubs(firewall, site_size, seed):
         simulation.start_all()
 
         assert simulation.wait_for_round(8, simulation.hosts) < 8 * simulation.settings.collect_timeout
-        assert max(list_hub_ids(simulation, 1)[:1]) < site_size
-        assert max(hub for number in range(3, 9) for hub in list_hub_ids(simulation, number)) < site_size
+        assert max(hub for number in range(1, 9) for hub in list_hub_ids(simulation, number)) < site_size
 
 
 def test_site_is_elected_again_once_it_accepts_connections():

@@ -12,7 +12,8 @@ Each round and attempt has a new election. See journal/hub-election.md.
 
 import enum
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
+from operator import attrgetter
 from typing import Annotated
 
 import msgspec
@@ -31,7 +32,7 @@ MAX_COUNTER = 2**48
 
 
 class Status(enum.IntEnum):
-    """A peer's statement about itself. From INTERIOR on, it is elected only if no peer has a lower status."""
+    """A peer's statement about itself. Only the peers with the lowest known status are elected."""
 
     REACHABLE = 0  # A gateway to which a peer of another site has connected.
     UNVERIFIED = 1  # A gateway that has no such evidence yet.
@@ -181,7 +182,7 @@ class Election:
         """Keep the latest descriptor of each peer. This peer's own has status, and the highest counter."""
         if status != self._descriptors[self._peer_id].status:
             self._replace_own_descriptor(self._descriptors[self._peer_id], status)
-        for item in received:
+        for item in sorted(received, key=attrgetter("counter", "status")):
             known = self._descriptors.get(item.peer_id)
             if known and (item.counter, item.status) <= (known.counter, known.status):
                 continue
@@ -196,17 +197,19 @@ class Election:
         self._descriptors[self._peer_id] = Descriptor(self._peer_id, counter, status)
 
     def _choose_hubs(self) -> list[int]:
-        """Return the first entries. In place of slow ones, take presumed peers of fast sites not yet heard of."""
+        """Return the first entries. In place of slow ones, take presumed peers of eligible fast sites."""
         roster, hubs = self.roster, self._entries[: self.roster.hub_count]
         if not self.presumed_peers or not self.is_filtered or roster.well_connected.issuperset(hubs):
             return hubs
-        known_sites = set(map(self._get_site, self._descriptors))
+        avoided_sites = self._list_sites(lambda status: status >= Status.UNREACHABLE)
         presumed = {
             site: peer_id
             for peer_id in reversed(list_bits(self.presumed_peers))
-            if peer_id in roster.well_connected and (site := self._get_site(peer_id)) not in known_sites
+            if peer_id in roster.well_connected and (site := self._get_site(peer_id)) not in avoided_sites
         }
-        return self.extend_hubs([], (*hubs, *presumed.values()))
+        return self.extend_hubs(
+            [hub for hub in hubs if hub in roster.well_connected], (*hubs, *presumed.values())
+        )
 
     def _rank_peers(self, peer_ids: Iterable[int], chosen: Sequence[int] = ()) -> list[int]:
         """Return chosen, then peer_ids: by site diversity, link rate, rotation, status, frequency and seed."""
@@ -214,7 +217,12 @@ class Election:
         statuses = self._get_statuses([peer_id for peer_id in peer_ids if peer_id in by_id])
         # One attempt in FILTERED_ATTEMPT_COUNT + 1 ignores the statuses too.
         if statuses and self.attempt % (FILTERED_ATTEMPT_COUNT + 1) != FILTERED_ATTEMPT_COUNT:
-            limit = Status.INTERIOR if chosen else max(Status.UNVERIFIED, min(statuses.values()))
+            # A slow peer that is REACHABLE must not exclude a fast one that is still UNVERIFIED.
+            limit = min(
+                max(status, Status.UNVERIFIED) if link_deficits[peer_id] else status
+                for peer_id, status in statuses.items()
+            )
+            limit = Status.INTERIOR if chosen else limit
             statuses = {peer_id: status for peer_id, status in statuses.items() if status <= limit}
 
         def get_rank(peer_id: int) -> tuple[object, ...]:
@@ -229,14 +237,16 @@ class Election:
         descriptors = self._descriptors
         statuses = {peer_id: descriptors[peer_id].status for peer_id in peer_ids if peer_id in descriptors}
         if unknown := set(peer_ids).difference(statuses):
-            sites = {
-                self._get_site(x.peer_id) for x in descriptors.values() if x.status == Status.UNREACHABLE
-            }
+            sites = self._list_sites(lambda status: status == Status.UNREACHABLE)
             for peer_id in unknown:
                 statuses[peer_id] = (
                     Status.UNREACHABLE if self._get_site(peer_id) in sites else Status.UNVERIFIED
                 )
         return statuses
+
+    def _list_sites(self, matches: Callable[[Status], bool]) -> set[str | None]:
+        """Return the sites with a peer whose latest status matches."""
+        return {self._get_site(item.peer_id) for item in self._descriptors.values() if matches(item.status)}
 
     def _get_tie_break(self, peer_id: int) -> tuple[int, int]:
         """The site's value comes first, so that a site's chance does not grow with its number of peers."""

@@ -200,6 +200,14 @@ def test_every_peer_drops_a_hub_that_withdraws_and_takes_it_back(status):
     assert overlay.elect_hubs() == hubs
 
 
+def test_unverified_peers_are_elected_only_if_no_fast_peer_is_reachable():
+    overlay = Overlay(create_roster(2, 1, 1, 1, 1, site_mbit={3: 10.0, 4: 10.0}, hub_count=2))
+    overlay.statuses.update(dict.fromkeys((2, 3), Status.UNVERIFIED))
+    assert set(overlay.elect_hubs()).isdisjoint({2, 3})
+    overlay.statuses.update(dict.fromkeys((0, 1), Status.UNREACHABLE))
+    assert set(overlay.elect_hubs()) == {2, 3}
+
+
 def test_interior_peers_are_elected_when_no_gateway_is_eligible():
     overlay = Overlay(create_roster(10, 10, hub_count=2))
     overlay.statuses.update(dict.fromkeys(overlay.gateways, Status.INELIGIBLE))
