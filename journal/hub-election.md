@@ -117,6 +117,15 @@ fleets keep 4, 10 and 20 hubs.
 - The link rate now ranks before the rotation. Two fast one-peer sites used to alternate with 10 Mbit/s sites.
 - One very slow site lowers the threshold for all, since the rule only asks that hubs do not outlast it.
 
+## Scenarios that changed with the new election
+Passed seeds of `python -m simulator scenarios --seeds 0:10`, simulated, before and after:
+
+| scenario | before | after | cause |
+| --- | --- | --- | --- |
+| `failover/H4-three-of-four-sites-only-dial-out` | 0 | 10 | |
+| `slow-links/slow-site-stated-rate-missing` | 9 | 6 | On seed 0, round 1's coordinator is in the slow site, which no roster entry or measurement shows yet |
+| `capacity/reference-stalls-of-2-s` | 9 | 8 | On seed 0, the coordinator replaces a live hub 62 s into round 1 |
+
 ## Filters can stall a fleet
 Preferring fast links came before the tie-break. A simulator seed had 5 peers, one hub, and one fast peer, which was
 wiped and therefore fenced. It won all 117 attempts and could not lead. From the fourth attempt of a round, the

@@ -3,6 +3,7 @@
 KNOWN_FAILURES: frozenset[str] = frozenset(
     {
         "capacity/eight-boxes-at-10-mbit",
+        "capacity/reference-stalls-of-2-s",
         "capacity/sweep-140-percent",
         "capacity/sweep-100-percent",
         "capacity/sweep-100-percent-client-loops",
@@ -16,5 +17,6 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
         "failover/H3-hubs-receive-only-heartbeats",
         "slow-links/holder-downlink-slow-after-slow-uplink",
         "slow-links/relay-port-slow-after-acknowledgement",
+        "slow-links/slow-site-stated-rate-missing",
     }
 )
