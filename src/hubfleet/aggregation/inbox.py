@@ -23,6 +23,7 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.archive_space import check_voting_space
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.integrity.checksum import Checksum, Projector
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests
@@ -477,9 +478,9 @@ class Inbox:
         while True:
             await asyncio.sleep(GARBAGE_COLLECTION_HEARTBEATS * context.heartbeat_interval)
             settings = context.settings
-            oldest_time = (
-                get_time() - settings.round_period - settings.collect_timeout - 10 * settings.failure_timeout
-            )
+            # A sender renews its entries at least once per round.
+            round_seconds = max(COMMIT_INTERVAL_SECONDS, settings.round_period + settings.collect_timeout)
+            oldest_time = get_time() - round_seconds - 10 * settings.failure_timeout
             self.remove(
                 [
                     item

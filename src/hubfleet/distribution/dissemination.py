@@ -33,6 +33,7 @@ from hubfleet.transport.channel import Channel
 logger = logging.getLogger(__name__)
 
 LAGGING_COMMIT_COUNT = 4
+WRONG_MODEL_REASON = "it computes another model than a quorum, from the same delta"
 
 
 @dataclasses.dataclass
@@ -113,7 +114,14 @@ class ModelDisseminator:
     def set_candidate(self, record: EncodedRecord) -> None:
         """Store the model of a proposed record."""
         if record is not self._candidate:
-            self._candidate = record
+            self._candidate, state = record, self._draft
+            if (
+                state
+                and state.result
+                and state.draft.delta == record.body.delta
+                and state.result.model != record.body.model
+            ):
+                self._context.faults.report_own_fault(WRONG_MODEL_REASON)
             self._changed.notify()
 
     def get_draft_progress(self) -> DraftProgress | None:
@@ -336,7 +344,7 @@ class ModelDisseminator:
         )
         del parent
         if target.record and result.model != target.record.body.model:
-            context.faults.report_own_fault("it computes another model than a quorum, from the same delta")
+            context.faults.report_own_fault(WRONG_MODEL_REASON)
             self._failed_delta = target.key
         elif await self._save_model(target.round, ModelBuffer(result.model, model)) and state:
             state.is_evaluated, state.result = True, result

@@ -42,52 +42,56 @@ class RoundTiming:
         delays the former by a dissemination, and waiting delays the latter, so the wait ends when both cost the
         same. is_expiring says that one of them is in its last round (promise P3).
         """
-        roster, settings = self.ledger.roster, self.ledger.roster.settings
-        size, dissemination_seconds = (
-            self.ledger.record.body.model.size,
+        settings, dissemination_seconds = (
+            self.ledger.roster.settings,
             self.estimate_dissemination_seconds(hubs),
         )
-        timeout_time, close_limit = self.open_time + settings.collect_timeout, math.inf
-        # Promise P5: the timeout must leave time to lose all hubs, and close_limit must leave time to commit.
+        timeout_time, close_limit = self._get_limits(hubs, is_empty=missing_ratio == math.inf)
+        resend_seconds = min(self.resend_seconds, max(settings.collect_timeout, 2 * settings.failure_timeout))
+        wait_seconds = min(missing_ratio * dissemination_seconds, COMMIT_INTERVAL_SECONDS)
+        extended_time = max(
+            self.plan_time + resend_seconds, max(self.submit_time, self.plan_time) + wait_seconds
+        )
+        close_time = min(max(timeout_time, min(extended_time, close_limit)), self.early_close_time)
+        if not is_expiring:
+            return close_time
+        expiry_time = close_time + EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
+        upload_time = expiry_time + self._model_size / self.ledger.roster.slowest_uplink_bytes_per_second
+        return max(close_time, upload_time if upload_time < close_limit else min(expiry_time, close_limit))
+
+    def _get_limits(self, hubs: Sequence[int], is_empty: bool) -> tuple[float, float]:
+        """Return the end of the collect timeout, and the latest close. See promise P5.
+
+        The first leaves time to lose all hubs, and the second to commit. Closing a round that is_empty gains nothing.
+        """
+        settings, dissemination_seconds = (
+            self.ledger.roster.settings,
+            self.estimate_dissemination_seconds(hubs),
+        )
+        timeout_time = self.open_time + settings.collect_timeout
         start_time = max(self.commit_time, self.open_time - settings.round_period * bool(self.ledger.round))
-        min_time = start_time + max(settings.round_period, settings.collect_timeout)
         commit_limit = start_time + COMMIT_INTERVAL_SECONDS
-        if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) < commit_limit:
-            reserve_seconds = max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * dissemination_seconds)
-            close_limit = max(
-                commit_limit
-                - (reserve_seconds if missing_ratio < math.inf else dissemination_seconds)
-                - settings.failure_timeout,
-                self.plan_time + settings.request_timeout,
-            )
-            failover_seconds = max(
-                self.estimate_resend_seconds(hubs, 1.0) + dissemination_seconds,
-                2 * size / DEGRADED_BYTES_PER_SECOND,
-            )
-            if self.commit_time > -math.inf:
-                timeout_time = min(
-                    timeout_time, max(min_time, commit_limit - reserve_seconds - failover_seconds)
-                )
-        wait_time = max(self.submit_time, self.plan_time) + min(
-            missing_ratio * dissemination_seconds, COMMIT_INTERVAL_SECONDS
+        # Peers always get as long after a commit as they do when every round lasts until its timeout.
+        min_time = start_time + max(settings.round_period, settings.collect_timeout)
+        if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) >= commit_limit:
+            return timeout_time, math.inf  # The settings rule the promise out, or it is already missed.
+        reserve_seconds = max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * dissemination_seconds)
+        failover_seconds = self.estimate_resend_seconds(hubs, 1.0) + dissemination_seconds
+        failover_seconds = max(failover_seconds, 2 * self._model_size / DEGRADED_BYTES_PER_SECOND)
+        if self.commit_time > -math.inf:
+            timeout_time = min(timeout_time, max(min_time, commit_limit - reserve_seconds - failover_seconds))
+        reserve_seconds = settings.failure_timeout + (
+            TRANSFER_MARGIN * dissemination_seconds if is_empty else reserve_seconds
         )
-        extended_time = min(
-            max(
-                self.plan_time
-                + min(self.resend_seconds, max(settings.collect_timeout, 2 * settings.failure_timeout)),
-                wait_time,
-            ),
-            close_limit,
-        )
-        close_time = min(max(timeout_time, extended_time), self.early_close_time)
-        if is_expiring:
-            upload_time = min(close_time + size / roster.slowest_uplink_bytes_per_second, close_limit)
-            return max(close_time, upload_time) + EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
-        return close_time
+        return timeout_time, max(commit_limit - reserve_seconds, self.plan_time + settings.request_timeout)
+
+    @property
+    def _model_size(self) -> int:
+        return self.ledger.record.body.model.size
 
     def estimate_resend_seconds(self, hubs: Sequence[int], share: float) -> float:
         """Return how long all sites need to send this share of their batches at once, by the stated rates."""
-        roster, size = self.ledger.roster, self.ledger.record.body.model.size
+        roster, size = self.ledger.roster, self._model_size
         seconds = max(
             roster.estimate_intake_seconds(hubs, size),
             share * size / roster.slowest_uplink_bytes_per_second,
@@ -99,7 +103,7 @@ class RoundTiming:
     def estimate_dissemination_seconds(self, hubs: Sequence[int]) -> float:
         """Return the time for a whole delta on the link of the slowest hub, or the measured time if longer."""
         rate = min(self.ledger.roster.by_id[hub].hub_bytes_per_second for hub in hubs)
-        return max(self.ledger.record.body.model.size / rate, self.dissemination_seconds or 0.0)
+        return max(self._model_size / rate, self.dissemination_seconds or 0.0)
 
     def estimate_shard_seconds(self, hubs: Sequence[int]) -> float:
         """Return when a hub is overdue with its shard. Without any rate, nothing suggests that it is soon."""
