@@ -303,16 +303,15 @@ class Inbox:
                 return FileNotFoundError("the vector is no longer needed here")
             if entry.is_complete:
                 return None
-            timer = self._schedule_probe()
             try:
-                await disk.run(write_blocks)
+                await self.run_on_disk(write_blocks)
                 entry.used_time = get_time()
                 if len(entry.verified_chunks) == len(geometry.chunks):
                     entry.is_complete = True
                     self.changed.notify()
                     if is_original and not entry.is_durable:
                         await self._wait_for_phase_one()
-                        await disk.run(sync_original)
+                        await self.run_on_disk(sync_original)
             except OSError as error:
                 if isinstance(error, _ReadBackError):
                     self._context.faults.report_own_fault(error)
@@ -320,13 +319,17 @@ class Inbox:
                     self._report_error(error)
                 self.remove([entry])
                 return error
-            finally:
-                timer.cancel()
         return None
 
-    def _schedule_probe(self) -> asyncio.TimerHandle:
-        """Only a write of the state file reveals a hung disk."""
-        return asyncio.get_running_loop().call_later(self._context.settings.failure_timeout, self._probe_disk)
+    async def run_on_disk(self, function: Callable[[], ResultT]) -> ResultT:
+        """Like Disk.run. If function takes long, a write of the state file shows whether the disk hangs."""
+        timer = asyncio.get_running_loop().call_later(
+            self._context.settings.failure_timeout, self._probe_disk
+        )
+        try:
+            return await self._context.disk.run(function)
+        finally:
+            timer.cancel()
 
     def _verify_chunks(self, entry: Entry, chunks: range) -> None:
         """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed. Blocks."""
@@ -417,11 +420,8 @@ class Inbox:
                 yield coefficient, data
 
         offset, is_single = self.geometry.get_offset(blocks), len(terms) == 1 and terms[0][0] == 1.0
-        timer = self._schedule_probe()
         try:
-            return await self._context.disk.run(
-                lambda: self.add_terms(offset, read_terms(), checksum, is_single)
-            )
+            return await self.run_on_disk(lambda: self.add_terms(offset, read_terms(), checksum, is_single))
         except WrongSumError as error:
             self._context.faults.report_own_fault(error)
             raise
@@ -432,8 +432,6 @@ class Inbox:
                 if is_damage(error):
                     self.remove(current)
             raise
-        finally:
-            timer.cancel()
 
     def remove(self, entries: Sequence[Entry]) -> None:
         entries = [entry for entry in entries if self.contains(entry)]

@@ -7,6 +7,7 @@ batches there is one group, and each hub holds all of its shard.
 
 import contextlib
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -33,7 +34,7 @@ Terms: TypeAlias = Annotated[tuple[tuple[tuple[float, float], bytes], ...], msgs
 
 
 class Members(Message, frozen=True):
-    """The fields of the record that follow from the close of a round. With them, any hub can finish the round."""
+    """The fields of the record that follow from the close of a round. With them, a successor can finish the round."""
 
     plan_id: int
     submitted_ids: tuple[bytes, ...]
@@ -63,6 +64,12 @@ class Shard(Message, frozen=True):
     """The peer whose partial sum is missing, in which case there are no chunk_digests."""
 
 
+class GetMembers(Message, frozen=True):
+    """Answered with the Members of plan_id, or None. Any answer also shows that the peer is alive."""
+
+    plan_id: int
+
+
 class SumChunks(Message, frozen=True):
     """Answered with the weighted sum of these chunks of the batches, as the payload."""
 
@@ -80,14 +87,18 @@ class ShardReducer:
         self, context: PeerContext, inbox: Inbox, publish_shard: Callable[[int, int, Buffer], None]
     ) -> None:
         """publish_shard receives the round, the offset in the delta and the bytes of each finished shard."""
-        self.members: dict[int, Members] = {}
+        self._members: dict[int, Members] = {}
         """By plan id, for the plans of the open round under which this peer was asked for a shard."""
         self._context = context
         self._inbox = inbox
         self._publish_shard = publish_shard
-        context.ledger_changed.subscribe(self.members.clear)
+        context.ledger_changed.subscribe(self._members.clear)
         context.messenger.serve(ReduceShard, self._serve_shard)
+        context.messenger.serve(GetMembers, self._serve_members)
         context.messenger.serve(SumChunks, self._serve_sum)
+
+    async def _serve_members(self, sender: int, request: GetMembers, payload: Buffer) -> Reply:
+        return self._members.get(request.plan_id), b""
 
     async def _serve_shard(self, sender: int, request: ReduceShard, payload: Buffer) -> Reply:
         context, inbox, geometry = self._context, self._inbox, self._inbox.geometry
@@ -96,7 +107,7 @@ class ShardReducer:
             geometry.is_valid_placement(placement) for placement, _ in request.groups
         ):
             raise RefusedError("the checksum or a placement does not fit the vector")
-        self.members[request.members.plan_id] = request.members
+        self._members[request.members.plan_id] = request.members
         offset = geometry.get_offset(geometry.get_blocks(shard))
         data = allocate_buffer(geometry.get_size(geometry.get_blocks(shard)))
         missing, digests = list(shard), [b""] * len(shard)
@@ -113,7 +124,7 @@ class ShardReducer:
                 size = min(MAX_PIECE_BYTES, MAX_PARTIAL_SUM_BYTES // len(request.groups))
                 chunks = geometry.pop_chunks(missing, size)
                 sums = await run_concurrently(self._sum_group(*group, chunks) for group in request.groups)
-                await context.disk.run(lambda chunks=chunks, sums=sums: add_groups(chunks, sums))  # type: ignore[misc]
+                await inbox.run_on_disk(partial(add_groups, chunks, sums))
 
         try:
             await run_concurrently(reduce_chunks() for _ in range(WORKER_COUNT))

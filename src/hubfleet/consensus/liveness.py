@@ -1,5 +1,6 @@
 """The coordinator's failure detector, built from heartbeat responses. No I/O: time is an argument."""
 
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -35,12 +36,12 @@ class FreshSet:
         else:
             self._buckets.append((now, bitmap))
 
-    def get_bitmap(self, now: float) -> int:
+    def get_bitmap(self, now: float, max_age: float = math.inf) -> int:
         while self._buckets and now - self._buckets[0][0] > self._timeout:
             self._buckets.popleft()
         bitmap = 0
-        for _, bucket in self._buckets:
-            bitmap |= bucket
+        for start_time, bucket in self._buckets:
+            bitmap |= bucket if now - start_time <= max_age else 0
         return bitmap
 
     def get_quorum_age(self, is_quorum: Callable[[int], bool], now: float) -> float | None:
@@ -78,8 +79,12 @@ class LivenessTracker:
         self.pending = self.pending & ~live_peers | select_flagged(entries, Flag.PENDING)
         return promised
 
-    def get_live_peers(self, now: float) -> int:
-        return self._live_peers.get_bitmap(now)
+    def add_live_peer(self, peer_id: int, now: float) -> None:
+        """Record a sign of life that carries no flags."""
+        self._live_peers.add(1 << peer_id, now)
+
+    def get_live_peers(self, now: float, max_age: float = math.inf) -> int:
+        return self._live_peers.get_bitmap(now, max_age)
 
     def get_healthy(self, now: float) -> int:
         return self.get_live_peers(now) & self._healthy

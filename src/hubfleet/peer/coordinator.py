@@ -6,11 +6,12 @@ import math
 
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.collector import Submit
-from hubfleet.aggregation.reduction import Shard
+from hubfleet.aggregation.reduction import GetMembers, Members, Shard
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
-from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.bitmap import has_bit, list_bits
 from hubfleet.ledger.record import EncodedRecord, UpdateKey
+from hubfleet.overlay.plan import Draft
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.round import Outcome, Phase, RequestShard, Round
 from hubfleet.peer.round_timing import RoundTiming
@@ -45,7 +46,6 @@ class Coordinator:
         self.round = Round(
             ballot,
             previous,
-            components.reducer.members.get(previous.draft.plan_id) if previous and previous.draft else None,
             RoundTiming(context.ledger, open_time, follower.commit_time, follower.dissemination_seconds),
             inbox.geometry,
             inbox.projector,
@@ -69,6 +69,9 @@ class Coordinator:
         for hub in self.round.assignment.hubs if self._previous else ():
             if hub != context.peer_id:
                 context.tasks.spawn(self._probe_hub(hub))
+        monitors = [context.tasks.spawn(self._monitor_hubs())]
+        if self._previous and self._previous.draft:
+            monitors.append(context.tasks.spawn(self._fetch_members(self._previous.draft)))
         try:
             while context.ledger is self._ledger:
                 for action in self.round.advance(get_time(), components.catch_up.is_voter):
@@ -89,6 +92,8 @@ class Coordinator:
             return Outcome.ENDED
         finally:
             self._cancel_shard_requests()
+            for task in monitors:
+                task.cancel()
             self._is_running = False
             self.changed.notify()
 
@@ -100,6 +105,32 @@ class Coordinator:
         """What ended the previous coordinator may have ended hub too."""
         if await is_refusing_connections(self._context.messenger, hub):
             self.round.assignment.unreachable_peers |= 1 << hub
+
+    async def _query_hub(self, hub: int, plan_id: int) -> Members | None:
+        try:
+            members: Members | None
+            members, _ = await self._context.messenger.call(hub, GetMembers(plan_id), Members | None)  # type: ignore[arg-type]
+        except OSError:
+            return None
+        self.round.liveness.add_live_peer(hub, get_time())
+        return members
+
+    async def _monitor_hubs(self) -> None:
+        """A response passes through several peers, any of which may stall. So a late hub is asked directly."""
+        interval, liveness = self._context.heartbeat_interval, self.round.liveness
+        while True:
+            await asyncio.sleep(interval / 2)
+            recent_peers = liveness.get_live_peers(get_time(), max_age=1.5 * interval)
+            for hub in self.round.assignment.hubs:
+                if not has_bit(recent_peers, hub):
+                    self._context.tasks.spawn(self._query_hub(hub, 0))
+
+    async def _fetch_members(self, draft: Draft) -> None:
+        for hub in sorted(draft.shards, key=lambda item: item != self._context.peer_id):
+            if members := await self._query_hub(hub, draft.plan_id):
+                self.round.on_earlier_draft(draft, members, get_time())
+                self.changed.notify()
+                return
 
     async def _request_shard(self, action: RequestShard) -> None:
         """A hub that is lost or slow is the state machine's to replace, so only a refusal ends the retries."""

@@ -5,7 +5,7 @@
        +---------------------------------+-----------+
 
 PREPARE      Paxos phase 1. If a promise reports a vote, that record goes straight to ACCEPT.
-             Otherwise a hub that succeeds a coordinator goes on with its draft.
+             Otherwise the draft of an earlier ballot goes on, if a hub has told its members.
 COLLECT      Sites submit their batches, until all have or the close time has come. That fixes the members.
 REDUCE       Each hub computes its shard of the delta, and returns the digests. Together they are the draft.
 DISSEMINATE  Peers fetch the delta, add it to the parent, store the model, and report its hash.
@@ -79,7 +79,6 @@ class Round:
         self,
         ballot: Ballot,
         previous: Heartbeat | None,
-        members: Members | None,
         timing: RoundTiming,
         geometry: Geometry,
         projector: Projector,
@@ -89,7 +88,7 @@ class Round:
         may_raise_ballot: bool,
         now: float,
     ) -> None:
-        """previous is the last heartbeat of an earlier ballot of this round, and members belongs to its draft."""
+        """previous is the last heartbeat of an earlier ballot of this round."""
         self.phase = Phase.PREPARE
         self.highest_ballot_number = ballot[0]
         self.may_raise_ballot = may_raise_ballot
@@ -124,9 +123,9 @@ class Round:
         """When each update in its last round was last reported."""
         self._content: RoundContent | None = None
         """Of the latest close."""
-        self._member_ids = frozenset(members.submitted_ids) if members else None
+        self._member_ids: frozenset[bytes] | None = None
         self._shard_progress: dict[int, Progress] = {}
-        self._draft = (previous.draft, members) if previous and previous.draft and members else None
+        self._draft: tuple[Draft, Members] | None = None
         self._draft_time = now
         self._exported_chunks = FreshSet(failure_timeout)
         self._results: dict[DraftResult, int] = {}
@@ -167,6 +166,15 @@ class Round:
             self._results[result] = known.get(result, 0) | make_bitmap(peer_ids)
         if progress.is_advancing or self._results != known:
             self._progress_time = now
+
+    def on_earlier_draft(self, draft: Draft, members: Members, now: float) -> None:
+        """Go on with the draft of an earlier ballot, unless this one has closed the round itself."""
+        if self.phase <= Phase.COLLECT and self._content is None:
+            self._draft, self._draft_time, self._member_ids = (
+                (draft, members),
+                now,
+                frozenset(members.submitted_ids),
+            )
 
     def check_collecting(self, plan_id: int) -> None:
         if self.phase != Phase.COLLECT or plan_id != self._plan_id:

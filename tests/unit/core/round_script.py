@@ -78,8 +78,10 @@ class RoundScript:
         )
         timeout = self.settings.failure_timeout
         self.round = Round(
-            ballot, previous, members, timing, GEOMETRY, PROJECTOR, self._extend_hubs, rng, timeout, True, now
+            ballot, previous, timing, GEOMETRY, PROJECTOR, self._extend_hubs, rng, timeout, True, now
         )
+        if members:
+            self.round.on_earlier_draft(previous.draft, members, now)
         self.advance()
 
     @property
