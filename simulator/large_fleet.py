@@ -36,7 +36,7 @@ _SCALED_CONSTANTS = {
         "MIN_WINDOW_BYTES",
         "MIN_SMALL_MODEL_WINDOW_BYTES",
         "MAX_WINDOW_BYTES",
-        "MAX_PIECE_BYTES",
+        "MAX_REQUEST_BYTES",
         "MIN_BYTES_PER_SECOND",
         "INITIAL_BYTES_PER_SECOND",
     ),
@@ -54,17 +54,17 @@ def _replace_global(stack: ExitStack, owner: object, name: str, replacement: obj
 
 
 @contextmanager
-def scale_flow_control(byte_scale: float, piece_factor: int = 1) -> Iterator[None]:
+def scale_flow_control(byte_scale: float, request_factor: int = 1) -> Iterator[None]:
     """Divide the peers' window, piece and rate constants by byte_scale, so that they have their true size on links.
 
-    piece_factor multiplies the block size and the largest window and piece, and so divides the number of requests.
+    request_factor multiplies the block size and the largest window and piece, and so divides the number of requests.
     """
     with ExitStack() as stack:
         for module, names in _SCALED_CONSTANTS.items():
             for name in names:
-                value = getattr(module, name) * (piece_factor if name.startswith("MAX_") else 1)
+                value = getattr(module, name) * (request_factor if name.startswith("MAX_") else 1)
                 _replace_global(stack, module, name, type(value)(value / byte_scale))
-        block_size = 8 * max(1, round(piece_factor * BLOCK_BYTES / byte_scale / 8))
+        block_size = 8 * max(1, round(request_factor * BLOCK_BYTES / byte_scale / 8))
         _replace_global(stack, manifest, "MAX_BLOCK_BYTES", block_size)
         yield
 
@@ -107,7 +107,7 @@ class LargeSimulation(Simulation):
     """Counts violations and continues, since a run takes too long to end at the first one."""
 
     def __init__(
-        self, config: FleetConfig, seed: int = 0, timeline: TextIO | None = None, piece_factor: int = 1
+        self, config: FleetConfig, seed: int = 0, timeline: TextIO | None = None, request_factor: int = 1
     ) -> None:
         super().__init__(config, seed, timeline)
         self.violation_counts: Counter[str] = Counter()
@@ -115,11 +115,11 @@ class LargeSimulation(Simulation):
         self.violations: list[str] = []
         """The first ones of each checker."""
         self._log_level = logging.INFO
-        self._piece_factor = piece_factor
+        self._request_factor = request_factor
         self._collection_count = 0
 
     def __enter__(self) -> Self:
-        self._exit_stack.enter_context(scale_flow_control(self.config.byte_scale, self._piece_factor))
+        self._exit_stack.enter_context(scale_flow_control(self.config.byte_scale, self._request_factor))
         self._exit_stack.enter_context(share_immutable_values())
         return super().__enter__()
 

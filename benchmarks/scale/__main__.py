@@ -30,9 +30,9 @@ def run_fleet(
     model_bytes: Annotated[float, typer.Option(min=1e6)] = DEFAULTS.model_bytes,
     round_period: Annotated[float, typer.Option(min=0)] = DEFAULTS.round_period,
     heartbeat: Annotated[float, typer.Option(min=0.1)] = DEFAULTS.heartbeat_interval,
-    piece_factor: Annotated[
+    request_factor: Annotated[
         int, typer.Option(min=1, help="Multiplies block, piece and chunk sizes.")
-    ] = DEFAULTS.piece_factor,
+    ] = DEFAULTS.request_factor,
     training_time: Annotated[float, typer.Option(min=0)] = DEFAULTS.training_time,
     fault: Annotated[list[str] | None, typer.Option(help="F1, F2 or F3. May be repeated.")] = None,
     daily_outages: Annotated[bool, typer.Option(help="Random power losses and link drops.")] = False,
@@ -56,7 +56,7 @@ def run_fleet(
         model_bytes=model_bytes,
         round_period=round_period,
         heartbeat_interval=heartbeat,
-        piece_factor=piece_factor,
+        request_factor=request_factor,
         training_time=training_time,
         faults=tuple(fault or ()),
         has_daily_outages=daily_outages,

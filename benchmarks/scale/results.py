@@ -18,7 +18,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True):
     model_bytes: float = 80e6
     round_period: float = 300.0
     heartbeat_interval: float = 2.0
-    piece_factor: int = 1
+    request_factor: int = 1
     training_time: float = 30.0
     """The median. Peers take from 0.2 to 2.2 times as long."""
     faults: tuple[str, ...] = ()

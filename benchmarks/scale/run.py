@@ -64,7 +64,7 @@ def build_config(parameters: Parameters) -> FleetConfig:
         training_time=parameters.training_time,
         irregular_update_probability=0.0,
         coordinates_per_peer=math.ceil(MIN_COORDINATE_COUNT / peer_count),
-        chunk_count=math.ceil(parameters.model_bytes / MAX_CHUNK_BYTES / parameters.piece_factor),
+        chunk_count=math.ceil(parameters.model_bytes / MAX_CHUNK_BYTES / parameters.request_factor),
         scaled_model_bytes=parameters.model_bytes,
         lan_mbit=LAN_MBIT,
         latency_jitter=0.1,
@@ -88,7 +88,7 @@ class Run:
         self._deadline = time.monotonic() + (parameters.time_limit or math.inf)
         self._start_cpu_seconds = time.process_time()
         self.simulation = simulation = LargeSimulation(
-            build_config(parameters), parameters.seed, timeline, parameters.piece_factor
+            build_config(parameters), parameters.seed, timeline, parameters.request_factor
         )
         self._outages = Outages(simulation)
         self._load = LoadMeter(simulation)

@@ -61,7 +61,7 @@ def test_run_reports_faults_and_costs(tmp_path, sites_path):
 def test_violation_is_counted_and_the_run_continues(tmp_path, sites_path):
     """No peer can fetch 800 MB at 30 Mbit/s within the 60 s of promise P4."""
     parameters = Parameters(
-        sites_file=str(sites_path), round_count=2, model_bytes=800e6, heartbeat_interval=5, piece_factor=32
+        sites_file=str(sites_path), round_count=2, model_bytes=800e6, heartbeat_interval=5, request_factor=32
     )
     summary = summarize_results([Run(parameters, tmp_path / "run.json").execute()])
     assert summary["violation_counts"]["P4"] > 1
@@ -82,12 +82,12 @@ def test_sites_are_repeated_or_cut_off(peer_count, expected_count):
 
 
 def test_flow_control_is_scaled_and_restored():
-    piece_bytes = pacer.Pacer().piece_bytes
-    max_piece_bytes = manifest.MAX_PIECE_BYTES
+    request_bytes = pacer.Pacer().request_bytes
+    max_request_bytes = manifest.MAX_REQUEST_BYTES
     with scale_flow_control(1024):
-        assert pacer.Pacer().piece_bytes == piece_bytes // 1024
-        assert max_piece_bytes // 1024 == manifest.MAX_PIECE_BYTES
-    assert (pacer.Pacer().piece_bytes, manifest.MAX_PIECE_BYTES) == (piece_bytes, max_piece_bytes)
+        assert pacer.Pacer().request_bytes == request_bytes // 1024
+        assert max_request_bytes // 1024 == manifest.MAX_REQUEST_BYTES
+    assert (pacer.Pacer().request_bytes, manifest.MAX_REQUEST_BYTES) == (request_bytes, max_request_bytes)
 
 
 def test_sharing_values_leaves_the_trace_unchanged(monkeypatch):
@@ -111,7 +111,7 @@ def test_dense_outages_hit_only_the_slowest_site(tmp_path, sites_path):
         round_count=4,
         round_period=200.0,
         heartbeat_interval=5,
-        piece_factor=8,
+        request_factor=8,
         has_dense_outages=True,
     )
     result = Run(parameters, tmp_path / "run.json").execute()

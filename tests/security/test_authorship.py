@@ -2,11 +2,11 @@
 
 import pytest
 
+from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.authorship import sign_update
-from hubfleet.aggregation.collector import Submit
-from hubfleet.aggregation.inbox import Purpose
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.transfer import Offer, OfferReply
+from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.ledger.record import Batch, Update
 from hubfleet.ledger.roster import Settings
 from hubfleet.transport.channel import RefusedError
@@ -39,7 +39,9 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
             ),
         }[signer]
         components = forger.peer.components
-        checksum = components.inbox.projector.compute_checksum(bytes(components.inbox.geometry.vector_size))
+        checksum = components.vector_store.projector.compute_checksum(
+            bytes(components.vector_store.geometry.vector_size)
+        )
         single = Manifest(Batch((forged,)), {}, ((1.0, 0.0),), signatures, checksum)
         nested = Manifest(
             Batch((own,), (single.batch,)),
@@ -49,12 +51,12 @@ def test_update_under_another_name_is_refused_by_relays_and_the_coordinator(sign
             checksum,
         )
         plan_id, reasons = components.current_plan.plan.id, []
-        placement = ((coordinator.id, len(components.inbox.geometry.chunks)),)
+        placement = ((coordinator.id, len(components.vector_store.geometry.chunks)),)
 
         async def send_forgeries():
             for target, request, response_type in (
-                (relay, Offer(single, Purpose.ORIGINAL), OfferReply),
-                (relay, Offer(nested, Purpose.BATCH), OfferReply),
+                (relay, Offer(single, VectorKind.UPDATE), OfferReply),
+                (relay, Offer(nested, VectorKind.BATCH), OfferReply),
                 (coordinator, Submit(plan_id, single, placement), list),
                 (coordinator, Submit(plan_id, nested, placement), list),
             ):

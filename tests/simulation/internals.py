@@ -5,14 +5,14 @@ from dataclasses import dataclass
 import msgspec
 
 from hubfleet.aggregation.site_tree import SiteTree
-from hubfleet.aggregation.transfer import Offer, Piece
+from hubfleet.aggregation.transfer import Offer, WriteBlocks
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.channel import Envelope, Kind
 from hubfleet.transport.messenger import Forward
 from simulator.fleet import Fleet
 from simulator.host import Host
 
-_REQUEST_TYPES = {request_type.__name__: request_type for request_type in (Offer, Piece, Forward)}
+_REQUEST_TYPES = {request_type.__name__: request_type for request_type in (Offer, WriteBlocks, Forward)}
 
 
 @dataclass(frozen=True)
@@ -20,7 +20,7 @@ class SentFrame:
     time: float
     source: Host
     destination: Host
-    request: Offer | Piece | Forward | None
+    request: Offer | WriteBlocks | Forward | None
     """None for any other frame with a payload, such as a model chunk or a hub's sum."""
     payload_size: int
     """In bytes, before FleetConfig.byte_scale is applied."""
@@ -31,7 +31,7 @@ class SentFrame:
 
 
 def record_frames(fleet: Fleet) -> list[SentFrame]:
-    """Return a list that receives every later Offer, Piece, Forward and frame with a payload."""
+    """Return a list that receives every later Offer, WriteBlocks, Forward and frame with a payload."""
     frames: list[SentFrame] = []
     decoder = msgspec.msgpack.Decoder(Envelope)
 
@@ -54,6 +54,4 @@ def list_site_tree(simulation, site, base_round):
 
 
 def list_offers(frames, *purposes):
-    return [
-        frame for frame in frames if isinstance(frame.request, Offer) and frame.request.purpose in purposes
-    ]
+    return [frame for frame in frames if isinstance(frame.request, Offer) and frame.request.kind in purposes]

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from hubfleet.aggregation import batching
-from hubfleet.aggregation.inbox import Purpose
 from hubfleet.aggregation.limits import Limits
+from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.size_history import SizeHistory
@@ -28,7 +28,7 @@ def list_clipped_names(view):
 
 def count_uploads(frames, key):
     """Return the number of different batches in which an update was offered to the hubs."""
-    manifests = [frame.request.manifest for frame in list_offers(frames, Purpose.SHARD)]
+    manifests = [frame.request.manifest for frame in list_offers(frames, VectorKind.SHARD)]
     return len({item.id for item in manifests if key in item.keys})
 
 

@@ -9,9 +9,9 @@ from itertools import pairwise
 import msgspec
 import pytest
 
-from hubfleet.aggregation.inbox import Purpose
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.aggregation.transfer import Offer
+from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.consensus.messages import Votes
 from hubfleet.consensus.paxos import Vote
 from hubfleet.context import PeerContext
@@ -517,7 +517,7 @@ def test_batches_follow_the_new_site_tree_after_a_peer_changes_its_site():
             (frame.source.id, frame.destination.id)
             for frame in frames
             if isinstance(frame.request, Offer)
-            and (frame.request.purpose, frame.request.manifest.base_round) == (Purpose.BATCH, 0)
+            and (frame.request.kind, frame.request.manifest.base_round) == (VectorKind.BATCH, 0)
             and frame.source.id in order[1:]
         }
         assert routes

@@ -1,7 +1,7 @@
 """An offer is repeated every heartbeat, and carries its signatures only while the holder lacks them."""
 
-from hubfleet.aggregation.inbox import Purpose
 from hubfleet.aggregation.transfer import Offer
+from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.internals import record_frames
@@ -15,20 +15,20 @@ def test_signatures_travel_again_only_to_a_holder_that_lost_them():
         simulation.run_for(20)
         owner, frames = simulation.hosts[0], record_frames(simulation)
         ((entry, holder_id),) = owner.peer.components.replicator.replicas.items()
-        inbox = simulation.hosts[holder_id].peer.components.inbox
+        vector_store = simulation.hosts[holder_id].peer.components.vector_store
 
         def count_signatures():
             offers = [
                 item.request for item in frames if item.source is owner and isinstance(item.request, Offer)
             ]
-            return [len(offer.manifest.signatures) for offer in offers if offer.purpose == Purpose.ORIGINAL]
+            return [len(offer.manifest.signatures) for offer in offers if offer.kind == VectorKind.UPDATE]
 
         async def remove_copy(peer):
-            inbox.remove([inbox.entries[entry.key]])
+            vector_store.remove([vector_store.entries[entry.key]])
 
         simulation.run_for(10)
         assert set(count_signatures()) == {0}
         simulation.call_peer(simulation.hosts[holder_id], remove_copy)
         simulation.run_for(10)
         assert sum(count_signatures()) == 1
-        assert inbox.entries[entry.key].is_durable
+        assert vector_store.entries[entry.key].is_durable

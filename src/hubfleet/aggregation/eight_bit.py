@@ -9,23 +9,23 @@ from weakref import WeakKeyDictionary
 import msgspec
 import numpy as np
 
-from hubfleet.aggregation.inbox import Inbox, Vector
 from hubfleet.aggregation.manifest import Manifest
+from hubfleet.aggregation.vector_store import Vector, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.integrity.checksum import Checksum
 from hubfleet.model.layout import Layout
 from hubfleet.model.quantization import GROUP_LENGTH, MARGIN_BYTES, dequantize, quantize
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.storage.durable import CorruptionError
-from hubfleet.transport.pacer import MAX_PIECE_BYTES
+from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 
 MAX_RELATIVE_ERROR = 1 / 250  # Of a group's largest magnitude: 1 / 254, and the rounding of float32.
 
 
 class EightBitEncoder:
-    def __init__(self, context: PeerContext, inbox: Inbox) -> None:
+    def __init__(self, context: PeerContext, vector_store: VectorStore) -> None:
         self._context = context
-        self._inbox = inbox
+        self._vector_store = vector_store
         self._checksums: WeakKeyDictionary[Vector, Checksum] = WeakKeyDictionary()
 
     def is_eight_bit_batch(self, manifest: Manifest) -> bool:
@@ -36,10 +36,10 @@ class EightBitEncoder:
 
     async def read_quantized(self, vector: Vector, blocks: range) -> tuple[Buffer, Buffer]:
         """Return the encoding of blocks of vector, and what it decodes to. Raises OSError."""
-        geometry, layout = self._inbox.geometry, self._inbox.layout
+        geometry, layout = self._vector_store.geometry, self._vector_store.layout
         margin = -(-MARGIN_BYTES // geometry.block_size)
         padded = geometry.blocks[max(0, blocks.start - margin) : blocks.stop + margin]
-        data, data_offset = await self._inbox.read_vector(vector, padded), geometry.get_offset(padded)
+        data, data_offset = await self._vector_store.read_vector(vector, padded), geometry.get_offset(padded)
         offset, size = geometry.get_offset(blocks), geometry.get_size(blocks)
 
         def encode_blocks() -> tuple[Buffer, Buffer]:
@@ -57,10 +57,10 @@ class EightBitEncoder:
 
     async def build_rounded_manifest(self, vector: Vector) -> Manifest:
         """Return the manifest of what the encoding of vector decodes to. Raises OSError."""
-        geometry, projector = self._inbox.geometry, self._inbox.projector
+        geometry, projector = self._vector_store.geometry, self._vector_store.projector
         if vector not in self._checksums:
             cells = np.zeros((projector.cell_count, 2))
-            for blocks in geometry.split_blocks(geometry.blocks, MAX_PIECE_BYTES):
+            for blocks in geometry.split_blocks(geometry.blocks, MAX_REQUEST_BYTES):
                 _, rounded = await self.read_quantized(vector, blocks)
                 cells += projector.measure_range(geometry.get_offset(blocks), rounded)
             self._checksums[vector] = Checksum.from_cells(cells, level_count=2)

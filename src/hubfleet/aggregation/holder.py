@@ -4,10 +4,10 @@ import asyncio
 import logging
 from collections.abc import Callable, Sequence
 
-from hubfleet.aggregation.inbox import Purpose, Vector
 from hubfleet.aggregation.progress import StallMonitor
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.vector_store import Vector, VectorKind
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import CurrentPlan
@@ -28,7 +28,7 @@ class HolderClient:
         self._transfers = transfers
 
     async def keep_vector(
-        self, vector: Vector, purpose: Purpose, holders: Sequence[int], on_delivered: Callable[[int], None]
+        self, vector: Vector, kind: VectorKind, holders: Sequence[int], on_delivered: Callable[[int], None]
     ) -> list[UpdateKey]:
         """Copy vector to the first of holders, and repeat the offer every heartbeat. on_delivered receives the holder.
 
@@ -39,7 +39,7 @@ class HolderClient:
         while True:
             start_time = get_time()
             try:
-                holder, conflicts = await self.copy_vector(vector, purpose, [holder, *backups])
+                holder, conflicts = await self.copy_vector(vector, kind, [holder, *backups])
                 if conflicts:
                     return conflicts
                 if monitor:
@@ -47,7 +47,7 @@ class HolderClient:
                 backups, monitor = (), monitor or StallMonitor(context, self._current_plan, base_round)
                 if (
                     monitor.check_progress(progress.holder_counts[base_round][holder])
-                    and purpose == Purpose.BATCH
+                    and kind == VectorKind.BATCH
                 ):
                     progress.note_progress(base_round)
             except OSError as error:
@@ -60,7 +60,7 @@ class HolderClient:
             await asyncio.sleep(context.heartbeat_interval)
 
     async def copy_vector(
-        self, vector: Vector, purpose: Purpose, holders: Sequence[int]
+        self, vector: Vector, kind: VectorKind, holders: Sequence[int]
     ) -> tuple[int, list[UpdateKey]]:
         """Return the holder that has vector, or that declines the returned keys. Raises the OSError of the first.
 
@@ -70,11 +70,11 @@ class HolderClient:
         holder, *others = dict.fromkeys(holders)
         progress, link = self._create_progress(), context.transfer_engine.get_uplink(holder)
         if not others:
-            return holder, await transfers.push_vector(vector, holder, purpose, progress, link)
+            return holder, await transfers.push_vector(vector, holder, kind, progress, link)
         expected_seconds = transfers.get_stated_seconds(holder)
 
         async def copy_to_first() -> tuple[int, list[UpdateKey]] | None:
-            return holder, await transfers.push_vector(vector, holder, purpose, progress, link)
+            return holder, await transfers.push_vector(vector, holder, kind, progress, link)
 
         async def copy_to_backup() -> tuple[int, list[UpdateKey]] | None:
             """Return None once the backup is projected to finish first."""
@@ -85,7 +85,7 @@ class HolderClient:
             try:
                 async with asyncio.timeout(context.settings.request_timeout):
                     return others[0], await transfers.push_vector(
-                        vector, others[0], purpose, backup, backup_link
+                        vector, others[0], kind, backup, backup_link
                     )
             except TimeoutError:
                 if (
@@ -101,7 +101,7 @@ class HolderClient:
         result = await run_until_first(copy_to_first(), copy_to_backup())
         if result is None or result[0] != holder:
             self._routes.suspect(holder, TimeoutError(), start_time)
-        return result or await self.copy_vector(vector, purpose, others)
+        return result or await self.copy_vector(vector, kind, others)
 
     def _create_progress(self) -> Progress:
         return Progress(

@@ -19,7 +19,7 @@ from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.buffers import compute_digest
 from hubfleet.transport.channel import RefusedError
 from hubfleet.transport.keyring import Signature
-from hubfleet.transport.pacer import MAX_PIECE_BYTES
+from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
@@ -43,11 +43,11 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     metrics: dict[str, tuple[float, int]]
     """For each metric, its mean and the number of samples behind it."""
     norms: tuple[Norms, ...] = ()
-    """One for each of updates. Inbox.load measures a stored original again."""
+    """One for each of updates. VectorStore.load measures a stored update again."""
     signatures: tuple[Signature, ...] = ()
-    """One for each of updates, by its owner. Empty in a shard, and until the owner first offers an original."""
+    """One for each of updates, by its owner. Empty in a shard, and until the owner first offers an update."""
     checksum: Checksum | None = None
-    """None only in a repeated offer of an original, and in the file of one from store version 1 or 2."""
+    """None only in a repeated offer of an update, and in the file of one from store version 1 or 2."""
 
     def __post_init__(self) -> None:
         if len({update.base_round for update in self.updates}) != 1 or len(self.keys) != len(self.updates):
@@ -191,7 +191,9 @@ class Geometry:
 
     @cached_property
     def chunk_size(self) -> int:
-        block_count = min(math.ceil(len(self.blocks) / USUAL_CHUNK_COUNT), MAX_PIECE_BYTES // self.block_size)
+        block_count = min(
+            math.ceil(len(self.blocks) / USUAL_CHUNK_COUNT), MAX_REQUEST_BYTES // self.block_size
+        )
         return max(1, block_count) * self.block_size
 
     @cached_property
@@ -224,6 +226,6 @@ class Geometry:
         del missing[:count]
         return chunks
 
-    def split_blocks(self, blocks: range, piece_bytes: int) -> list[range]:
-        step = max(1, piece_bytes // self.block_size)
+    def split_blocks(self, blocks: range, request_bytes: int) -> list[range]:
+        step = max(1, request_bytes // self.block_size)
         return [blocks[start : start + step] for start in range(0, len(blocks), step)]

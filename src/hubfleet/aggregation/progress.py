@@ -8,7 +8,7 @@ from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time
 
-MAX_CARRIED_ROUND_COUNT = 2
+MAX_HELD_ROUND_COUNT = 2
 CONGESTED_LAN_SECONDS = 0.5
 STALL_TIMEOUT_FACTOR = 2  # In failure timeouts. By then, the holder has left its own failed hub or relay.
 
@@ -84,7 +84,7 @@ class StallMonitor:
         """Raise TimeoutError if holder makes progress, but too slowly. offer_seconds is its latest response time."""
         context, ledger = self._context, self._context.ledger
         is_late = (
-            ledger.round - self._start_round >= MAX_CARRIED_ROUND_COUNT
+            ledger.round - self._start_round >= MAX_HELD_ROUND_COUNT
             and get_time() - self._start_time > context.settings.progress_window
         )
         # Another relay shares the site's uplink, so it helps only if this one's own port is congested.

@@ -12,8 +12,8 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from hubfleet.aggregation.inbox import Inbox, Purpose, WrongSumError
 from hubfleet.aggregation.manifest import Placement, list_placed_chunks
+from hubfleet.aggregation.vector_store import VectorKind, VectorStore, WrongSumError
 from hubfleet.context import PeerContext
 from hubfleet.integrity.checksum import Checksum, combine_checksums
 from hubfleet.ledger.record import Adjustment, Batch, Digest, Rejection, RoundNumber
@@ -24,7 +24,7 @@ from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import MAX_PIECE_BYTES, Priority
+from hubfleet.transport.pacer import MAX_REQUEST_BYTES, Priority
 
 WORKER_COUNT = 3
 MAX_PARTIAL_SUM_BYTES = 16 * 2**20  # Of all groups, for one worker.
@@ -84,13 +84,16 @@ class _HolderError(Exception):
 
 class ShardReducer:
     def __init__(
-        self, context: PeerContext, inbox: Inbox, publish_shard: Callable[[int, int, Buffer], None]
+        self,
+        context: PeerContext,
+        vector_store: VectorStore,
+        publish_shard: Callable[[int, int, Buffer], None],
     ) -> None:
         """publish_shard receives the round, the offset in the delta and the bytes of each finished shard."""
         self._members: dict[int, Members] = {}
         """By plan id, for the plans of the open round under which this peer was asked for a shard."""
         self._context = context
-        self._inbox = inbox
+        self._vector_store = vector_store
         self._publish_shard = publish_shard
         context.ledger_changed.subscribe(self._members.clear)
         context.messenger.serve(ReduceShard, self._serve_shard)
@@ -101,9 +104,9 @@ class ShardReducer:
         return self._members.get(request.plan_id), b""
 
     async def _serve_shard(self, sender: int, request: ReduceShard, payload: Buffer) -> Reply:
-        context, inbox, geometry = self._context, self._inbox, self._inbox.geometry
+        context, vector_store, geometry = self._context, self._vector_store, self._vector_store.geometry
         shard = geometry.get_chunks(request.first_chunk, request.chunk_count)
-        if not inbox.projector.is_well_formed(request.checksum) or not all(
+        if not vector_store.projector.is_well_formed(request.checksum) or not all(
             geometry.is_valid_placement(placement) for placement, _ in request.groups
         ):
             raise RefusedError("the checksum or a placement does not fit the vector")
@@ -114,17 +117,19 @@ class ShardReducer:
 
         def add_groups(chunks: range, sums: Sequence[Buffer]) -> None:
             start = geometry.get_offset(geometry.get_blocks(chunks))
-            total = inbox.add_terms(start, [(1.0, item) for item in sums], request.checksum, len(sums) == 1)
+            total = vector_store.add_terms(
+                start, [(1.0, item) for item in sums], request.checksum, len(sums) == 1
+            )
             data[start - offset : start - offset + len(total)] = total
             first = chunks.start - shard.start
             digests[first : first + len(chunks)] = compute_block_digests(total, geometry.chunk_size)
 
         async def reduce_chunks() -> None:
             while missing:
-                size = min(MAX_PIECE_BYTES, MAX_PARTIAL_SUM_BYTES // len(request.groups))
+                size = min(MAX_REQUEST_BYTES, MAX_PARTIAL_SUM_BYTES // len(request.groups))
                 chunks = geometry.pop_chunks(missing, size)
                 sums = await run_concurrently(self._sum_group(*group, chunks) for group in request.groups)
-                await inbox.run_on_disk(partial(add_groups, chunks, sums))
+                await vector_store.run_on_disk(partial(add_groups, chunks, sums))
 
         try:
             await run_concurrently(reduce_chunks() for _ in range(WORKER_COUNT))
@@ -137,7 +142,7 @@ class ShardReducer:
         return Shard(tuple(digests)), b""
 
     async def _sum_group(self, placement: Placement, terms: Terms, chunks: range) -> Buffer:
-        geometry, parts = self._inbox.geometry, []
+        geometry, parts = self._vector_store.geometry, []
         for holder, held in list_placed_chunks(placement, chunks):
             request, size = (
                 SumChunks(terms, held.start, len(held)),
@@ -165,21 +170,21 @@ class ShardReducer:
         raise RefusedError("the round has ended")
 
     async def _serve_sum(self, sender: int, request: SumChunks, payload: Buffer) -> Reply:
-        inbox, geometry = self._inbox, self._inbox.geometry
+        vector_store, geometry = self._vector_store, self._vector_store.geometry
         chunks = geometry.get_chunks(request.first_chunk, request.chunk_count)
-        if geometry.get_size(blocks := geometry.get_blocks(chunks)) > MAX_PIECE_BYTES:
-            raise RefusedError(f"{len(chunks)} chunks exceed the limit of {MAX_PIECE_BYTES} bytes")
+        if geometry.get_size(blocks := geometry.get_blocks(chunks)) > MAX_REQUEST_BYTES:
+            raise RefusedError(f"{len(chunks)} chunks exceed the limit of {MAX_REQUEST_BYTES} bytes")
         terms = []
         for coefficients, manifest_id in request.terms:
-            entry = inbox.entries.get((manifest_id, Purpose.SHARD))
+            entry = vector_store.entries.get((manifest_id, VectorKind.SHARD))
             if entry is None or not entry.verified_chunks.issuperset(chunks):
                 raise RefusedError("a chunk to sum is not here")
             terms.append((coefficients, entry))
-        expand = inbox.projector.expand_coefficient
+        expand = vector_store.projector.expand_coefficient
         checksum = combine_checksums(
             [(expand(*pair), entry.manifest.get_checksum()) for pair, entry in terms]
         )
         try:
-            return True, await inbox.sum_blocks(terms, blocks, checksum)
+            return True, await vector_store.sum_blocks(terms, blocks, checksum)
         except WrongSumError as error:
             raise RefusedError(str(error)) from error

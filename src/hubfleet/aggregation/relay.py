@@ -16,12 +16,12 @@ from typing import TypeAlias
 
 from hubfleet.aggregation.batching import group_inputs
 from hubfleet.aggregation.holder import HolderClient
-from hubfleet.aggregation.inbox import Entry, Inbox, Purpose, Vector, WrongSumError
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.upload import Upload
+from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore, WrongSumError
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
@@ -50,7 +50,7 @@ class Relay:
         context: PeerContext,
         current_plan: CurrentPlan,
         routes: Routes,
-        inbox: Inbox,
+        vector_store: VectorStore,
         transfers: Transfers,
         holder_client: HolderClient,
         site_wait: SiteWait,
@@ -58,7 +58,7 @@ class Relay:
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
-        self._inbox = inbox
+        self._vector_store = vector_store
         self._transfers = transfers
         self._holder_client = holder_client
         self._site_wait = site_wait
@@ -73,7 +73,7 @@ class Relay:
         self._unsummable: set[Entry] = set()
         """Inputs whose sum came out wrong here, and which are sent on one by one."""
         self._batching: dict[Group, asyncio.Task[None]] = {}
-        self._changed = Signal(inbox.changed, current_plan.changed)
+        self._changed = Signal(vector_store.changed, current_plan.changed)
         self._admitted_changed = Signal()
         self._roster = context.roster
         current_plan.changed.subscribe(self._forget_taken)
@@ -134,7 +134,7 @@ class Relay:
     def _is_valid(self, entry: Entry) -> bool:
         manifest = entry.manifest
         is_whole = len(manifest.updates) == 1 or self._separated.isdisjoint(manifest.keys)
-        return self._inbox.contains(entry) and self._taken.isdisjoint(manifest.keys) and is_whole
+        return self._vector_store.contains(entry) and self._taken.isdisjoint(manifest.keys) and is_whole
 
     def _drop_invalid(self) -> None:
         """A batch is immutable, so one settled or taken update makes all of it useless."""
@@ -149,9 +149,9 @@ class Relay:
 
     def _admit_inputs(self) -> None:
         """An own update is relayed by its second holder."""
-        for entry in self._inbox.list_complete(Purpose.ORIGINAL, Purpose.BATCH):
+        for entry in self._vector_store.list_complete(VectorKind.UPDATE, VectorKind.BATCH):
             manifest = entry.manifest
-            is_own = entry.purpose == Purpose.ORIGINAL and manifest.updates[0].peer == self._context.peer_id
+            is_own = entry.kind == VectorKind.UPDATE and manifest.updates[0].peer == self._context.peer_id
             # A copy from store version 1 has no signature, and waits for its owner's offer.
             if is_own or not manifest.signatures:
                 continue
@@ -198,7 +198,7 @@ class Relay:
             entry in self._unsummable or not self._separated.isdisjoint(entry.manifest.keys)
             for entry in inputs
         ]
-        groups = group_inputs(self._context.ledger, manifests, self._inbox.layout, alone)
+        groups = group_inputs(self._context.ledger, manifests, self._vector_store.layout, alone)
         return [[inputs[index] for index in indexes] for indexes in groups]
 
     async def _run_output(self, output: _Output, is_root: bool) -> None:
@@ -237,7 +237,7 @@ class Relay:
         # When nobody is left upstream, this peer is the root, and waits for the whole site instead.
         while upstream := self._routes.get_tree(group[0]).list_upstream(self._routes.get_skipped()):
             if conflicts := await self._holder_client.keep_vector(
-                vector, Purpose.BATCH, upstream, lambda holder: on_delivered()
+                vector, VectorKind.BATCH, upstream, lambda holder: on_delivered()
             ):
                 return conflicts
         return []

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable, Iterator
 
-from hubfleet.aggregation.inbox import Inbox
 from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
 from hubfleet.ledger.record import UpdateKey, parse_update_key
@@ -29,10 +29,12 @@ class ReplicaState(Message, frozen=True):
 
 
 class ReplicaLocator:
-    def __init__(self, context: PeerContext, routes: Routes, inbox: Inbox, history: History) -> None:
+    def __init__(
+        self, context: PeerContext, routes: Routes, vector_store: VectorStore, history: History
+    ) -> None:
         self._context = context
         self._routes = routes
-        self._inbox = inbox
+        self._vector_store = vector_store
         self._history = history
         context.messenger.serve(GetReplicaState, self._serve_state)
 
@@ -69,7 +71,7 @@ class ReplicaLocator:
         yield [peer_id for group in self._routes.list_standby_groups(*key) for peer_id in group]
 
     async def _serve_state(self, sender: int, request: GetReplicaState, payload: Buffer) -> Reply:
-        entry, key = self._inbox.find_original(request.update_id), parse_update_key(request.update_id)
-        if entry and not entry.is_unreadable and await self._inbox.is_stored(entry):
+        entry, key = self._vector_store.find_update(request.update_id), parse_update_key(request.update_id)
+        if entry and not entry.is_unreadable and await self._vector_store.is_stored(entry):
             return ReplicaState(True, True, entry.other_holder), b""
         return ReplicaState(key is not None and self._context.ledger.settled.is_open(key)), b""

@@ -10,9 +10,9 @@ import logging
 from collections.abc import Collection
 
 from hubfleet.aggregation.holder import HolderClient
-from hubfleet.aggregation.inbox import Entry, Inbox, Purpose, Vector
 from hubfleet.aggregation.replica_locator import ReplicaLocator
 from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.runtime.tasks import get_time
 
@@ -24,25 +24,25 @@ class ReplicaRepair:
         self,
         context: PeerContext,
         routes: Routes,
-        inbox: Inbox,
+        vector_store: VectorStore,
         holder_client: HolderClient,
         locator: ReplicaLocator,
     ) -> None:
         self._context = context
         self._routes = routes
-        self._inbox = inbox
+        self._vector_store = vector_store
         self._holder_client = holder_client
         self._locator = locator
 
     async def run(self) -> None:
         tasks: dict[Entry, asyncio.Task[None]] = {}
         while True:
-            for entry in [item for item in tasks if not self._inbox.contains(item)]:
+            for entry in [item for item in tasks if not self._vector_store.contains(item)]:
                 tasks.pop(entry).cancel()
-            for entry in self._inbox.list_complete(Purpose.ORIGINAL):
+            for entry in self._vector_store.list_complete(VectorKind.UPDATE):
                 if entry not in tasks and entry.manifest.updates[0].peer != self._context.peer_id:
                     tasks[entry] = self._context.tasks.spawn(self._monitor_entry(entry))
-            await self._inbox.changed.wait()
+            await self._vector_store.changed.wait()
 
     async def _monitor_entry(self, entry: Entry) -> None:
         while True:
@@ -80,7 +80,7 @@ class ReplicaRepair:
         for index, peer_id in enumerate(peer_ids):
             try:
                 holder, _ = await self._holder_client.copy_vector(
-                    Vector.from_entries([entry]), Purpose.ORIGINAL, peer_ids[index:]
+                    Vector.from_entries([entry]), VectorKind.UPDATE, peer_ids[index:]
                 )
             except OSError as error:
                 logger.debug("peer %d does not take a copy of update %s: %s", peer_id, update_id, error)

@@ -6,9 +6,9 @@ import msgspec
 
 from hubfleet.aggregation.authorship import sign_update
 from hubfleet.aggregation.holder import HolderClient
-from hubfleet.aggregation.inbox import Entry, Inbox, Purpose, Vector
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import Signal, get_time
@@ -20,18 +20,18 @@ class UpdateReplicator:
         context: PeerContext,
         current_plan: CurrentPlan,
         routes: Routes,
-        inbox: Inbox,
+        vector_store: VectorStore,
         transfers: Transfers,
         holder_client: HolderClient,
     ) -> None:
         self.replicas: dict[Entry, int] = {}
         """For each own update, the peer that last confirmed a durable copy."""
         self._confirmed_times: dict[Entry, float] = {}
-        self.changed = Signal(inbox.changed)
+        self.changed = Signal(vector_store.changed)
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
-        self._inbox = inbox
+        self._vector_store = vector_store
         self._transfers = transfers
         self._holder_client = holder_client
 
@@ -39,8 +39,8 @@ class UpdateReplicator:
         """Return this peer's unsettled updates, including those that are still being written."""
         return [
             entry
-            for entry in self._inbox.entries.values()
-            if entry.purpose == Purpose.ORIGINAL and entry.manifest.updates[0].peer == self._context.peer_id
+            for entry in self._vector_store.entries.values()
+            if entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._context.peer_id
         ]
 
     def is_in_transit(self, entry: Entry) -> bool:
@@ -57,14 +57,14 @@ class UpdateReplicator:
     async def run(self) -> None:
         tasks: dict[Entry, asyncio.Task[None]] = {}
         while True:
-            for entry in [item for item in tasks if not self._inbox.contains(item)]:
+            for entry in [item for item in tasks if not self._vector_store.contains(item)]:
                 tasks.pop(entry).cancel()
                 self.replicas.pop(entry, None)
                 self._confirmed_times.pop(entry, None)
             for entry in self.list_own():
                 if entry.is_complete and entry not in tasks:
                     tasks[entry] = self._context.tasks.spawn(self._keep_copy(entry))
-            await self._inbox.changed.wait()
+            await self._vector_store.changed.wait()
 
     async def _keep_copy(self, entry: Entry) -> None:
         context = self._context
@@ -92,6 +92,6 @@ class UpdateReplicator:
                 self.changed.notify()
 
         await self._holder_client.keep_vector(
-            Vector.from_entries([entry]), Purpose.ORIGINAL, holders, on_delivered
+            Vector.from_entries([entry]), VectorKind.UPDATE, holders, on_delivered
         )
         return self._confirmed_times.pop(entry, None) is not None

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from hubfleet.aggregation.progress import MAX_CARRIED_ROUND_COUNT
+from hubfleet.aggregation.progress import MAX_HELD_ROUND_COUNT
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
@@ -12,7 +12,7 @@ from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time
 
 SUSPICION_TIMEOUT_FACTOR = 10  # In failure timeouts, for a peer whose failure took a timeout to notice.
-CARRIER_HUB_COUNT = 3
+REMOTE_HOLDER_COUNT = 3
 CACHED_TREE_COUNT = 4
 STANDBY_COUNT = 8
 
@@ -56,7 +56,7 @@ class Routes:
         context = self._context
         return (context.member if peer_id == context.peer_id else context.roster.all_by_id[peer_id]).site
 
-    def list_carriers(self, base_round: int, peer_id: int) -> list[int]:
+    def list_remote_holders(self, base_round: int, peer_id: int) -> list[int]:
         """Return well-connected peers of other sites that can take a whole vector of peer_id, best first."""
         context, plan = self._context, self._current_plan.plan
         by_id, site = context.roster.by_id, self._get_site(peer_id)
@@ -72,27 +72,30 @@ class Routes:
         For is_replacement of a lost copy, fast neighbours come before the hubs, to which every site is resending.
         """
         context, skipped = self._context, self.get_skipped()
-        carriers = self.list_carriers(base_round, context.peer_id)[:CARRIER_HUB_COUNT]
+        remote_holders = self.list_remote_holders(base_round, context.peer_id)[:REMOTE_HOLDER_COUNT]
         neighbours = sorted(
             self._links.get_peer_ids(), key=lambda item: item not in context.roster.well_connected
         )
         # Nobody measures a neighbour's uplink, so the update needs the rounds in which to leave a slow one.
         spare_round_count = context.roster.get_last_round(base_round) - context.ledger.round
-        if is_replacement and spare_round_count > MAX_CARRIED_ROUND_COUNT:
+        if is_replacement and spare_round_count > MAX_HELD_ROUND_COUNT:
             fast = [
-                item for item in neighbours if item in context.roster.well_connected and item not in carriers
+                item
+                for item in neighbours
+                if item in context.roster.well_connected and item not in remote_holders
             ]
-            carriers = (
-                shuffle_peers(fast, mix_seed(base_round, context.peer_id))[:CARRIER_HUB_COUNT] + carriers
+            remote_holders = (
+                shuffle_peers(fast, mix_seed(base_round, context.peer_id))[:REMOTE_HOLDER_COUNT]
+                + remote_holders
             )
-        holders = self.get_tree(base_round).list_holders(skipped) + carriers + neighbours
+        holders = self.get_tree(base_round).list_holders(skipped) + remote_holders + neighbours
         # A neighbour is known to be reachable now, so an old failure does not rule it out for long.
         return [peer_id for peer_id in holders if peer_id not in skipped] or neighbours
 
     def list_likely_holders(self, peer_id: int, base_round: int) -> list[int]:
         """Return where the second copy of peer_id's update usually is."""
         tree, hubs = self._build_owner_tree(peer_id, base_round), self._context.ledger.record.body.hubs
-        return [*tree.list_holders(set()), *self.list_carriers(base_round, peer_id), *hubs]
+        return [*tree.list_holders(set()), *self.list_remote_holders(base_round, peer_id), *hubs]
 
     def list_standby_groups(
         self, peer_id: int, base_round: int, excluded: Collection[int] = ()

@@ -1,4 +1,4 @@
-"""Resumable, paced copying of a vector's blocks from one peer's inbox to another's."""
+"""Resumable, paced copying of a vector's blocks from one peer's vector store to another's."""
 
 import asyncio
 import math
@@ -12,10 +12,10 @@ import msgspec
 
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.eight_bit import EightBitEncoder
-from hubfleet.aggregation.inbox import Inbox, Purpose, Vector
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
+from hubfleet.aggregation.vector_store import Vector, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import UpdateKey
@@ -25,7 +25,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_concurrently, run_until_first
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import MAX_PIECE_BYTES, Pacer
+from hubfleet.transport.pacer import MAX_REQUEST_BYTES, Pacer
 from hubfleet.transport.progress import Progress
 
 LAN_WORKER_COUNT = 2
@@ -36,7 +36,7 @@ DISK_ERROR_REASON = "this peer cannot write to its disk"
 
 class Offer(Message, frozen=True):
     manifest: Manifest
-    purpose: Purpose
+    kind: VectorKind
     is_sender_fenced: bool = False
 
 
@@ -48,11 +48,11 @@ class OfferReply(Message, frozen=True):
     """The RelayProgress count for the vector's base round."""
 
 
-class Piece(Message, frozen=True):
+class WriteBlocks(Message, frozen=True):
     """Blocks of an offered vector, from first_block on, as the payload. Answered with whether it is complete."""
 
     manifest_id: bytes
-    purpose: Purpose
+    kind: VectorKind
     first_block: int
     block_count: int
     is_quantized: bool
@@ -62,7 +62,7 @@ class Transfers:
     def __init__(
         self,
         context: PeerContext,
-        inbox: Inbox,
+        vector_store: VectorStore,
         layout: Layout,
         can_write: Callable[[], bool],
         disk_changed: Signal,
@@ -71,16 +71,16 @@ class Transfers:
         """disk_changed is notified when the result of can_write changes."""
         self.find_conflicts: Callable[[Manifest], list[UpdateKey]] = lambda manifest: []
         self.wait_for_download: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
-        self.takes_originals: Callable[[], bool] = lambda: True
-        self.geometry = inbox.geometry
+        self.takes_updates: Callable[[], bool] = lambda: True
+        self.geometry = vector_store.geometry
         self.measured_wan_seconds: float | None = None
         """How long the uplink needs for one vector, by the latest upload to the hubs."""
         self.slow_holders: Counter[int] = Counter()
         """The holders that need a backup, with the number of uploads in progress that say so."""
         self.progress = RelayProgress(context)
-        self._encoder = EightBitEncoder(context, inbox)
+        self._encoder = EightBitEncoder(context, vector_store)
         self._context = context
-        self._inbox = inbox
+        self._vector_store = vector_store
         self._layout = layout
         self._can_write = can_write
         self._is_fenced = is_fenced
@@ -88,7 +88,7 @@ class Transfers:
         self._signed_targets: WeakKeyDictionary[Vector, int] = WeakKeyDictionary()
         """The peer that last accepted the signatures of each vector."""
         context.messenger.serve(Offer, self._serve_offer)
-        context.messenger.serve(Piece, self._serve_piece)
+        context.messenger.serve(WriteBlocks, self._serve_blocks)
 
     def estimate_lan_seconds(self) -> float:
         """Return the time for one vector to a relay that all its children send to."""
@@ -110,7 +110,7 @@ class Transfers:
         return (self.measured_wan_seconds or 0.0) > limit_seconds
 
     async def push_vector(
-        self, vector: Vector, target: int, purpose: Purpose, progress: Progress, pacer: Pacer
+        self, vector: Vector, target: int, kind: VectorKind, progress: Progress, pacer: Pacer
     ) -> list[UpdateKey]:
         """Return once target has stored vector, or with the keys for which it declines a batch. Raises OSError."""
         missing = set(self.geometry.chunks)
@@ -119,11 +119,11 @@ class Transfers:
             missing.difference_update(chunks)
             progress.set_remaining_count(len(missing), get_time())
 
-        while not ((reply := await self._send_offer(vector, target, purpose)).is_complete or reply.conflicts):
+        while not ((reply := await self._send_offer(vector, target, kind)).is_complete or reply.conflicts):
             missing_count, start_time = len(missing), get_time()
             try:
                 if await self._send_chunks(
-                    vector, target, purpose, [*self.geometry.chunks], confirm_chunks, reply, pacer
+                    vector, target, kind, [*self.geometry.chunks], confirm_chunks, reply, pacer
                 ):
                     break
                 raise RefusedError(f"peer {target} lost blocks that it had received")
@@ -138,14 +138,14 @@ class Transfers:
         self, vector: Vector, target: int, chunks: list[int], on_confirmed: Callable[[range], None]
     ) -> None:
         """Return once target holds chunks of a site's batch, and has been reported to on_confirmed. Raises OSError."""
-        reply = await self._send_offer(vector, target, Purpose.SHARD)
+        reply = await self._send_offer(vector, target, VectorKind.SHARD)
         if reply.is_complete:
             on_confirmed(self.geometry.chunks)
         else:
             await self._send_chunks(
                 vector,
                 target,
-                Purpose.SHARD,
+                VectorKind.SHARD,
                 chunks,
                 on_confirmed,
                 reply,
@@ -156,7 +156,7 @@ class Transfers:
         self,
         vector: Vector,
         target: int,
-        purpose: Purpose,
+        kind: VectorKind,
         chunks: list[int],
         on_confirmed: Callable[[range], None],
         reply: OfferReply,
@@ -164,7 +164,7 @@ class Transfers:
     ) -> bool:
         """Send the blocks of chunks that reply lacks. Return whether target has then stored the whole vector."""
         context, geometry, engine = self._context, self.geometry, self._context.transfer_engine
-        is_shard = purpose == Purpose.SHARD
+        is_shard = kind == VectorKind.SHARD
         is_quantized = is_shard and self._encoder.is_eight_bit_batch(vector.manifest)
         manifest = await self.build_sent_manifest(vector, is_quantized)
         present = decode_bitmap(reply.present_blocks)
@@ -173,29 +173,29 @@ class Transfers:
 
         async def send_blocks(run: range) -> bool:
             is_stored, data = False, None
-            for blocks in geometry.split_blocks(run, pacer.piece_bytes):
+            for blocks in geometry.split_blocks(run, pacer.request_bytes):
                 if all(has_bit(present, index) for index in blocks):
                     continue
                 if is_quantized:
                     payload, _ = await self._encoder.read_quantized(vector, blocks)
                 else:
-                    data = data or memoryview(await self._inbox.read_vector(vector, run))
+                    data = data or memoryview(await self._vector_store.read_vector(vector, run))
                     payload = data[geometry.get_offset(blocks) - geometry.get_offset(run) :][
                         : geometry.get_size(blocks)
                     ]
-                piece = Piece(manifest.id, purpose, blocks.start, len(blocks), is_quantized)
+                request = WriteBlocks(manifest.id, kind, blocks.start, len(blocks), is_quantized)
                 # Any other vector can go to another peer instead of being forwarded.
                 is_stored |= await engine.send_payload(
-                    pacer, target, piece, bool, payload, may_forward=is_shard
+                    pacer, target, request, bool, payload, may_forward=is_shard
                 )
-                if purpose != Purpose.ORIGINAL:
+                if kind != VectorKind.UPDATE:
                     self.progress.note_progress(manifest.base_round)
             return is_stored
 
         async def run_worker() -> bool:
             is_stored = False
             while chunks:
-                run = geometry.pop_chunks(chunks, pacer.piece_bytes)
+                run = geometry.pop_chunks(chunks, pacer.request_bytes)
                 is_stored |= await send_blocks(geometry.get_blocks(run))
                 on_confirmed(run)
             return is_stored
@@ -210,14 +210,14 @@ class Transfers:
         is_quantized = may_quantize and self._encoder.is_eight_bit_batch(vector.manifest)
         return await self._encoder.build_rounded_manifest(vector) if is_quantized else vector.manifest
 
-    async def _send_offer(self, vector: Vector, target: int, purpose: Purpose) -> OfferReply:
-        """An offer is repeated every heartbeat, so its signatures, and an original's checksum, travel only once."""
+    async def _send_offer(self, vector: Vector, target: int, kind: VectorKind) -> OfferReply:
+        """An offer is repeated every heartbeat, so its signatures, and an update's checksum, travel only once."""
         self._check_branch()
-        is_shard = purpose == Purpose.SHARD
+        is_shard = kind == VectorKind.SHARD
         manifest = await self.build_sent_manifest(vector, may_quantize=is_shard)
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
-            offer = Offer(manifest, purpose, self._is_fenced())
+            offer = Offer(manifest, kind, self._is_fenced())
             reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=is_shard)
             self.progress.holder_counts[manifest.base_round][target] = reply.progress_count
             return reply
@@ -240,22 +240,22 @@ class Transfers:
 
     async def _serve_offer(self, sender: int, offer: Offer, payload: Buffer) -> Reply:
         self._check_branch()
-        roster, is_shard = self._context.roster, offer.purpose == Purpose.SHARD
+        roster, is_shard = self._context.roster, offer.kind == VectorKind.SHARD
         if not all(roster.is_owner(update.peer, update.base_round) for update in offer.manifest.updates):
             raise RefusedError("the batch names a peer that is not enrolled")
         if not self._can_write():
             raise RefusedError(DISK_ERROR_REASON)
         if not is_shard and self._context.faults.is_quarantined():
             raise RefusedError("this peer has just computed or read wrongly")
-        if offer.purpose == Purpose.BATCH and (conflicts := self.find_conflicts(offer.manifest)):
+        if offer.kind == VectorKind.BATCH and (conflicts := self.find_conflicts(offer.manifest)):
             return OfferReply(False, conflicts=tuple(conflicts)), b""
-        if not self._inbox.is_open(offer.manifest):
+        if not self._vector_store.is_open(offer.manifest):
             raise RefusedError("an update of this batch is already settled")
         manifest = offer.manifest
-        known = self._inbox.entries.get((manifest.id, offer.purpose))
-        if offer.purpose == Purpose.ORIGINAL and not known:
+        known = self._vector_store.entries.get((manifest.id, offer.kind))
+        if offer.kind == VectorKind.UPDATE and not known:
             # A removal would miss this copy, with which sender would acknowledge the update.
-            if not self.takes_originals():
+            if not self.takes_updates():
                 raise RefusedError("this peer has not joined the fleet yet, or is being removed")
             if offer.is_sender_fenced and self._is_fenced() and manifest.updates[0].peer == sender:
                 raise RefusedError(
@@ -265,12 +265,12 @@ class Transfers:
             verify_signatures(self._context.keyring, manifest.updates, manifest.signatures)
             if known:  # Store version 1 has no signatures.
                 known.manifest = msgspec.structs.replace(known.manifest, signatures=manifest.signatures)
-                self._inbox.changed.notify()
-        if not known and not self._inbox.projector.is_well_formed(manifest.checksum):
+                self._vector_store.changed.notify()
+        if not known and not self._vector_store.projector.is_well_formed(manifest.checksum):
             raise RefusedError("the batch has no valid checksum")
-        entry = self._inbox.open_entry(manifest, offer.purpose)
+        entry = self._vector_store.open_entry(manifest, offer.kind)
         entry.other_holder = sender
-        if entry.is_complete and await self._run_while_writable(self._inbox.is_stored(entry)):
+        if entry.is_complete and await self._run_while_writable(self._vector_store.is_stored(entry)):
             return OfferReply(True, progress_count=self.progress.read_count(manifest.base_round)), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
 
@@ -279,23 +279,23 @@ class Transfers:
 
         Without failures, a relay receives at most FAN_IN updates and FAN_IN batches at a time.
         """
-        entries = self._inbox.entries.values()
-        if sum(item.purpose != Purpose.SHARD and not item.is_complete for item in entries) > 2 * FAN_IN:
+        entries = self._vector_store.entries.values()
+        if sum(item.kind != VectorKind.SHARD and not item.is_complete for item in entries) > 2 * FAN_IN:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self.wait_for_download(), self._context.settings.failure_timeout)
 
-    async def _serve_piece(self, sender: int, piece: Piece, payload: Buffer) -> Reply:
-        if piece.purpose != Purpose.SHARD and self._context.is_in_site(sender):
+    async def _serve_blocks(self, sender: int, request: WriteBlocks, payload: Buffer) -> Reply:
+        if request.kind != VectorKind.SHARD and self._context.is_in_site(sender):
             await self._throttle_site_senders()
-        entry = self._inbox.entries.get((piece.manifest_id, piece.purpose))
+        entry = self._vector_store.entries.get((request.manifest_id, request.kind))
         if entry is None:
             raise RefusedError("the vector was not offered")
-        blocks = range(piece.first_block, piece.first_block + piece.block_count)
-        geometry = self._inbox.geometry
+        blocks = range(request.first_block, request.first_block + request.block_count)
+        geometry = self._vector_store.geometry
         is_inside = 0 <= blocks.start < blocks.stop <= len(geometry.blocks)
-        if not is_inside or geometry.get_size(blocks) > MAX_PIECE_BYTES:
-            raise RefusedError("the piece does not fit the vector")
-        if piece.is_quantized:
+        if not is_inside or geometry.get_size(blocks) > MAX_REQUEST_BYTES:
+            raise RefusedError("the payload does not fit the vector")
+        if request.is_quantized:
             try:
                 payload = dequantize(
                     self._layout, geometry.get_offset(blocks), geometry.get_size(blocks), payload
@@ -305,11 +305,11 @@ class Transfers:
         if len(payload) != geometry.get_size(blocks):
             raise RefusedError("the payload does not have the size of its blocks")
 
-        async def store_piece() -> bool:
-            await self._inbox.write(entry, blocks, payload)
-            return await self._inbox.is_stored(entry)
+        async def store_blocks() -> bool:
+            await self._vector_store.write(entry, blocks, payload)
+            return await self._vector_store.is_stored(entry)
 
-        return await self._run_while_writable(store_piece()), b""
+        return await self._run_while_writable(store_blocks()), b""
 
     async def _run_while_writable(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         """Keepalives would make a sender wait for minutes on a write that hangs."""

@@ -8,10 +8,10 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from hubfleet.aggregation.collector import Submit
-from hubfleet.aggregation.inbox import CHECKSUM_ERROR_REASON, Vector
+from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import encode_placement
 from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON, Vector
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey

@@ -7,7 +7,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessColl
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import is_locked_out, list_absent_sites
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import StatusView
@@ -93,7 +93,7 @@ class PeerMetrics(Collector):
         ledger, space = components.context.ledger, components.archive.space
         body, roster = ledger.record.body, ledger.roster
         base_rounds = (
-            entry.manifest.base_round for entry in components.inbox.list_complete(Purpose.ORIGINAL)
+            entry.manifest.base_round for entry in components.vector_store.list_complete(VectorKind.UPDATE)
         )
         staleness = max(0, ledger.round - min(base_rounds, default=ledger.round))
         return [

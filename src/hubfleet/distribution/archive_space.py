@@ -55,7 +55,7 @@ def compute_round_bytes(record: EncodedRecord) -> int:
 def count_working_rounds(roster: Roster) -> int:
     """Return the working space in saved rounds. Any peer may become a hub.
 
-    A hub stores a slice of each site's batch, and the second copies for its share of the one-peer sites.
+    A hub stores a shard of each site's batch, and the second copies for its share of the one-peer sites.
     """
     vector_count = sum(1 + (len(peer_ids) == 1) for peer_ids in roster.by_site.values())
     return max(WORKING_ROUND_COUNT, HUB_OWN_ROUND_COUNT + math.ceil(vector_count / roster.hub_count))

@@ -133,7 +133,7 @@ class Download:
         return plentiful
 
     def _avoid_upload_targets(self, sources: dict[int, int]) -> None:
-        """On the connection of an upload, a request waits behind its pieces, and their replies behind the chunk."""
+        """On the connection of an upload, a request waits behind its blocks, and their replies behind the chunk."""
         targets = [peer_id for peer_id in sources if self._context.messenger.is_sending_to(peer_id)]
         for target in targets:
             for peer_id in sources.keys() - targets - self.failing_sources:
@@ -150,7 +150,7 @@ class Download:
             asyncio.get_running_loop().call_later(delay, link_failure.set_result, None)
 
     def _start_request(self, source: int, available: int, pacer: Pacer) -> None:
-        max_count = max(1, pacer.piece_bytes // self.buffer.manifest.chunk_size)
+        max_count = max(1, pacer.request_bytes // self.buffer.manifest.chunk_size)
         if max_count == 1:  # In a fixed order, peers that exchange chunks soon all request the same ones.
             self._first_chunk = self._context.rng.choice(list_bits(available))
         preferred = available >> self._first_chunk << self._first_chunk or available

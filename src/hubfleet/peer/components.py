@@ -1,7 +1,6 @@
 """Constructs the components of one peer and connects them."""
 
 from hubfleet.aggregation.holder import HolderClient
-from hubfleet.aggregation.inbox import Inbox
 from hubfleet.aggregation.reduction import ShardReducer
 from hubfleet.aggregation.relay import Relay
 from hubfleet.aggregation.replica_locator import ReplicaLocator
@@ -10,6 +9,7 @@ from hubfleet.aggregation.replicator import UpdateReplicator
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
+from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.state import DurableState
@@ -39,20 +39,26 @@ class PeerComponents:
         self.links = links = Links(context, self._has_quorum_contact)
         self.current_plan = current_plan = CurrentPlan()
 
-        self.inbox = inbox = Inbox(context, layout, current_plan, state.report_error, state.request_save)
+        self.vector_store = vector_store = VectorStore(
+            context, layout, current_plan, state.report_error, state.request_save
+        )
         self.routes = routes = Routes(context, links, current_plan)
         transfers = Transfers(
             context,
-            inbox,
+            vector_store,
             layout,
             lambda: state.storage_error is None,
             state.changed,
             lambda: state.fence is not None,
         )
         holder_client = HolderClient(context, current_plan, routes, transfers)
-        self.replicator = UpdateReplicator(context, current_plan, routes, inbox, transfers, holder_client)
+        self.replicator = UpdateReplicator(
+            context, current_plan, routes, vector_store, transfers, holder_client
+        )
         self.site_wait = SiteWait(context, current_plan, routes, transfers)
-        self.relay = Relay(context, current_plan, routes, inbox, transfers, holder_client, self.site_wait)
+        self.relay = Relay(
+            context, current_plan, routes, vector_store, transfers, holder_client, self.site_wait
+        )
 
         # A commit is announced first, so that neighbours have it before anything about the next round.
         self.records = records = RecordExchange(context, links, store)
@@ -67,11 +73,11 @@ class PeerComponents:
             links,
             current_plan,
             store,
-            inbox.projector,
+            vector_store.projector,
             state.report_error,
             elevator.get_ineligible_neighbours,
         )
-        self.reducer = ShardReducer(context, inbox, disseminator.server.publish_shard)
+        self.reducer = ShardReducer(context, vector_store, disseminator.server.publish_shard)
         placement = Placement(context.roster)
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
         self.history = History(context, links, store, disseminator, placement)
@@ -94,21 +100,21 @@ class PeerComponents:
             list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
             has_pending_update=lambda: bool(self.replicator.list_own()),
             list_slow_holders=lambda: tuple(+transfers.slow_holders),
-            list_owners=inbox.list_owners,
+            list_owners=vector_store.list_owners,
         )
 
-        self.locator = ReplicaLocator(context, routes, inbox, self.history)
-        self.replica_repair = ReplicaRepair(context, routes, inbox, holder_client, self.locator)
-        self.drain = UpdateDrain(context, inbox, self.history, self.locator, self.replica_repair)
+        self.locator = ReplicaLocator(context, routes, vector_store, self.history)
+        self.replica_repair = ReplicaRepair(context, routes, vector_store, holder_client, self.locator)
+        self.drain = UpdateDrain(context, vector_store, self.history, self.locator, self.replica_repair)
         self.outcomes = UpdateOutcomes(context, store, self.history)
-        self.expiry_log = ExpiryLog(context, inbox, self.history, self.outcomes)
+        self.expiry_log = ExpiryLog(context, vector_store, self.history, self.outcomes)
 
         archive.confirmed_changed.subscribe(self.voter.report_changes)
-        inbox.changed.subscribe(self.voter.report_expiring_updates)
+        vector_store.changed.subscribe(self.voter.report_expiring_updates)
 
         # Circular dependencies: each callee is constructed after its caller.
         transfers.wait_for_download = disseminator.wait_for_download
-        transfers.takes_originals = lambda: catch_up.has_joined and not self.drain.is_active
+        transfers.takes_updates = lambda: catch_up.has_joined and not self.drain.is_active
         links.throttle.is_lagging = lambda: disseminator.is_lagging
 
     def _has_quorum_contact(self) -> bool:

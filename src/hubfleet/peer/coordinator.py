@@ -4,8 +4,8 @@ import asyncio
 import logging
 import math
 
+from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.authorship import verify_signatures
-from hubfleet.aggregation.collector import Submit
 from hubfleet.aggregation.reduction import GetMembers, Members, Shard
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
@@ -41,14 +41,14 @@ class Coordinator:
         self._is_running = True
         self._shard_requests: list[asyncio.Task[None]] = []
         self._verification_lock = asyncio.Lock()
-        follower, inbox = components.follower, components.inbox
+        follower, vector_store = components.follower, components.vector_store
         open_time = math.inf if follower.open_time is None else follower.open_time
         self.round = Round(
             ballot,
             previous,
             RoundTiming(context.ledger, open_time, follower.commit_time, follower.dissemination_seconds),
-            inbox.geometry,
-            inbox.projector,
+            vector_store.geometry,
+            vector_store.projector,
             self._extend_hubs,
             context.rng,
             follower.timeout,
@@ -159,11 +159,11 @@ class Coordinator:
         self.changed.notify()
 
     async def on_submit(self, request: Submit) -> list[UpdateKey]:
-        context, inbox, manifest = self._context, self._components.inbox, request.manifest
+        context, vector_store, manifest = self._context, self._components.vector_store, request.manifest
         self.round.check_collecting(request.plan_id)
-        if not manifest.norms or not inbox.projector.is_well_formed(manifest.checksum):
+        if not manifest.norms or not vector_store.projector.is_well_formed(manifest.checksum):
             raise RefusedError("the batch has no norms or no valid checksum")
-        if not inbox.geometry.is_valid_placement(request.placement):
+        if not vector_store.geometry.is_valid_placement(request.placement):
             raise RefusedError("the placement of the batch does not fit the vector")
         # 4,000 signatures take a second, and the event loop is also a hub's. Concurrent verifications
         # would contend for the GIL, and occupy the threads that write the chunks.

@@ -1,6 +1,6 @@
 """Reports each update that expired while this peer held a copy (promise P3).
 
-No record lists an expired update, so only its holders can know of it. The inbox keeps the file until the outcome
+No record lists an expired update, so only its holders can know of it. The vector store keeps the file until the outcome
 is known and reported, and a restart in between repeats the report.
 """
 
@@ -12,7 +12,7 @@ from functools import partial
 
 import msgspec
 
-from hubfleet.aggregation.inbox import Inbox
+from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
 from hubfleet.errors import PrunedError, UnavailableError
@@ -49,18 +49,18 @@ class ListExpiries(Message, frozen=True):
 
 class ExpiryLog:
     def __init__(
-        self, context: PeerContext, inbox: Inbox, history: History, outcomes: UpdateOutcomes
+        self, context: PeerContext, vector_store: VectorStore, history: History, outcomes: UpdateOutcomes
     ) -> None:
         self.expired = Signal()
         """Notified once for each update that is added to the log."""
         self._context = context
-        self._inbox = inbox
+        self._vector_store = vector_store
         self._history = history
         self._outcomes = outcomes
         self._expiries: dict[str, Expiry] = {}  # The oldest comes first.
         self._report_times: dict[str, float] = {}
         self._is_saved = True
-        self._changed = Signal(inbox.changed)
+        self._changed = Signal(vector_store.changed)
         context.messenger.serve(ListExpiries, self._serve_list)
 
     def count_recent(self) -> int:
@@ -99,21 +99,23 @@ class ExpiryLog:
         self._changed.notify()
 
     async def run(self) -> None:
-        inbox, retry_heartbeats = self._inbox, 1
+        vector_store, retry_heartbeats = self._vector_store, 1
         while True:
-            await self._changed.wait_until(lambda: inbox.closed_entries or not self._is_saved)
+            await self._changed.wait_until(lambda: vector_store.closed_entries or not self._is_saved)
             resolved = [
                 entry
-                for entry, open_round in list(inbox.closed_entries.items())
+                for entry, open_round in list(vector_store.closed_entries.items())
                 if await self._resolve_update(entry.manifest.updates[0], open_round)
             ]
             await self._save()
-            inbox.release_closed(resolved)  # Also after a failed save, which may need their disk space.
+            vector_store.release_closed(
+                resolved
+            )  # Also after a failed save, which may need their disk space.
             if resolved:
                 retry_heartbeats = 1
             else:
                 await asyncio.sleep(retry_heartbeats * self._context.heartbeat_interval)
-                is_done = self._is_saved and not inbox.closed_entries
+                is_done = self._is_saved and not vector_store.closed_entries
                 retry_heartbeats = 1 if is_done else min(2 * retry_heartbeats, MAX_RETRY_HEARTBEATS)
 
     async def _resolve_update(self, update: Update, open_round: int) -> bool:

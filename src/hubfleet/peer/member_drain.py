@@ -9,7 +9,7 @@ import enum
 import math
 from collections.abc import Collection
 
-from hubfleet.aggregation.inbox import Entry, Purpose
+from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError
@@ -68,7 +68,7 @@ async def serve_preparation(
         pending_count = len(pending) - len(unreadable)
     elif request.step == Step.REPLACE_COPIES:
         pending_count = await drain.replace_copies(frozenset(change.removed))
-    entries = components.inbox.list_complete(Purpose.ORIGINAL)
+    entries = components.vector_store.list_complete(VectorKind.UPDATE)
     return PreparationState(pending_count, _list_keys(entries), _list_keys(unreadable)), b""
 
 

@@ -8,8 +8,8 @@ from typing import Literal
 
 import msgspec
 
-from hubfleet.aggregation.inbox import Purpose
 from hubfleet.aggregation.manifest import Metrics
+from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.context import PeerContext
 from hubfleet.distribution.latest_model import publish_latest_model
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
@@ -76,7 +76,9 @@ class Peer:
         self._is_started = False
         self._has_quorum_read_timed_out = False
         self._skipped_round = -1
-        self._changed = Signal(components.catch_up.changed, components.inbox.changed, context.ledger_changed)
+        self._changed = Signal(
+            components.catch_up.changed, components.vector_store.changed, context.ledger_changed
+        )
         components.voter.is_contributing = self._is_contributing
         components.site_wait.is_contributing = self._is_contributing_to
 
@@ -94,7 +96,7 @@ class Peer:
         await context.messenger.start()
         for component in (
             components.disseminator,
-            components.inbox,
+            components.vector_store,
             components.links,
             components.elevator,
             components.records,
@@ -150,7 +152,7 @@ class Peer:
         is_skipping = (
             is_late or components.drain.is_active or self._skipped_round >= self._context.ledger.round
         )
-        is_skipping |= not components.inbox.can_read
+        is_skipping |= not components.vector_store.can_read
         return components.catch_up.is_caught_up and not (is_skipping and not components.replicator.list_own())
 
     def _is_contributing_to(self, base_round: int) -> bool:
@@ -166,7 +168,7 @@ class Peer:
             and components.state.storage_error is None
             and not components.drain.is_active
         )
-        is_able &= components.inbox.can_read
+        is_able &= components.vector_store.can_read
         return (
             is_able and not pending and self._skipped_round < base_round >= components.disseminator.held_round
         )
@@ -204,7 +206,7 @@ class Peer:
             hubs=context.roster.list_names(hubs),
             coordinator=None if coordinator is None else context.roster.get_name(coordinator),
             roles=[role for role, is_held in roles.items() if is_held],
-            held_update_count=components.inbox.count_held_updates(),
+            held_update_count=components.vector_store.count_held_updates(),
             fence_reason=components.state.fence.reason if components.state.fence else None,
             storage_error=components.state.storage_error,
             peer_count=len(context.roster.members),
@@ -426,7 +428,7 @@ class Peer:
     async def list_held_updates(self) -> list[str]:
         """Return the ids of the unsettled updates on this peer's disk. Raises UnavailableError."""
         await self.wait_for_start()
-        entries = self.components.inbox.list_complete(Purpose.ORIGINAL)
+        entries = self.components.vector_store.list_complete(VectorKind.UPDATE)
         return sorted(entry.manifest.updates[0].id for entry in entries)
 
     async def wait_for_training(self, after_round: int) -> int:

@@ -4,7 +4,7 @@ import contextlib
 import re
 from functools import partial
 
-from hubfleet.aggregation.inbox import ORIGINAL_DIRECTORY
+from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
 from hubfleet.peer.components import PeerComponents
 from hubfleet.storage.disk import Disk
@@ -14,7 +14,7 @@ ABANDONED_DIRECTORY = "abandoned"
 _ROUND_PATTERNS = {
     RECENT_DIRECTORY: re.compile(r"(\d+)[.-]"),
     ARCHIVE_DIRECTORY: re.compile(r"(\d+)[.-]"),
-    ORIGINAL_DIRECTORY: re.compile(r"\d+-(\d+)-"),  # Captures the update's base_round.
+    UPDATE_DIRECTORY: re.compile(r"\d+-(\d+)-"),  # Captures the update's base_round.
 }
 
 

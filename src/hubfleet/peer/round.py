@@ -24,7 +24,7 @@ import random
 from dataclasses import dataclass
 from typing import TypeAlias
 
-from hubfleet.aggregation.collector import Collector, Submit
+from hubfleet.aggregation.admission import BatchAdmission, Submit
 from hubfleet.aggregation.manifest import Geometry, Placement
 from hubfleet.aggregation.reduction import Members, ReduceShard, Shard
 from hubfleet.consensus.liveness import FreshSet, LivenessTracker
@@ -95,7 +95,7 @@ class Round:
         """False from when a change raises the ballot until it is refused, so it restarts the round once (rule S5)."""
         self.liveness = LivenessTracker(failure_timeout)
         self.assignment = HubAssignment(timing.ledger, ballot[2], self.liveness, previous, extend_hubs, now)
-        self.collector = Collector(timing.ledger, projector.layout)
+        self.admission = BatchAdmission(timing.ledger, projector.layout)
         self.voters = 0
         self._ballot = ballot
         self._is_successor = previous is not None
@@ -183,7 +183,7 @@ class Round:
     def on_submit(self, request: Submit, now: float) -> list[UpdateKey]:
         """The caller has verified the request. Return the keys that keep it out, if any. Raises RefusedError."""
         self.check_collecting(request.plan_id)
-        if not (conflicts := self.collector.add(request.manifest)):
+        if not (conflicts := self.admission.add(request.manifest)):
             self._placements[request.manifest.id], self._timing.submit_time = request.placement, now
             self._holders |= make_bitmap(holder for holder, _ in request.placement)
         return conflicts
@@ -301,7 +301,7 @@ class Round:
         """Forget all submissions. The senders repeat them once their holders have confirmed the chunks."""
         hubs = self.assignment.hubs
         self._plan_id = 1 + self._rng.getrandbits(31)
-        self.collector = Collector(self._ledger, self._projector.layout, self.collector.separated_peers)
+        self.admission = BatchAdmission(self._ledger, self._projector.layout, self.admission.separated_peers)
         self._placements, self._holders = {}, 0
         # The plan renews the wait for an expiring update, unless its owner still responds but no longer reports it.
         live_peers, oldest_time = self.liveness.get_live_peers(now), now - 2 * self._settings.failure_timeout
@@ -361,8 +361,8 @@ class Round:
 
     def get_awaited_peers(self, now: float) -> int:
         """Return the bitmap of the peers without whose update the round does not close before its close time."""
-        awaited = self.liveness.get_contributing(now) & self._on_time & ~self.collector.contributors
-        return awaited | self.collector.returned_peers & self.liveness.get_live_peers(now)
+        awaited = self.liveness.get_contributing(now) & self._on_time & ~self.admission.contributors
+        return awaited | self.admission.returned_peers & self.liveness.get_live_peers(now)
 
     def _get_close_time(self) -> float:
         return self._timing.get_close_time(self.assignment.hubs)
@@ -383,17 +383,17 @@ class Round:
         )
 
     def _should_close(self, now: float) -> bool:
-        timing, collector = self._timing, self.collector
+        timing, admission = self._timing, self.admission
         if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
             # A peer that returns later may contribute, but the others do not wait for it.
             self._on_time |= self.liveness.get_contributing(now)
         if self._is_draft_finishing(now) and not self._has_all_members():
             return False
-        is_expiring = not all(map(collector.has_key, self._expiring_keys))
+        is_expiring = not all(map(admission.has_key, self._expiring_keys))
         missing_count = (
-            self.liveness.pending & self.liveness.get_live_peers(now) & ~collector.contributors
+            self.liveness.pending & self.liveness.get_live_peers(now) & ~admission.contributors
         ).bit_count()
-        arrived_count = collector.contributors.bit_count()
+        arrived_count = admission.contributors.bit_count()
         missing_ratio = missing_count / arrived_count if arrived_count else math.inf if missing_count else 0.0
         if now >= timing.get_close_time(self.assignment.hubs, missing_ratio, is_expiring):
             return True
@@ -405,17 +405,17 @@ class Round:
         timing, hubs = self._timing, self.assignment.hubs
         if self._draft and self._member_ids and self._has_all_members():
             # Further batches would change every chunk of the draft that is already spreading.
-            accepted, self.collector = (
-                self.collector.accepted,
-                Collector(self._ledger, self._projector.layout),
+            accepted, self.admission = (
+                self.admission.accepted,
+                BatchAdmission(self._ledger, self._projector.layout),
             )
             for manifest in accepted:
                 if manifest.id in self._member_ids or not self._expiring_keys.keys().isdisjoint(
                     manifest.keys
                 ):
-                    self.collector.add(manifest)
-        limits = self.collector.compute_limits()
-        if keys := self.collector.return_mixed_batches(
+                    self.admission.add(manifest)
+        limits = self.admission.compute_limits()
+        if keys := self.admission.return_mixed_batches(
             limits
         ):  # Their relays split them, and send them again.
             base_round = self._ledger.round - self._settings.max_staleness
@@ -429,7 +429,7 @@ class Round:
             self._ledger,
             self._geometry,
             self._projector,
-            self.collector,
+            self.admission,
             limits,
             self._placements,
             hubs,
@@ -538,7 +538,7 @@ class Round:
         last, assignment, open_time = self._heartbeat, self.assignment, self._timing.open_time
         quorum_age = self.liveness.get_promise_age(self._roster.is_quorum, now)
         draft = self._draft[0] if self._draft and not self._proposal else None
-        separated_peers = encode_bitmap(self.collector.separated_peers)
+        separated_peers = encode_bitmap(self.admission.separated_peers)
         content = quorum_age is not None, self._plan_id, draft, self._proposal, separated_peers
         is_due = is_stepping_down or now - self._heartbeat_time >= self._settings.heartbeat_interval - 0.002
         if (

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
-from hubfleet.aggregation.collector import Collector, compute_weighting
+from hubfleet.aggregation.admission import BatchAdmission, compute_weighting
 from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.manifest import Geometry, Placement, list_placed_chunks
 from hubfleet.aggregation.reduction import Members, ReduceShard
@@ -19,19 +19,19 @@ class RoundContent:
         ledger: Ledger,
         geometry: Geometry,
         projector: Projector,
-        collector: Collector,
+        admission: BatchAdmission,
         limits: Limits,
         placements: Mapping[bytes, Placement],
         hubs: Sequence[int],
         plan_id: int,
     ) -> None:
-        """placements has that of each batch in collector, by its id."""
-        included, rejections = collector.apply_limits(limits)
+        """placements has that of each batch in admission, by its id."""
+        included, rejections = admission.apply_limits(limits)
         included.sort(key=lambda item: item.id)  # The same members give the same delta.
         weighting = compute_weighting(limits, included, ledger)
         self.members = Members(
             plan_id,
-            tuple(item.id for item in collector.accepted),
+            tuple(item.id for item in admission.accepted),
             tuple(item.batch for item in included),
             tuple(rejections),
             weighting.metrics,

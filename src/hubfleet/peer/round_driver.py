@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 
-from hubfleet.aggregation.collector import Submit
+from hubfleet.aggregation.admission import Submit
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
 from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.overlay.plan import Plan

@@ -71,7 +71,7 @@ async def _prepare_files(components: PeerComponents, read_initial_model: Callabl
         components.store.remove_partial_files()
 
     await disk.run(prepare_directories)
-    await components.inbox.load()
+    await components.vector_store.load()
     await components.drain.load()
     await components.expiry_log.load()
     manifest = ledger.record.body.model

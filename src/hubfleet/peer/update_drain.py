@@ -9,9 +9,9 @@ import asyncio
 from collections.abc import Hashable
 from contextlib import suppress
 
-from hubfleet.aggregation.inbox import Entry, Inbox, Purpose
 from hubfleet.aggregation.replica_locator import ReplicaLocator
 from hubfleet.aggregation.replica_repair import ReplicaRepair
+from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
 from hubfleet.ledger.roster import PeerId
@@ -45,14 +45,14 @@ class UpdateDrain:
     def __init__(
         self,
         context: PeerContext,
-        inbox: Inbox,
+        vector_store: VectorStore,
         history: History,
         locator: ReplicaLocator,
         repair: ReplicaRepair,
     ) -> None:
         self.changed = Signal(context.ledger_changed)
         self._context = context
-        self._inbox = inbox
+        self._vector_store = vector_store
         self._history = history
         self._locator = locator
         self._repair = repair
@@ -77,14 +77,14 @@ class UpdateDrain:
         is_new = lease_id not in self._leases
         lease = self._start_lease(lease_id, leaving) if is_new else self._leases[lease_id]
         lease.renewal_time = get_time()
-        for entry in self._inbox.entries.values():
+        for entry in self._vector_store.entries.values():
             owner = entry.manifest.updates[0].peer
             # An own update that is being written may still be acknowledged. A staying owner that sends a copy
             # later has the other one, and such copies would keep arriving in every round.
             is_held = entry.is_complete or owner == self._context.peer_id
             is_needed = is_new or owner in leaving or owner not in self._context.roster.by_id
-            if entry.purpose == Purpose.ORIGINAL and is_held and is_needed and entry not in lease.copy_tasks:
-                copying = self._inbox.run_while_present(entry, self._drain_entry(entry, leaving))
+            if entry.kind == VectorKind.UPDATE and is_held and is_needed and entry not in lease.copy_tasks:
+                copying = self._vector_store.run_while_present(entry, self._drain_entry(entry, leaving))
                 lease.copy_tasks[entry] = self._context.tasks.spawn(copying)
         await self._update_marker()
         if lease.copy_tasks:  # Return early if the copies finish within heartbeat_interval.
@@ -97,7 +97,7 @@ class UpdateDrain:
         others = context.roster.by_id.keys() - leaving - {context.peer_id}
         entries = [
             entry
-            for entry in self._inbox.list_complete(Purpose.ORIGINAL)
+            for entry in self._vector_store.list_complete(VectorKind.UPDATE)
             if others.isdisjoint((entry.manifest.updates[0].peer, entry.other_holder))
         ]
         tasks = []
@@ -105,10 +105,12 @@ class UpdateDrain:
             # UpdateReplicator copies this peer's own updates.
             is_foreign = entry.manifest.updates[0].peer != context.peer_id
             copying = self._repair.ensure_other_copy(entry, leaving, may_copy=is_foreign)
-            tasks.append(context.tasks.spawn(self._inbox.run_while_present(entry, copying)))
+            tasks.append(context.tasks.spawn(self._vector_store.run_while_present(entry, copying)))
         if tasks:
             await asyncio.wait(tasks, timeout=context.heartbeat_interval)
-        return sum(self._inbox.contains(entry) and entry.other_holder not in others for entry in entries)
+        return sum(
+            self._vector_store.contains(entry) and entry.other_holder not in others for entry in entries
+        )
 
     def end_lease(self, lease_id: Hashable) -> None:
         """Call only if the change of lease_id is not offered to any open round."""
@@ -154,7 +156,7 @@ class UpdateDrain:
     async def _drain_entry(self, entry: Entry, leaving: frozenset[int]) -> None:
         """Only the first copy crosses this site's uplink. Its holder makes the second, if it can."""
         update = entry.manifest.updates[0]
-        await self._inbox.changed.wait_until(lambda: entry.is_complete)
+        await self._vector_store.changed.wait_until(lambda: entry.is_complete)
         if self._is_round_faster_than_copies(leaving):
             await self._context.ledger_changed.wait()
         while True:
@@ -173,7 +175,7 @@ class UpdateDrain:
         context, settings = self._context, self._context.settings
         if not leaving.issuperset(context.site_peer_ids):
             return False  # The copies stay in the site.
-        site_bytes = len(context.site_peer_ids) * self._inbox.geometry.vector_size
+        site_bytes = len(context.site_peer_ids) * self._vector_store.geometry.vector_size
         copy_seconds = site_bytes / context.member.uplink_bytes_per_second
         return copy_seconds > max(settings.round_period, settings.collect_timeout)
 
@@ -186,8 +188,8 @@ class UpdateDrain:
         return any(state.has_copy for state in states.values())
 
     async def _serve_copy_request(self, sender: int, request: EnsureOtherCopy, payload: Buffer) -> Reply:
-        entry = self._inbox.find_original(request.update_id)
+        entry = self._vector_store.find_update(request.update_id)
         if entry is None:
             return False, b""
         copying = self._repair.ensure_other_copy(entry, request.excluded)
-        return await self._inbox.run_while_present(entry, copying) is not None, b""
+        return await self._vector_store.run_while_present(entry, copying) is not None, b""

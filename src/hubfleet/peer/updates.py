@@ -2,8 +2,8 @@
 
 import math
 
-from hubfleet.aggregation.inbox import Entry, Purpose
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Metrics, Norms, compute_update_digest
+from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.integrity.checksum import Checksum
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT, Update, parse_update_key
@@ -21,7 +21,7 @@ class Updates:
     def __init__(self, components: PeerComponents) -> None:
         self._context = components.context
         self._layout = components.layout
-        self._inbox = components.inbox
+        self._vector_store = components.vector_store
         self._replicator = components.replicator
         self._locator = components.locator
         self._outcomes = components.outcomes
@@ -29,12 +29,12 @@ class Updates:
 
     async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
         """base_round must not be above the ledger's round."""
-        context, geometry = self._context, self._inbox.geometry
+        context, geometry = self._context, self._vector_store.geometry
         _check_numbers(base_round, sample_count, metrics)
 
         def inspect_vector() -> tuple[Norms, Checksum, list[bytes]]:
             norms = self._layout.measure_norms(vector)
-            checksum = self._inbox.projector.compute_checksum(vector)
+            checksum = self._vector_store.projector.compute_checksum(vector)
             return norms, checksum, compute_block_digests(vector, geometry.block_size)
 
         norms, checksum, digests = await context.disk.run(inspect_vector)
@@ -43,12 +43,12 @@ class Updates:
         )
         if context.ledger.settled.is_open(update.key):
             self._check_pending(update)
-            entry = self._inbox.open_entry(
-                Manifest.from_update(update, metrics, norms, checksum), Purpose.ORIGINAL
+            entry = self._vector_store.open_entry(
+                Manifest.from_update(update, metrics, norms, checksum), VectorKind.UPDATE
             )
             is_new = not entry.is_complete
             try:
-                await self._inbox.write(entry, geometry.blocks, vector, digests)
+                await self._vector_store.write(entry, geometry.blocks, vector, digests)
             except OSError as error:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
@@ -80,14 +80,15 @@ class Updates:
     async def _wait_for_replica(self, entry: Entry, is_new: bool) -> bool:
         """Return True once a second peer has entry on disk, or False once its key is settled."""
         context, replicator = self._context, self._replicator
-        copy_seconds = self._inbox.geometry.vector_size / context.member.uplink_bytes_per_second
+        copy_seconds = self._vector_store.geometry.vector_size / context.member.uplink_bytes_per_second
         deadline = (
             get_time() + ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout + 2 * copy_seconds
         )
         await replicator.changed.wait_until(
-            lambda: entry in replicator.replicas or not self._inbox.contains(entry), deadline - get_time()
+            lambda: entry in replicator.replicas or not self._vector_store.contains(entry),
+            deadline - get_time(),
         )
-        if not self._inbox.is_open(entry.manifest):
+        if not self._vector_store.is_open(entry.manifest):
             return False
         if entry not in replicator.replicas:
             entry.is_unacknowledged |= is_new

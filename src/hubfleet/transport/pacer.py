@@ -17,8 +17,8 @@ CONGESTED_DELAY = 2.0
 MIN_WINDOW_BYTES = 128 * 2**10
 MIN_SMALL_MODEL_WINDOW_BYTES = 16 * 2**10
 MAX_WINDOW_BYTES = 8 * 2**20
-MAX_PIECE_BYTES = 2**20
-MIN_PIECE_COUNT = 16
+MAX_REQUEST_BYTES = 2**20
+MIN_REQUEST_COUNT = 16
 MIN_BYTES_PER_SECOND = 16_000
 INITIAL_BYTES_PER_SECOND = 2e6
 
@@ -38,7 +38,9 @@ class Pacer:
         self._min_window_bytes = min(MIN_WINDOW_BYTES, max(MIN_SMALL_MODEL_WINDOW_BYTES, model_size / 8))
         self._min_bytes_per_second = MIN_BYTES_PER_SECOND * self._min_window_bytes / MIN_WINDOW_BYTES
         # A request cannot be withdrawn, so it must be short even on the slowest link that can carry the model.
-        self._max_piece_bytes = min(MAX_PIECE_BYTES, max(MIN_WINDOW_BYTES, model_size / MIN_PIECE_COUNT))
+        self._max_request_bytes = min(
+            MAX_REQUEST_BYTES, max(MIN_WINDOW_BYTES, model_size / MIN_REQUEST_COUNT)
+        )
         self.window_bytes = float(initial_window_bytes or 2 * MIN_WINDOW_BYTES)
         self._bytes_per_second = INITIAL_BYTES_PER_SECOND
         self._in_flight_bytes = 0
@@ -47,9 +49,9 @@ class Pacer:
         self._changed = Signal()
 
     @property
-    def piece_bytes(self) -> int:
+    def request_bytes(self) -> int:
         """The size that the next request should have."""
-        return int(min(self._max_piece_bytes, self.window_bytes / 4))
+        return int(min(self._max_request_bytes, self.window_bytes / 4))
 
     @property
     def has_queue(self) -> bool:

@@ -5,7 +5,7 @@ import random
 import msgspec
 import numpy as np
 
-from hubfleet.aggregation.collector import Submit
+from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import Geometry, encode_placement
 from hubfleet.aggregation.reduction import Shard
 from hubfleet.consensus.messages import FLAG_BIT_COUNT, Flag, Heartbeat, HeartbeatResponse

@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 from hubfleet.aggregation.manifest import Geometry, encode_placement, list_placed_chunks
 from hubfleet.overlay.plan import split_into_shards
 from hubfleet.transport.channel import RefusedError
-from hubfleet.transport.pacer import MAX_PIECE_BYTES
+from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 
 
 def test_replacement_hub_takes_the_shard_of_the_lost_hub():
@@ -21,7 +21,7 @@ def test_hubs_without_a_chunk_are_omitted():
 @given(st.integers(1, 100) | st.integers(1, 200_000_000), st.integers(1, 20))
 def test_shards_are_aligned_and_equal_and_cover_the_vector_once(value_count, hub_count):
     geometry, offset = Geometry(4 * value_count), 0
-    assert geometry.chunk_size <= MAX_PIECE_BYTES
+    assert geometry.chunk_size <= MAX_REQUEST_BYTES
     for chunks in split_into_shards(len(geometry.chunks), range(hub_count)).values():
         blocks = geometry.get_blocks(chunks)
         assert geometry.get_covering_chunks(blocks) == chunks
@@ -43,7 +43,7 @@ def test_placement_returns_the_holder_of_each_chunk_of_any_range(holders, data):
 
 def test_popped_chunks_are_consecutive_and_fit_the_size_limit():
     geometry, missing = Geometry(2**22), [0, 1, 2, 4, 5, 7]
-    sizes = [2 * geometry.chunk_size, MAX_PIECE_BYTES, 1, MAX_PIECE_BYTES]
+    sizes = [2 * geometry.chunk_size, MAX_REQUEST_BYTES, 1, MAX_REQUEST_BYTES]
     assert [list(geometry.pop_chunks(missing, size)) for size in sizes] == [[0, 1], [2], [4], [5]]
     assert missing == [7]
 

@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from hubfleet.aggregation.admission import BatchAdmission, compute_weighting
 from hubfleet.aggregation.batching import group_inputs
-from hubfleet.aggregation.collector import Collector, compute_weighting
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, merge_metrics
 from hubfleet.integrity.checksum import Checksum
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
@@ -36,11 +36,11 @@ class Fleet:
 
     def commit(self, *manifests):
         """Return the capped count and the clip factor of each limited peer, or "rejected"."""
-        collector = Collector(self.ledger, LAYOUT)
-        assert not any(map(collector.add, manifests))
-        limits = collector.compute_limits()
-        assert not collector.return_mixed_batches(limits)
-        included, rejections = collector.apply_limits(limits)
+        admission = BatchAdmission(self.ledger, LAYOUT)
+        assert not any(map(admission.add, manifests))
+        limits = admission.compute_limits()
+        assert not admission.return_mixed_batches(limits)
+        included, rejections = admission.apply_limits(limits)
         self.weighting = compute_weighting(limits, included, self.ledger)
         record = build_next_record(
             self.ledger,
@@ -296,13 +296,13 @@ def test_table_rounds_up_slightly_and_does_not_drift():
 def test_mixed_batch_is_returned_and_accepted_in_parts():
     fleet = Fleet(5)
     manifests = list(map(fleet.create_manifest, range(5), [1, 1, 1, 1e3, 1], [1, 1, 1, 1, 10**6]))
-    collector = Collector(fleet.ledger, LAYOUT)
-    collector.add(Manifest.combine(manifests))
-    assert len(collector.return_mixed_batches(collector.compute_limits())) == 5
-    assert collector.add(Manifest.combine(manifests)) == [(3, 0), (4, 0)]
-    assert not any(map(collector.add, [Manifest.combine(manifests[:3]), *manifests[3:]]))
-    assert not collector.return_mixed_batches(collector.compute_limits())
-    assert (collector.contributors, collector.returned_peers) == (0b11111, 0)
+    admission = BatchAdmission(fleet.ledger, LAYOUT)
+    admission.add(Manifest.combine(manifests))
+    assert len(admission.return_mixed_batches(admission.compute_limits())) == 5
+    assert admission.add(Manifest.combine(manifests)) == [(3, 0), (4, 0)]
+    assert not any(map(admission.add, [Manifest.combine(manifests[:3]), *manifests[3:]]))
+    assert not admission.return_mixed_batches(admission.compute_limits())
+    assert (admission.contributors, admission.returned_peers) == (0b11111, 0)
 
 
 def test_clipped_site_shares_one_batch_and_one_factor():

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from hubfleet.transport.pacer import (
-    MAX_PIECE_BYTES,
+    MAX_REQUEST_BYTES,
     MAX_WINDOW_BYTES,
     MIN_WINDOW_BYTES,
     TARGET_DELAY,
@@ -28,7 +28,7 @@ def saturate_link(pacer, clock, bytes_per_second, piece_count=300):
     queue, idle_time, delay = deque(), clock.now, None
     for index in range(piece_count):
         while pacer.has_room(ROUND) and index + len(queue) < piece_count:
-            size = pacer.piece_bytes
+            size = pacer.request_bytes
             idle_time = max(idle_time, clock.now) + size / bytes_per_second
             queue.append((size, pacer.start(size, ROUND), idle_time))
         size, start_time, clock.now = queue.popleft()
@@ -49,7 +49,7 @@ def test_window_follows_the_link_rate_between_its_limits(clock):
     saturate_link(pacer, clock, 2e4)
     assert pacer.window_bytes == MIN_WINDOW_BYTES
     saturate_link(pacer, clock, 1e9)
-    assert (pacer.window_bytes, pacer.piece_bytes) == (MAX_WINDOW_BYTES, MAX_PIECE_BYTES)
+    assert (pacer.window_bytes, pacer.request_bytes) == (MAX_WINDOW_BYTES, MAX_REQUEST_BYTES)
 
 
 def test_one_slow_transfer_of_a_small_model_shrinks_the_window_below_the_model(clock):
@@ -153,7 +153,7 @@ def test_queued_reservations_are_granted_by_priority():
 
 @pytest.mark.parametrize(
     ("model_size", "expected_bytes"),
-    [(100_000, MIN_WINDOW_BYTES), (2_400_000, 150_000), (80e6, MAX_PIECE_BYTES)],
+    [(100_000, MIN_WINDOW_BYTES), (2_400_000, 150_000), (80e6, MAX_REQUEST_BYTES)],
 )
 def test_largest_piece_is_a_fixed_share_of_the_model(model_size, expected_bytes):
-    assert Pacer(MAX_WINDOW_BYTES, model_size).piece_bytes == expected_bytes
+    assert Pacer(MAX_WINDOW_BYTES, model_size).request_bytes == expected_bytes

@@ -156,7 +156,7 @@ class FleetStatusExchange:
             encode_bitmap(live_peers),
             encode_bitmap(healthy & ~fenced),
             notices,
-            encode_bitmap(state.collector.contributors),
+            encode_bitmap(state.admission.contributors),
             encode_bitmap(state.get_awaited_peers(now)),
             encode_bitmap(state.voters),
             state.phase > Phase.COLLECT,

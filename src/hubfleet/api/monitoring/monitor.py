@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from hubfleet.aggregation.inbox import Purpose
+from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import Observation, diagnose_fleet
 from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
 from hubfleet.api.monitoring.overview import build_overview
@@ -29,7 +29,7 @@ class FleetMonitor:
     async def fetch_overview(self) -> Overview:
         self._round_log.start_backfill()
         observation = await self._observe_fleet()
-        entries = self._peer.components.inbox.list_complete(Purpose.ORIGINAL)
+        entries = self._peer.components.vector_store.list_complete(VectorKind.UPDATE)
         return build_overview(
             observation, self._round_log, (entry.manifest.updates[0].key for entry in entries)
         )

@@ -1,9 +1,9 @@
 """The vectors that this peer holds for the data path, each in a file with a digest per block.
 
-Originals are durable, in updates/. Everything else can be computed again from them, and lives in
+Updates are durable, in updates/. Everything else can be computed again from them, and lives in
 scratch/ without fsync.
 
-An original gets its final name only after its fsync has succeeded, and each start removes the files without
+An update gets its final name only after its fsync has succeeded, and each start removes the files without
 one. After a failed fsync Linux marks the pages clean, so a second fsync succeeds without writing them.
 """
 
@@ -37,11 +37,11 @@ from hubfleet.storage.durable import (
     is_damage,
 )
 from hubfleet.storage.spare_files import SpareFiles
-from hubfleet.transport.pacer import MAX_PIECE_BYTES
+from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 
 logger = logging.getLogger(__name__)
 
-ORIGINAL_DIRECTORY = "updates"
+UPDATE_DIRECTORY = "updates"
 SCRATCH_DIRECTORY = "scratch"
 SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
 GARBAGE_COLLECTION_HEARTBEATS = 10
@@ -60,8 +60,8 @@ class _ReadBackError(CorruptionError):
     """A vector that has just been written cannot be read."""
 
 
-class Purpose(enum.IntEnum):
-    ORIGINAL = 0  # One update, kept durably until it is settled.
+class VectorKind(enum.IntEnum):
+    UPDATE = 0  # One update, kept durably until it is settled.
     BATCH = 1  # Another relay's sum, to be sent on.
     SHARD = 2  # Some chunks of a site's batch, to be summed with those of other sites.
 
@@ -69,13 +69,13 @@ class Purpose(enum.IntEnum):
 @dataclass(eq=False)
 class Entry:
     manifest: Manifest
-    purpose: Purpose
+    kind: VectorKind
     path: str
     digests: dict[int, bytes] = field(default_factory=dict)
     """The digest of each block that is in the file."""
     verified_chunks: set[int] = field(default_factory=set)
     is_complete: bool = False
-    """All chunks are verified. An original may still be being synced."""
+    """All chunks are verified. An update may still be being synced."""
     is_durable: bool = False
     is_unacknowledged: bool = False
     """The request that created this own update has timed out, and it has never had a second copy."""
@@ -88,8 +88,8 @@ class Entry:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     @property
-    def key(self) -> tuple[bytes, Purpose]:
-        return self.manifest.id, self.purpose
+    def key(self) -> tuple[bytes, VectorKind]:
+        return self.manifest.id, self.kind
 
 
 @dataclass(frozen=True, eq=False)
@@ -110,7 +110,7 @@ class Vector:
         return cls(manifest, [(item.manifest.sample_count / manifest.sample_count, item) for item in entries])
 
 
-class Inbox:
+class VectorStore:
     def __init__(
         self,
         context: PeerContext,
@@ -124,9 +124,9 @@ class Inbox:
         self.projector = Projector(layout, self.geometry.chunk_size)
         self.can_read = True
         """False while the latest complete vector could not be read back. No round then waits for this peer."""
-        self.entries: dict[tuple[bytes, Purpose], Entry] = {}
+        self.entries: dict[tuple[bytes, VectorKind], Entry] = {}
         self.closed_entries: dict[Entry, int] = {}
-        """The originals that have left the staleness window and may have expired, whose files stay until
+        """The updates that have left the staleness window and may have expired, whose files stay until
         release_closed. The value is the latest round after which each is known to have been open."""
         self.changed = Signal()
         self._previous_ledger = context.ledger
@@ -137,21 +137,19 @@ class Inbox:
         self._current_plan = current_plan
         self._commit_time = -math.inf
         self._file_count = 0
-        self._spare_files = SpareFiles(
-            context.disk, ORIGINAL_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False
-        )
+        self._spare_files = SpareFiles(context.disk, UPDATE_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False)
 
-    def list_complete(self, *purposes: Purpose) -> list[Entry]:
-        return [entry for entry in self.entries.values() if entry.is_complete and entry.purpose in purposes]
+    def list_complete(self, *kinds: VectorKind) -> list[Entry]:
+        return [entry for entry in self.entries.values() if entry.is_complete and entry.kind in kinds]
 
-    def find_original(self, update_id: str) -> Entry | None:
-        entries = self.list_complete(Purpose.ORIGINAL)
+    def find_update(self, update_id: str) -> Entry | None:
+        entries = self.list_complete(VectorKind.UPDATE)
         return next((entry for entry in entries if entry.manifest.updates[0].id == update_id), None)
 
     def list_owners(self, base_round: int) -> tuple[int, ...]:
-        """Return the peers whose original for base_round is held here, and may be acknowledged."""
+        """Return the peers whose update for base_round is held here, and may be acknowledged."""
         manifests = (
-            entry.manifest for entry in self.list_complete(Purpose.ORIGINAL) if not entry.is_unacknowledged
+            entry.manifest for entry in self.list_complete(VectorKind.UPDATE) if not entry.is_unacknowledged
         )
         return tuple(manifest.updates[0].peer for manifest in manifests if manifest.base_round == base_round)
 
@@ -179,27 +177,27 @@ class Inbox:
         return await run_until_first(coroutine, wait_for_removal())
 
     async def load(self) -> None:
-        """Index the intact originals, and remove everything else."""
+        """Index the intact updates, and remove everything else."""
         disk = self._context.disk
 
         def prepare_directories() -> list[str]:
-            for directory in (ORIGINAL_DIRECTORY, SCRATCH_DIRECTORY):
+            for directory in (UPDATE_DIRECTORY, SCRATCH_DIRECTORY):
                 disk.make_directory(directory)
                 for name in disk.list_directory(directory):
                     if directory == SCRATCH_DIRECTORY or name.endswith(TEMPORARY_SUFFIX):
                         disk.remove(f"{directory}/{name}")
-            disk.sync_directory(ORIGINAL_DIRECTORY)
+            disk.sync_directory(UPDATE_DIRECTORY)
             disk.sync_directory(".")
-            return disk.list_directory(ORIGINAL_DIRECTORY)
+            return disk.list_directory(UPDATE_DIRECTORY)
 
         self._previous_ledger = self._context.ledger
         for name in await disk.run(prepare_directories):
-            await self._load_original(f"{ORIGINAL_DIRECTORY}/{name}")
+            await self._load_update(f"{UPDATE_DIRECTORY}/{name}")
 
-    async def _load_original(self, path: str) -> None:
+    async def _load_update(self, path: str) -> None:
         disk, geometry = self._context.disk, self.geometry
 
-        def read_original() -> tuple[Manifest, list[bytes]] | None:
+        def read_update() -> tuple[Manifest, list[bytes]] | None:
             try:
                 trailer = disk.read(path, geometry.vector_size)
                 manifest = decode_with_checksum(
@@ -207,10 +205,10 @@ class Inbox:
                 )
                 vector = disk.read(path, 0, geometry.vector_size)
                 digests = compute_block_digests(vector, geometry.block_size)
-                _check_original(manifest, digests)
-                manifest = self._measure_original(manifest, vector)
+                _check_update(manifest, digests)
+                manifest = self._measure_update(manifest, vector)
                 del vector
-                if path != _name_original(manifest):
+                if path != _name_update(manifest):
                     raise CorruptionError("a power loss undid the renaming of a reused file")
             except OSError as error:
                 if not is_damage(error):
@@ -225,14 +223,14 @@ class Inbox:
                 disk.sync_file(path)
             return manifest, digests
 
-        if original := await disk.run(read_original):
+        if stored := await disk.run(read_update):
             entry = Entry(
-                original[0], Purpose.ORIGINAL, path, dict(enumerate(original[1])), set(geometry.chunks)
+                stored[0], VectorKind.UPDATE, path, dict(enumerate(stored[1])), set(geometry.chunks)
             )
             entry.is_complete = entry.is_durable = entry.is_created = True
             self.entries[entry.key] = entry
 
-    def _measure_original(self, manifest: Manifest, vector: Buffer) -> Manifest:
+    def _measure_update(self, manifest: Manifest, vector: Buffer) -> Manifest:
         """Store versions 1 and 2 have no checksums, and other norms or none."""
         try:
             norms = self.layout.measure_norms(vector)
@@ -242,13 +240,13 @@ class Inbox:
             manifest, norms=(norms,), checksum=self.projector.compute_checksum(vector)
         )
 
-    def open_entry(self, manifest: Manifest, purpose: Purpose) -> Entry:
+    def open_entry(self, manifest: Manifest, kind: VectorKind) -> Entry:
         """Return the entry for manifest, empty if it is new."""
-        entry = self.entries.get((manifest.id, purpose))
+        entry = self.entries.get((manifest.id, kind))
         if entry is None:
             self._file_count += 1
-            directory = ORIGINAL_DIRECTORY if purpose == Purpose.ORIGINAL else SCRATCH_DIRECTORY
-            entry = Entry(manifest, purpose, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}")
+            directory = UPDATE_DIRECTORY if kind == VectorKind.UPDATE else SCRATCH_DIRECTORY
+            entry = Entry(manifest, kind, f"{directory}/{self._file_count}{TEMPORARY_SUFFIX}")
             self.entries[entry.key] = entry
         entry.used_time = get_time()
         return entry
@@ -258,7 +256,7 @@ class Inbox:
     ) -> None:
         """Add blocks to entry. Raises OSError. A cancelled caller does not interrupt the write.
 
-        The last blocks of an original return once it is durable. Another peer's can be summed and sent on
+        The last blocks of an update return once it is durable. Another peer's can be summed and sent on
         meanwhile. An own one cannot, since after a crash it would supersede the next one of its base round.
         """
         task = self._context.tasks.spawn(self._write(entry, blocks, data, digests))
@@ -269,21 +267,21 @@ class Inbox:
         self, entry: Entry, blocks: range, data: Buffer, digests: Sequence[bytes] | None
     ) -> OSError | None:
         disk, geometry = self._context.disk, self.geometry
-        is_original = entry.purpose == Purpose.ORIGINAL
-        is_own_original = is_original and entry.manifest.updates[0].peer == self._context.peer_id
+        is_update = entry.kind == VectorKind.UPDATE
+        is_own_update = is_update and entry.manifest.updates[0].peer == self._context.peer_id
         # Received vectors leave space for this peer's own update.
-        own_bytes = 0 if is_own_original else geometry.vector_size
+        own_bytes = 0 if is_own_update else geometry.vector_size
 
-        def sync_original() -> None:
+        def sync_update() -> None:
             disk.sync_file(entry.path)
-            disk.rename(entry.path, path := _name_original(entry.manifest))
+            disk.rename(entry.path, path := _name_update(entry.manifest))
             entry.path = path
-            disk.sync_directory(ORIGINAL_DIRECTORY)
+            disk.sync_directory(UPDATE_DIRECTORY)
             entry.is_durable = True
 
         def write_blocks() -> None:
             if not entry.is_created:
-                (self._spare_files if is_original else disk).create(entry.path)
+                (self._spare_files if is_update else disk).create(entry.path)
                 entry.is_created = True
             check_voting_space(self._context, len(data) + own_bytes)  # A refusal frees the spare file.
             disk.write(entry.path, geometry.get_offset(blocks), [data])
@@ -291,12 +289,12 @@ class Inbox:
                 zip(blocks, digests or compute_block_digests(data, geometry.block_size), strict=True)
             )
             self._verify_chunks(entry, geometry.get_covering_chunks(blocks))
-            if is_original and len(entry.verified_chunks) == len(geometry.chunks):
-                _check_original(entry.manifest, [entry.digests[index] for index in geometry.blocks])
+            if is_update and len(entry.verified_chunks) == len(geometry.chunks):
+                _check_update(entry.manifest, [entry.digests[index] for index in geometry.blocks])
                 trailer = encode_with_checksum(entry.manifest)
                 disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
-                if is_own_original:
-                    sync_original()
+                if is_own_update:
+                    sync_update()
 
         async with entry.lock:
             if not self.contains(entry):
@@ -309,9 +307,9 @@ class Inbox:
                 if len(entry.verified_chunks) == len(geometry.chunks):
                     entry.is_complete = True
                     self.changed.notify()
-                    if is_original and not entry.is_durable:
+                    if is_update and not entry.is_durable:
                         await self._wait_for_phase_one()
-                        await self.run_on_disk(sync_original)
+                        await self.run_on_disk(sync_update)
             except OSError as error:
                 if isinstance(error, _ReadBackError):
                     self._context.faults.report_own_fault(error)
@@ -340,7 +338,7 @@ class Inbox:
             if all(map(entry.digests.__contains__, geometry.get_blocks(range(index, index + 1))))
         ]
         while whole:
-            blocks = geometry.get_blocks(chunks := geometry.pop_chunks(whole, MAX_PIECE_BYTES))
+            blocks = geometry.get_blocks(chunks := geometry.pop_chunks(whole, MAX_REQUEST_BYTES))
             try:
                 data = self._read_blocks(entry, blocks)
             except OSError as error:
@@ -357,8 +355,8 @@ class Inbox:
         await self._current_plan.changed.wait_until(lambda: self._current_plan.plan, deadline - get_time())
 
     async def is_stored(self, entry: Entry) -> bool:
-        """Return whether entry is complete and, for an original, durable. Waits for a sync in progress."""
-        if entry.purpose != Purpose.ORIGINAL:
+        """Return whether entry is complete and, for an update, durable. Waits for a sync in progress."""
+        if entry.kind != VectorKind.UPDATE:
             return entry.is_complete
         if entry.is_complete and not entry.is_durable:
             async with entry.lock:
@@ -371,10 +369,10 @@ class Inbox:
         try:
             data = self._context.disk.read(entry.path, offset, geometry.get_size(blocks))
         except FileNotFoundError:
-            if entry.purpose != Purpose.ORIGINAL:
+            if entry.kind != VectorKind.UPDATE:
                 raise
             # Another thread may have finished the fsync, and renamed the file.
-            data = self._context.disk.read(_name_original(entry.manifest), offset, geometry.get_size(blocks))
+            data = self._context.disk.read(_name_update(entry.manifest), offset, geometry.get_size(blocks))
         if compute_block_digests(data, geometry.block_size) != [entry.digests[index] for index in blocks]:
             raise CorruptionError(f"{entry.path} is damaged")
         return data
@@ -451,7 +449,7 @@ class Inbox:
         for entry in entries:
             async with entry.lock:  # Waits for a write in progress.
                 pass
-        # The name of an unsettled original may be taken by a new copy at any moment, so that file stays.
+        # The name of an unsettled update may be taken by a new copy at any moment, so that file stays.
         paths = [
             entry.path
             for entry in entries
@@ -491,7 +489,7 @@ class Inbox:
         self._commit_time = get_time()
         previous, ledger = self._previous_ledger, self._context.ledger
         self._previous_ledger = ledger
-        for entry in self.list_complete(Purpose.ORIGINAL):
+        for entry in self.list_complete(VectorKind.UPDATE):
             key = entry.manifest.updates[0].key
             if entry.is_durable and key[1] < ledger.settled.oldest_base_round:
                 was_open = previous.timeline_id == ledger.timeline_id and previous.settled.is_open(key)
@@ -499,15 +497,15 @@ class Inbox:
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
 
 
-def _name_original(manifest: Manifest) -> str:
-    return f"{ORIGINAL_DIRECTORY}/{manifest.updates[0].id}"
+def _name_update(manifest: Manifest) -> str:
+    return f"{UPDATE_DIRECTORY}/{manifest.updates[0].id}"
 
 
 def _is_expendable(entry: Entry) -> bool:
-    return not entry.is_complete or entry.purpose == Purpose.SHARD
+    return not entry.is_complete or entry.kind == VectorKind.SHARD
 
 
-def _check_original(manifest: Manifest, block_digests: Sequence[bytes]) -> None:
+def _check_update(manifest: Manifest, block_digests: Sequence[bytes]) -> None:
     update = manifest.updates[0]
     if (
         len(manifest.updates) != 1

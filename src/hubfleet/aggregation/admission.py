@@ -46,7 +46,7 @@ def compute_weighting(limits: Limits, manifests: Sequence[Manifest], ledger: Led
     )
 
 
-class Collector:
+class BatchAdmission:
     """Accepts each open key at most once, however often and in whichever batches it is submitted."""
 
     def __init__(self, ledger: Ledger, layout: Layout, separated_peers: int = 0) -> None:
