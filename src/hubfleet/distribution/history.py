@@ -27,7 +27,7 @@ from hubfleet.runtime.lru_cache import LruCache
 from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message, RefusedError, ResponseT
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import TARGET_DELAY
+from hubfleet.transport.pacer import TARGET_DELAY, Priority
 
 ResultT = TypeVar("ResultT")
 
@@ -235,10 +235,14 @@ class History:
             extra_timeout = max(extra_timeout, MAX_CHUNK_SECONDS)
         while not buffer.is_complete:
             if is_repair:
-                await self._disseminator.wait_for_download()
+                await self._disseminator.wait_for_download()  # Another peer of this site may be importing it.
             request = buffer.build_request(round_number, buffer.chunks.bit_length(), 1)
-            start_time = get_time()
-            _, data = await self.call(holder, request, bool, extra_timeout)
+            link = context.transfer_engine.get_downlink(holder)
+            async with (
+                link.reserve(request.size, Priority.ARCHIVE) if is_repair else contextlib.nullcontext()
+            ):
+                start_time = get_time()
+                _, data = await self.call(holder, request, bool, extra_timeout)
             if not buffer.write(request, data):
                 await self.call(holder, VerifyRound(round_number), bool)
                 raise RefusedError(f"peer {holder} sent a damaged chunk of round {round_number}")
