@@ -26,9 +26,16 @@ class EightBitEncoder:
     def __init__(self, context: PeerContext, vector_store: VectorStore) -> None:
         self._context = context
         self._vector_store = vector_store
+        self._decisions: WeakKeyDictionary[Vector, bool] = WeakKeyDictionary()
         self._checksums: WeakKeyDictionary[Vector, Checksum] = WeakKeyDictionary()
 
-    def is_eight_bit_batch(self, manifest: Manifest) -> bool:
+    def is_eight_bit_batch(self, vector: Vector) -> bool:
+        """The answer stays when the roster changes, since all chunks of vector need the same encoding."""
+        if vector not in self._decisions:
+            self._decisions[vector] = self._has_eight_bit_owners(vector.manifest)
+        return self._decisions[vector]
+
+    def _has_eight_bit_owners(self, manifest: Manifest) -> bool:
         """Return whether all updates come from one site with batch_bits 8. Every holder gets the same result."""
         owners = [self._context.roster.all_by_id.get(update.peer) for update in manifest.updates]
         sites = {owner.site if owner and owner.batch_bits == 8 else None for owner in owners}

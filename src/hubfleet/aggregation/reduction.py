@@ -5,6 +5,7 @@ groups. Every chunk is summed in the same groups and order, so tied tensors stay
 batches there is one group, and each hub holds all of its shard.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -27,7 +28,7 @@ from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES, Priority
 
 WORKER_COUNT = 3
-MAX_PARTIAL_SUM_BYTES = 16 * 2**20  # Of all groups, for one worker.
+MAX_CONCURRENT_GROUP_COUNT = 16  # Bounds the partial sums in memory.
 
 Terms: TypeAlias = Annotated[tuple[tuple[tuple[float, float], bytes], ...], msgspec.Meta(min_length=1)]
 """For each batch, its coefficients for the parameters and for the statistics, and its id."""
@@ -90,56 +91,82 @@ class ShardReducer:
         publish_shard: Callable[[int, int, Buffer], None],
     ) -> None:
         """publish_shard receives the round, the offset in the delta and the bytes of each finished shard."""
-        self._members: dict[int, Members] = {}
-        """By plan id, for the plans of the open round under which this peer was asked for a shard."""
+        self._requests: dict[int, ReduceShard] = {}
+        """Those of the open round, by plan id."""
+        self._job: tuple[ReduceShard, asyncio.Task[Shard]] | None = None
         self._context = context
         self._vector_store = vector_store
         self._publish_shard = publish_shard
-        context.ledger_changed.subscribe(self._members.clear)
+        context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.serve(ReduceShard, self._serve_shard)
         context.messenger.serve(GetMembers, self._serve_members)
         context.messenger.serve(SumChunks, self._serve_sum)
 
+    def _on_ledger_changed(self) -> None:
+        latest_round = self._context.ledger.round
+        self._requests = {key: item for key, item in self._requests.items() if item.round > latest_round}
+        if self._job and self._job[0].round <= latest_round:
+            self._job[1].cancel()
+            self._job = None
+
     async def _serve_members(self, sender: int, request: GetMembers, payload: Buffer) -> Reply:
-        return self._members.get(request.plan_id), b""
+        known = self._requests.get(request.plan_id)
+        return known.members if known else None, b""
 
     async def _serve_shard(self, sender: int, request: ReduceShard, payload: Buffer) -> Reply:
-        context, vector_store, geometry = self._context, self._vector_store, self._vector_store.geometry
+        """A repeated request joins the computation in progress, and any other replaces it."""
+        geometry = self._vector_store.geometry
         shard = geometry.get_chunks(request.first_chunk, request.chunk_count)
-        if not vector_store.projector.is_well_formed(request.checksum) or not all(
-            geometry.is_valid_placement(placement) for placement, _ in request.groups
-        ):
+        is_placed = all(geometry.is_valid_placement(placement) for placement, _ in request.groups)
+        if not is_placed or not self._vector_store.projector.is_well_formed(request.checksum):
             raise RefusedError("the checksum or a placement does not fit the vector")
-        self._members[request.members.plan_id] = request.members
+        if self._job is None or self._job[0] != request:
+            if self._job:
+                self._job[1].cancel()
+            self._requests[request.members.plan_id] = request
+            self._job = request, self._context.tasks.spawn(self._reduce_shard(request, shard))
+        await asyncio.wait([task := self._job[1]])
+        if task.cancelled():
+            raise RefusedError("a later plan or a commit has replaced the request")
+        return task.result(), b""
+
+    async def _reduce_shard(self, request: ReduceShard, shard: range) -> Shard:
+        store, geometry, groups = self._vector_store, self._vector_store.geometry, request.groups
         offset = geometry.get_offset(geometry.get_blocks(shard))
         data = allocate_buffer(geometry.get_size(geometry.get_blocks(shard)))
         missing, digests = list(shard), [b""] * len(shard)
 
-        def add_groups(chunks: range, sums: Sequence[Buffer]) -> None:
-            start = geometry.get_offset(geometry.get_blocks(chunks))
-            total = vector_store.add_terms(
-                start, [(1.0, item) for item in sums], request.checksum, len(sums) == 1
-            )
+        def add_sums(start: int, sums: Sequence[Buffer], checksum: Checksum | None) -> Buffer:
+            return store.add_terms(start, [(1.0, item) for item in sums], checksum, is_single=len(sums) == 1)
+
+        def store_total(chunks: range, start: int, sums: Sequence[Buffer]) -> None:
+            total, first = add_sums(start, sums, request.checksum), chunks.start - shard.start
             data[start - offset : start - offset + len(total)] = total
-            first = chunks.start - shard.start
             digests[first : first + len(chunks)] = compute_block_digests(total, geometry.chunk_size)
 
         async def reduce_chunks() -> None:
             while missing:
-                size = min(MAX_REQUEST_BYTES, MAX_PARTIAL_SUM_BYTES // len(request.groups))
-                chunks = geometry.pop_chunks(missing, size)
-                sums = await run_concurrently(self._sum_group(*group, chunks) for group in request.groups)
-                await vector_store.run_on_disk(partial(add_groups, chunks, sums))
+                chunks, subtotals = geometry.pop_chunks(missing, MAX_REQUEST_BYTES), []
+                start = geometry.get_offset(geometry.get_blocks(chunks))
+                for index in range(0, len(groups), MAX_CONCURRENT_GROUP_COUNT):
+                    selected = groups[index : index + MAX_CONCURRENT_GROUP_COUNT]
+                    sums = await run_concurrently(self._sum_group(*group, chunks) for group in selected)
+                    subtotals.append(
+                        await store.run_on_disk(partial(add_sums, start, sums, None)) if sums[1:] else sums[0]
+                    )
+                await store.run_on_disk(partial(store_total, chunks, start, subtotals))
 
         try:
             await run_concurrently(reduce_chunks() for _ in range(WORKER_COUNT))
         except _HolderError as error:
-            return Shard(failed_holder=error.args[0]), b""
+            return Shard(failed_holder=error.args[0])
         except WrongSumError as error:
-            context.faults.report_own_fault(error)
-            return Shard(failed_holder=context.peer_id), b""
+            self._context.faults.report_own_fault(error)
+            return Shard()
+        except OSError:
+            return Shard()
         self._publish_shard(request.round, offset, data)
-        return Shard(tuple(digests)), b""
+        return Shard(tuple(digests))
 
     async def _sum_group(self, placement: Placement, terms: Terms, chunks: range) -> Buffer:
         geometry, parts = self._vector_store.geometry, []
@@ -159,15 +186,14 @@ class ShardReducer:
 
     async def _fetch_sum(self, holder: int, request: SumChunks, size: int) -> Buffer:
         """Either end may cause a timeout, so the coordinator's progress rule decides what follows."""
-        context, ledger = self._context, self._context.ledger
+        context = self._context
         if holder == context.peer_id:
             return (await self._serve_sum(holder, request, b""))[1]
-        while context.ledger is ledger:
+        while True:
             with contextlib.suppress(TimeoutError):
                 return await context.transfer_engine.fetch_payload(
                     holder, request, size, Priority.ROUND, may_forward=True
                 )
-        raise RefusedError("the round has ended")
 
     async def _serve_sum(self, sender: int, request: SumChunks, payload: Buffer) -> Reply:
         vector_store, geometry = self._vector_store, self._vector_store.geometry

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary
@@ -135,22 +135,23 @@ class Transfers:
         return list(reply.conflicts)
 
     async def push_chunks(
-        self, vector: Vector, target: int, chunks: list[int], on_confirmed: Callable[[range], None]
+        self, vector: Vector, target: int, chunks: list[int], on_change: Callable[[Iterable[int], bool], None]
     ) -> None:
-        """Return once target holds chunks of a site's batch, and has been reported to on_confirmed. Raises OSError."""
-        reply = await self._send_offer(vector, target, VectorKind.SHARD)
-        if reply.is_complete:
-            on_confirmed(self.geometry.chunks)
-        else:
-            await self._send_chunks(
-                vector,
-                target,
-                VectorKind.SHARD,
-                chunks,
-                on_confirmed,
-                reply,
-                self._context.transfer_engine.get_uplink(target),
-            )
+        """Return once target holds chunks of a site's batch. Raises OSError.
+
+        on_change receives chunks, and whether target has them. It may have lost some that it had confirmed.
+        """
+        geometry, reply = self.geometry, await self._send_offer(vector, target, VectorKind.SHARD)
+        absent = 0 if reply.is_complete else ~decode_bitmap(reply.present_blocks)
+        missing = [
+            index for index in chunks if absent & make_bitmap(geometry.get_blocks(range(index, index + 1)))
+        ]
+        on_change(missing, False)
+        on_change(set(chunks).difference(missing), True)
+        link = self._context.transfer_engine.get_uplink(target)
+        await self._send_chunks(
+            vector, target, VectorKind.SHARD, missing, lambda run: on_change(run, True), reply, link
+        )
 
     async def _send_chunks(
         self,
@@ -165,7 +166,7 @@ class Transfers:
         """Send the blocks of chunks that reply lacks. Return whether target has then stored the whole vector."""
         context, geometry, engine = self._context, self.geometry, self._context.transfer_engine
         is_shard = kind == VectorKind.SHARD
-        is_quantized = is_shard and self._encoder.is_eight_bit_batch(vector.manifest)
+        is_quantized = is_shard and self._encoder.is_eight_bit_batch(vector)
         manifest = await self.build_sent_manifest(vector, is_quantized)
         present = decode_bitmap(reply.present_blocks)
         if present.bit_count() == len(geometry.blocks):
@@ -207,7 +208,7 @@ class Transfers:
 
     async def build_sent_manifest(self, vector: Vector, may_quantize: bool) -> Manifest:
         """Return the manifest of what the receiver of vector stores. Raises OSError."""
-        is_quantized = may_quantize and self._encoder.is_eight_bit_batch(vector.manifest)
+        is_quantized = may_quantize and self._encoder.is_eight_bit_batch(vector)
         return await self._encoder.build_rounded_manifest(vector) if is_quantized else vector.manifest
 
     async def _send_offer(self, vector: Vector, target: int, kind: VectorKind) -> OfferReply:

@@ -6,7 +6,7 @@ A chunk crosses the uplink again only if a plan excludes its holder.
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import encode_placement
@@ -189,19 +189,19 @@ class Upload:
     async def _send_chunks(self, holder: int, progress: Progress) -> None:
         """Retry until cancelled, since a failure may be that of this site's own link."""
 
-        def confirm_chunks(chunks: range) -> None:
-            self._unconfirmed.difference_update(index for index in chunks if self._holders[index] == holder)
+        def update_chunks(chunks: Iterable[int], are_held: bool) -> None:
+            update = self._unconfirmed.difference_update if are_held else self._unconfirmed.update
+            update([index for index in chunks if self._holders[index] == holder])
             progress.set_remaining_count(len(self._list_unconfirmed(holder)), get_time())
 
         mismatch_count = 0
-        while chunks := self._list_unconfirmed(holder):
+        while self._list_unconfirmed(holder):
+            chunks = [index for index, item in enumerate(self._holders) if item == holder]
             try:
-                await self._transfers.push_chunks(self._vector, holder, chunks, confirm_chunks)
+                await self._transfers.push_chunks(self._vector, holder, chunks, update_chunks)
             except OSError as error:
                 logger.debug("peer %d does not take a shard: %s", holder, error)
-                if str(error) == CHECKSUM_ERROR_REASON:
-                    mismatch_count += 1
-                    self._unconfirmed.update(i for i, item in enumerate(self._holders) if item == holder)
+                mismatch_count += str(error) == CHECKSUM_ERROR_REASON
                 # One mismatch may be this peer's fault, and so may a mismatch at every hub.
                 if mismatch_count > 1 and any(not item.remaining_count for _, item in self._senders.values()):
                     self._context.faults.report_fault(holder, "it alone finds a batch's checksum wrong")

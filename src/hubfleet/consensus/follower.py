@@ -11,6 +11,7 @@ from hubfleet.consensus.paxos import Vote, VoteTally
 from hubfleet.context import PeerContext
 from hubfleet.distribution.records import RecordExchange
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import Channel
@@ -57,7 +58,7 @@ class Follower:
         self._records = records
         self._round = context.ledger.round + 1
         self._failure_count = 0
-        self._close_time = math.inf
+        self._draft_time = math.inf
         self._connected_time = -math.inf
         self._liveness_check_end_time = -math.inf
         self._sequences: dict[object, int] = {}
@@ -176,6 +177,7 @@ class Follower:
         if heartbeat.round != self._round or not roster.by_id.keys() >= {
             heartbeat.coordinator,
             *heartbeat.hubs,
+            *(heartbeat.draft.hubs if heartbeat.draft else ()),
         }:
             return
         self.highest_ballot_number = max(self.highest_ballot_number, heartbeat.ballot[0])
@@ -190,8 +192,10 @@ class Follower:
             del self._sequences[next(iter(self._sequences))]
         is_routine = heartbeat.has_quorum and get_time() - self.heartbeat_time > 0.75 * interval
         self.heartbeat, self.heartbeat_time = heartbeat, get_time()
-        if heartbeat.is_closed:
-            self._close_time = min(self._close_time, self.heartbeat_time)
+        if heartbeat.draft and not (
+            followed and (followed.ballot, followed.draft) == (heartbeat.ballot, heartbeat.draft)
+        ):
+            self._draft_time = self.heartbeat_time
         is_new = self.heartbeat_time < self._liveness_check_end_time
         self.heard_peer_count = max(heartbeat.heard_peer_count, self.heard_peer_count if is_new else 0)
         if heartbeat.heard_peer_count >= roster.quorum_size:
@@ -241,8 +245,8 @@ class Follower:
                 self.open_time = min(self.open_time, now + round_period)
             else:  # A round can also close early for a change that it leaves out, or for a fenced peer.
                 self.open_time = max(now, min(now, self.open_time) + round_period)
-            if context.ledger.record.body.batches and self._close_time <= now:
-                self.dissemination_seconds = now - self._close_time
+            if context.ledger.record.body.batches and self._draft_time <= now:
+                self.dissemination_seconds = min(now - self._draft_time, COMMIT_INTERVAL_SECONDS / 2)
             self.commit_time = now
             self.heard_peer_count = context.ledger.record.live_peers.bit_count()
             self._liveness_check_end_time = now + context.settings.request_timeout
@@ -250,7 +254,7 @@ class Follower:
             self.open_time, self.commit_time = None, -math.inf
         self._round = context.ledger.round + 1
         self.heartbeat, self.highest_ballot_number, self._failure_count = None, 0, 0
-        self._close_time = math.inf
+        self._draft_time = math.inf
         self._sequences.clear()
         self._votes = VoteTally()
         self._tree.drop_unsent_messages()

@@ -18,7 +18,7 @@ from hubfleet.distribution.chunk_server import ChunkServer
 from hubfleet.distribution.download import Download
 from hubfleet.distribution.import_policy import find_upstream
 from hubfleet.distribution.model_buffer import ModelBuffer
-from hubfleet.distribution.rebuild import find_wrong_chunks, rebuild_model
+from hubfleet.distribution.rebuild import find_wrong_chunks, is_valid_delta, rebuild_model
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.target import Target
 from hubfleet.integrity.checksum import Projector
@@ -104,7 +104,11 @@ class ModelDisseminator:
 
     def set_draft(self, draft: Draft, ballot: Hashable) -> None:
         """Compute the model of the open round from draft. Each plan or ballot repeats that, in case it went wrong."""
-        state = self._draft
+        state, projector = self._draft, self._projector
+        if draft.delta and not (
+            is_valid_delta(projector, draft.delta) and projector.is_well_formed(draft.checksum)
+        ):
+            return
         if state is None or (state.draft.plan_id, state.ballot) != (draft.plan_id, ballot):
             self._draft = _DraftState(
                 draft, ballot, result=state.result if state and state.draft.id == draft.id else None
@@ -207,7 +211,10 @@ class ModelDisseminator:
         for record in filter(None, (candidate, ledger.record)):
             if not self._store.has_model(record.round, record.body.model.sha256):
                 delta_target = Target.from_record(
-                    record, self._find_parent(record.round) if record.body.delta else None
+                    record,
+                    self._find_parent(record.round)
+                    if is_valid_delta(self._projector, record.body.delta)
+                    else None,
                 )
                 targets += (
                     [delta_target] if delta_target.parent and delta_target.key != self._failed_delta else []

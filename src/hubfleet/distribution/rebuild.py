@@ -1,4 +1,6 @@
-"""Adds a delta to the parent model, and checks the result. Every function blocks."""
+"""Adds a delta to the parent model, and checks the result."""
+
+import math
 
 from hubfleet.integrity.checksum import Projector
 from hubfleet.ledger.bitmap import make_bitmap
@@ -6,6 +8,13 @@ from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.plan import Draft, DraftResult
 from hubfleet.runtime.buffers import Buffer
+
+
+def is_valid_delta(projector: Projector, delta: ModelManifest | None) -> bool:
+    """Return whether delta, which another peer has sent, describes a vector of this layout."""
+    size, chunk_size = projector.layout.vector_size, projector.chunk_size
+    expected = size, chunk_size, math.ceil(size / chunk_size)
+    return delta is not None and (delta.size, delta.chunk_size, len(delta.chunk_digests)) == expected
 
 
 def find_wrong_chunks(projector: Projector, draft: Draft, delta: Buffer) -> int:

@@ -68,6 +68,7 @@ class Projector:
 
     def __init__(self, layout: Layout, chunk_size: int) -> None:
         self.layout = layout
+        self.chunk_size = chunk_size
         size, statistics = layout.vector_size, layout.statistic_ranges
         range_offsets = range(0, size, chunk_size)
         statistic_offsets = [offset for item in statistics for offset in (item.start, item.stop)]

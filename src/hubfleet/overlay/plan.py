@@ -45,8 +45,8 @@ class Draft(msgspec.Struct, frozen=True, array_like=True):
     """Of delta. It is combined from the checksums that the owners of the updates measured."""
 
     def __post_init__(self) -> None:
-        if not self.hubs or (self.delta is None) != (self.checksum is None):
-            raise ValueError("a draft needs at least one hub, and a checksum exactly if it has a delta")
+        if not 0 < len(set(self.hubs)) == len(self.hubs) or (self.delta is None) != (self.checksum is None):
+            raise ValueError("a draft needs distinct hubs, and a checksum exactly if it has a delta")
 
     @property
     def shards(self) -> dict[int, range]:

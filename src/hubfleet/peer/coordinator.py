@@ -46,7 +46,13 @@ class Coordinator:
         self.round = Round(
             ballot,
             previous,
-            RoundTiming(context.ledger, open_time, follower.commit_time, follower.dissemination_seconds),
+            RoundTiming(
+                context.ledger,
+                vector_store.geometry.vector_size,
+                open_time,
+                follower.commit_time,
+                follower.dissemination_seconds,
+            ),
             vector_store.geometry,
             vector_store.projector,
             self._extend_hubs,

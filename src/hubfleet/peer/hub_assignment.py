@@ -3,6 +3,7 @@
 import logging
 from collections import defaultdict
 from collections.abc import Callable
+from functools import cached_property
 from typing import TypeAlias
 
 from hubfleet.consensus.liveness import LivenessTracker
@@ -53,9 +54,13 @@ class HubAssignment:
         else:
             self.hubs = extend_hubs([coordinator], self._expected_peers & ~self.slow_peers)
 
+    @cached_property
+    def _site_bitmaps(self) -> list[int]:
+        return [make_bitmap(peer_ids) for peer_ids in self._roster.by_site.values()]
+
     @property
     def backup_count(self) -> int:
-        return len({member.site for member in self._roster.members if has_bit(self.slow_peers, member.id)})
+        return sum(bool(peers & self.slow_peers) for peers in self._site_bitmaps)
 
     def get_site_peers(self, peer_id: int) -> int:
         """Return the bitmap of the peers that share the link of peer_id, if enough other sites can have hubs."""
@@ -68,11 +73,18 @@ class HubAssignment:
 
     def add_slow_report(self, sender: int, holder: int, now: float) -> None:
         """A hub is slow if most sites with an update have found that. One of them may be slow itself."""
-        by_id, pending = self._roster.by_id, self._liveness.pending & self._liveness.get_live_peers(now)
-        if holder in self.hubs and sender in by_id and not has_bit(self.slow_peers, holder):
+        by_id = self._roster.by_id
+        if (
+            holder in self.hubs
+            and sender in by_id
+            and by_id[sender].site not in self._reporting_sites[holder]
+        ):
             self._reporting_sites[holder].add(by_id[sender].site)
-            sites = {member.site for member in self._roster.members if has_bit(pending, member.id)}
-            if len(self._reporting_sites[holder]) > max(1, len(sites) / 2):
+            pending = self._liveness.pending & self._liveness.get_live_peers(now)
+            site_count = sum(bool(peers & pending) for peers in self._site_bitmaps)
+            if len(self._reporting_sites[holder]) > max(1, site_count / 2) and not has_bit(
+                self.slow_peers, holder
+            ):
                 logger.warning("hub %s needs a backup, since it receives too slowly", by_id[holder].name)
                 self.mark_slow(holder)
 

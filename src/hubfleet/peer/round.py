@@ -169,7 +169,13 @@ class Round:
 
     def on_earlier_draft(self, draft: Draft, members: Members, now: float) -> None:
         """Go on with the draft of an earlier ballot, unless this one has closed the round itself."""
-        if self.phase <= Phase.COLLECT and self._content is None:
+        try:
+            self._ledger.build_record(
+                self._ledger.record.body.model, batches=members.batches, rejections=members.rejections
+            )
+        except ValueError:
+            return
+        if self.phase <= Phase.COLLECT and self._content is None and members.plan_id == draft.plan_id:
             self._draft, self._draft_time, self._member_ids = (
                 (draft, members),
                 now,
@@ -310,6 +316,10 @@ class Round:
             for key, time in self._expiring_keys.items()
             if time > oldest_time or not has_bit(live_peers, key[0])
         }
+        if self.phase != Phase.PREPARE:  # An early close also waits for the senders.
+            self._timing.early_close_time = max(
+                self._timing.early_close_time, now + self._settings.request_timeout
+            )
         self._timing.plan_time = now
         self._timing.resend_seconds = self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
         self._enter_phase(Phase.COLLECT, now)
@@ -352,7 +362,7 @@ class Round:
         hubs = assignment.replace_hubs(assignment.get_site_peers(hub), now) or assignment.hubs
         # If every link has become slow, a replacement is no faster than the fastest hub.
         seconds = self._timing.estimate_shard_seconds(hubs) + min(
-            2 * remaining[0][0], self._settings.collect_timeout
+            2 * remaining[0][0], self._timing.get_spare_seconds(now) / 2
         )
         seconds += self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
         factor = 2**assignment.backup_count

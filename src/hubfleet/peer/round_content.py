@@ -49,11 +49,11 @@ class RoundContent:
         for coefficients, manifest in terms:
             self._groups.setdefault(placements[manifest.id], []).append((coefficients, manifest.id))
         self._checksum: Checksum | None = None
-        if terms:  # The partial sums of the groups are one further level of rounding.
+        if terms:  # The partial sums of the groups add up to two levels of rounding.
             total = combine_checksums(
                 [(projector.expand_coefficient(*pair), item.get_checksum()) for pair, item in terms]
             )
-            self._checksum = combine_checksums([(1.0, total)])
+            self._checksum = Checksum(total.data, total.level_count + 2)
 
     def build_request(self, hub: int) -> ReduceShard:
         assert self._checksum is not None

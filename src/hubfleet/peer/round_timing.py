@@ -18,6 +18,7 @@ DEGRADED_BYTES_PER_SECOND = 1.25e6
 @dataclass
 class RoundTiming:
     ledger: Ledger
+    vector_size: int
     open_time: float
     """When the round first opened, or will open, under any coordinator (rule S5). Infinite while unknown."""
     commit_time: float
@@ -32,6 +33,18 @@ class RoundTiming:
     """How long they need for that."""
     submit_time: float = -math.inf
     """When the latest batch was accepted."""
+
+    @property
+    def start_time(self) -> float:
+        """When the interval of promise P5 began. The previous commit was at most one round period before open_time."""
+        return max(
+            self.commit_time,
+            self.open_time - self.ledger.roster.settings.round_period * bool(self.ledger.round),
+        )
+
+    def get_spare_seconds(self, now: float) -> float:
+        """Return how long the round can go on under promise P5."""
+        return min(max(0.0, self.start_time + COMMIT_INTERVAL_SECONDS - now), COMMIT_INTERVAL_SECONDS)
 
     def get_close_time(
         self, hubs: Sequence[int], missing_ratio: float = 0.0, is_expiring: bool = False
@@ -56,7 +69,7 @@ class RoundTiming:
         if not is_expiring:
             return close_time
         expiry_time = close_time + EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
-        upload_time = expiry_time + self._model_size / self.ledger.roster.slowest_uplink_bytes_per_second
+        upload_time = expiry_time + self.vector_size / self.ledger.roster.slowest_uplink_bytes_per_second
         return max(close_time, upload_time if upload_time < close_limit else min(expiry_time, close_limit))
 
     def _get_limits(self, hubs: Sequence[int], is_empty: bool) -> tuple[float, float]:
@@ -69,15 +82,14 @@ class RoundTiming:
             self.estimate_dissemination_seconds(hubs),
         )
         timeout_time = self.open_time + settings.collect_timeout
-        start_time = max(self.commit_time, self.open_time - settings.round_period * bool(self.ledger.round))
-        commit_limit = start_time + COMMIT_INTERVAL_SECONDS
+        commit_limit = self.start_time + COMMIT_INTERVAL_SECONDS
         # Peers always get as long after a commit as they do when every round lasts until its timeout.
-        min_time = start_time + max(settings.round_period, settings.collect_timeout)
+        min_time = self.start_time + max(settings.round_period, settings.collect_timeout)
         if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) >= commit_limit:
             return timeout_time, math.inf  # The settings rule the promise out, or it is already missed.
         reserve_seconds = max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * dissemination_seconds)
         failover_seconds = self.estimate_resend_seconds(hubs, 1.0) + dissemination_seconds
-        failover_seconds = max(failover_seconds, 2 * self._model_size / DEGRADED_BYTES_PER_SECOND)
+        failover_seconds = max(failover_seconds, 2 * self.vector_size / DEGRADED_BYTES_PER_SECOND)
         if self.commit_time > -math.inf:
             timeout_time = min(timeout_time, max(min_time, commit_limit - reserve_seconds - failover_seconds))
         reserve_seconds = settings.failure_timeout + (
@@ -85,13 +97,9 @@ class RoundTiming:
         )
         return timeout_time, max(commit_limit - reserve_seconds, self.plan_time + settings.request_timeout)
 
-    @property
-    def _model_size(self) -> int:
-        return self.ledger.record.body.model.size
-
     def estimate_resend_seconds(self, hubs: Sequence[int], share: float) -> float:
         """Return how long all sites need to send this share of their batches at once, by the stated rates."""
-        roster, size = self.ledger.roster, self._model_size
+        roster, size = self.ledger.roster, self.vector_size
         seconds = max(
             roster.estimate_intake_seconds(hubs, size),
             share * size / roster.slowest_uplink_bytes_per_second,
@@ -103,7 +111,7 @@ class RoundTiming:
     def estimate_dissemination_seconds(self, hubs: Sequence[int]) -> float:
         """Return the time for a whole delta on the link of the slowest hub, or the measured time if longer."""
         rate = min(self.ledger.roster.by_id[hub].hub_bytes_per_second for hub in hubs)
-        return max(self._model_size / rate, self.dissemination_seconds or 0.0)
+        return max(self.vector_size / rate, self.dissemination_seconds or 0.0)
 
     def estimate_shard_seconds(self, hubs: Sequence[int]) -> float:
         """Return when a hub is overdue with its shard. Without any rate, nothing suggests that it is soon."""

@@ -11,11 +11,11 @@ import psutil
 from hubfleet.errors import ConfigurationError
 
 ROUND_BUFFER_COUNT = 4
-"""The model-sized buffers of a coordinator: the parent model, the sum, the next model and its own update."""
+"""The model-sized buffers of any peer: the parent model, the delta, the next model and its own update."""
 API_BUFFER_COUNT = 3
 """The model-sized buffers for one slot of each kind of API transfer: upload, download and fetch."""
 WORKING_BYTES = 64 * 2**20
-"""Connections, records and pieces in transit."""
+"""Connections, records and chunks in transit."""
 THREAD_BYTES = 256 * 2**20
 """Thread stacks and the buffers of BLAS. They count against a limit of mapped memory, but are hardly touched."""
 

@@ -73,7 +73,9 @@ class RoundScript:
         self.shard_requests = {}
         """The unanswered request of each hub."""
         timing, rng = (
-            RoundTiming(self.ledger, open_time, 0.0, DISSEMINATION_SECONDS),
+            RoundTiming(
+                self.ledger, self.ledger.record.body.model.size, open_time, 0.0, DISSEMINATION_SECONDS
+            ),
             random.Random(ballot[0]),
         )
         timeout = self.settings.failure_timeout

@@ -182,7 +182,7 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
     name = f"round {observation.ledger.round + 1:,}"
     if heartbeat and heartbeat.proposal and heartbeat.round == fleet_status.round:
         vote_count = len(observation.decode_peers(fleet_status.voters))
-        return "voting", f"{name} is spreading its model, and has {format_count(vote_count, 'vote')}"
+        return "voting", f"{name} is voting on its model, and has {format_count(vote_count, 'vote')}"
     if heartbeat is None or not heartbeat.plan_id or heartbeat.round != fleet_status.round:
         writers = observation.live_peers - observation.peers_by_condition[Condition.STORAGE_ERROR]
         full_peers = writers & observation.peers_by_condition[Condition.FULL_DISK]
@@ -191,7 +191,7 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
                 "archive_full",
                 f"the archive is full, so {name} waits for `hubfleet prune` or more disk space",
             )
-        return "roll_call", f"{name} is taking its liveness check"
+        return "roll_call", f"{name} is checking which peers are live"
     updates = f"updates from {format_count(len(observation.decode_peers(fleet_status.contributors)), 'peer')}"
     if fleet_status.is_closed:
         return "combining", f"{name} is combining {updates}"
