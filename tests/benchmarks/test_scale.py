@@ -22,7 +22,7 @@ SITES = "site,peer_count,uplink_mbit,downlink_mbit,rtt_ms\n" + "".join(
     f"yard{index},{row}\n"
     for index, row in enumerate(["3,500,500,20"] * 4 + ["2,100,100,30", "2,15,100,50", "2,10,30,70"])
 )
-FAST_OPTIONS = ["--heartbeat", "5", "--piece-factor", "8"]
+FAST_OPTIONS = ["--heartbeat", "5", "--request-factor", "8"]
 
 
 @pytest.fixture

@@ -38,6 +38,8 @@ class Upload:
         self._senders: dict[int, tuple[asyncio.Task[None], Progress]] = {}
         """For each holder, the task that sends its chunks."""
         self._slow_holders: set[int] = set()
+        self._failing_holders: set[int] = set()
+        """Those whose latest request has failed."""
         self._is_link_bound = False
         """Whether the duration of the upload measures the uplink: no holder has failed or left it idle."""
         self._expected_seconds = 0.0
@@ -144,10 +146,12 @@ class Upload:
         expected_seconds = (
             0.0 if has_idle_link else max(self._expected_seconds, 2 * self._estimate_seconds(plan))
         )
+        # No plan excludes a former hub that has failed before the batch was submitted.
+        lost = self._failing_holders.difference(plan.hubs)
         slow = {
             holder: item
             for holder, (_, item) in self._senders.items()
-            if item.needs_backup(now, expected_seconds, 0.0)
+            if item.needs_backup(now, expected_seconds * (holder not in lost), 0.0)
         }
         for holder, progress in slow.items():
             is_late = now + progress.estimate_remaining_seconds(now) > self._current_plan.deadline
@@ -190,6 +194,7 @@ class Upload:
         """Retry until cancelled, since a failure may be that of this site's own link."""
 
         def update_chunks(chunks: Iterable[int], are_held: bool) -> None:
+            self._failing_holders.discard(holder)
             update = self._unconfirmed.difference_update if are_held else self._unconfirmed.update
             update([index for index in chunks if self._holders[index] == holder])
             progress.set_remaining_count(len(self._list_unconfirmed(holder)), get_time())
@@ -201,6 +206,7 @@ class Upload:
                 await self._transfers.push_chunks(self._vector, holder, chunks, update_chunks)
             except OSError as error:
                 logger.debug("peer %d does not take a shard: %s", holder, error)
+                self._failing_holders.add(holder)
                 mismatch_count += str(error) == CHECKSUM_ERROR_REASON
                 # One mismatch may be this peer's fault, and so may a mismatch at every hub.
                 if mismatch_count > 1 and any(not item.remaining_count for _, item in self._senders.values()):

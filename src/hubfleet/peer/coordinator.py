@@ -63,12 +63,19 @@ class Coordinator:
         )
 
     def _extend_hubs(self, hubs: list[int], candidates: int) -> list[int]:
-        elevator, candidates = self._components.elevator, candidates & self._ledger.roster.bitmap
-        unpenalized = candidates & ~elevator.get_penalized_peers()
-        return elevator.current.extend_hubs(
-            hubs,
-            list_bits(unpenalized if 2 * unpenalized.bit_count() > candidates.bit_count() else candidates),
+        """The election's own entries come first, since other peers may be unreachable or slow."""
+        elevator, roster = self._components.elevator, self._ledger.roster
+        election, unpenalized = elevator.current, candidates & ~elevator.get_penalized_peers()
+        candidates = roster.bitmap & (
+            unpenalized if 2 * unpenalized.bit_count() > candidates.bit_count() else candidates
         )
+        elected = [
+            item
+            for item in election.list_candidates()
+            if has_bit(candidates, item) and item in roster.well_connected
+        ]
+        hubs = election.extend_hubs(hubs, elected)
+        return hubs if len(hubs) >= roster.hub_count else election.extend_hubs(hubs, list_bits(candidates))
 
     async def run(self) -> Outcome:
         components, context, follower = self._components, self._context, self._components.follower
