@@ -122,6 +122,7 @@ class ModelDisseminator:
             if (
                 state
                 and state.result
+                and record.body.delta
                 and state.draft.delta == record.body.delta
                 and state.result.model != record.body.model
             ):

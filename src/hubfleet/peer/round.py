@@ -202,7 +202,12 @@ class Round:
             self._shard_progress[hub].set_remaining_count(0, now)
             self._progress_time = now
         else:
-            self.assignment.failed_peers |= 1 << (hub if shard.failed_holder is None else shard.failed_holder)
+            holder = (
+                0
+                if shard.failed_holder is None
+                else self._content.get_holders(hub) & 1 << shard.failed_holder
+            )
+            self.assignment.failed_peers |= holder or 1 << hub
 
     def on_change(self, request: ProposeChange, staging: Staging, now: float) -> int:
         """Return the number of live voters in the new roster, and accept the change if they are a quorum."""
@@ -417,7 +422,7 @@ class Round:
             # Further batches would change every chunk of the draft that is already spreading.
             accepted, self.admission = (
                 self.admission.accepted,
-                BatchAdmission(self._ledger, self._projector.layout),
+                BatchAdmission(self._ledger, self._projector.layout, self.admission.separated_peers),
             )
             for manifest in accepted:
                 if manifest.id in self._member_ids or not self._expiring_keys.keys().isdisjoint(
