@@ -1,0 +1,87 @@
+# The round as one state machine
+
+## Problem
+Timing and failover followed 58 separately tuned rules in six objects. With no fault at all, moderately loaded links gave
+empty rounds: [the sweep](scenario-table.md) included 2% to 35% of what the links allowed. Every model passed through the
+coordinator, so its link needed rules of its own, down to delayed promises for a model that it had abandoned.
+
+Figures are simulated unless marked. The order below is the order of the decisions.
+
+## Where a batch's chunks live
+Slices were useless once the hubs rotated, so a slow site sent its batch again, or sent it whole to a carrier.
+
+| option | result |
+| --- | --- |
+| Former hubs forward each late batch to the new hubs | Not built. Where all links are equal, that costs as much as sending it again: 3 M per uplink and round instead of 2 M |
+| The round stays open until every upload has ended | Not built. One slow site would delay all |
+| **An upload keeps its holders.** `Submit` says where each chunk is, and the owner of a shard asks the holders for partial sums | Chosen. It replaces carriers, and makes a move of the remaining chunks free |
+
+Partial sums are rounded, so the grouping affects the bits. Grouping by holder would differ from chunk to chunk, and tied tensors
+would drift apart. Batches are therefore grouped by their whole placement, which is the same for every chunk.
+
+## What the hubs spread
+The design had each hub apply its shard to the parent, and spread bytes of the model. I worked that through and did not build it.
+A shard is a range of the vector and a chunk of the model is a range of the file. They differ by the header, and by far more
+with mixed dtypes. Each hub would need the edges of its neighbours' shards, and then a slow hub makes its neighbours look slow.
+
+So the hubs spread the **delta**, and every peer adds it to its parent. That is also the object that a codec will encode. Costs:
+- Every peer applies and hashes, where it only hashed before.
+- The delta of 16-bit tensors is float32, so such a model downloads twice its size until there is a codec.
+- A peer without the parent cannot report a result. It needs the parent for its vote anyway.
+
+## Proposing only what a quorum holds
+The record needs the SHA-256 of the model, which nobody has before the delta has spread. Letting the coordinator compute it keeps
+its link and its arithmetic on the critical path. Instead each peer reports its result, and the coordinator proposes one that a
+quorum has on disk. That costs one more broadcast and convergecast, 0.2 to 0.3 s. It removed the model checksum, objections, the
+coordinator's late vote, the abandoned models with their delayed promises, and the separate staging of roster changes.
+
+My first version lost a spreading draft with its coordinator, where votes used to preserve it. `coordinator-loses-power-3-times`
+then ended in an empty round on 4 of 8 seeds. The hubs now keep the round's members, and a successor fetches them: 0 of 8.
+
+## The progress rule
+A worker that is overdue gets a backup if its remaining chunks, at its recent rate, take longer than a replacement. What went wrong
+was always the reference that a worker is compared with.
+
+| reference | failure |
+| --- | --- |
+| The fastest finished sibling, in the dissemination | Eight boxes at 10 Mbit/s: all receivers had fetched the same shard first, so two healthy hubs were replaced and a round took 546 s |
+| The same, in an upload | With 20 hubs the first shard is done while the others still wait in the sender's own queue. Nearly all hubs were replaced. A sibling now counts only once the uplink has been idle for a window |
+| The stated rates alone | When every uplink fell to 10 Mbit/s, each hub was replaced in turn, and P5 failed. A replacement is now priced no faster than the fastest hub |
+| The slow hub's own stated rate | The only fast site was replaced by a 10 Mbit/s one. The price now uses the replacement's rates |
+| For a second copy: the link's last measured rate, and a move to the next holder | A sender with a slow uplink threw away 10 s of 50. The backup now runs beside the first copy for one request timeout, which also shows whose link is slow. It needs a pacer of its own: in the shared one it never got a slot |
+
+With 2 s stalls, a live hub was replaced on 1 or 2 of 8 seeds, since its heartbeat response passes through several stalled peers.
+The coordinator now asks a late hub directly: 0 of 6.
+
+## When a round closes
+Where the dissemination costs as much as the upload, a round with half of the updates halves the throughput. The old rule extended
+the round while under 3/4 had arrived. The new one has no threshold: closing delays the missing updates by one dissemination, and
+waiting delays those that have arrived, so the round waits `dissemination time x missing / arrived` after the last arrival. For one slow
+site among many that is nothing. P5 caps it. With the derived hub count, `sweep-100-percent` went from 36% to 75%; I did not measure the two apart.
+
+## The hubs' exchange
+With equal links, the hubs fetch from each other. `sweep-100-percent`, seed 0, where the uplinks need 14 s per exchange:
+
+| change, each added to the one above | models sent per uplink | throughput share |
+| --- | --- | --- |
+| The source with the fewest requests, then the latest one | 0.31 to 1.28 | 75% |
+| Then the source with the most rare chunks | 0.34 to 1.22 | 78% |
+| A hub's own shard counts as rare | 0.86 to 0.88 | 79% |
+| Ties are broken from the peer's own id on, instead of at random | the same | passes 80% |
+| Three requests always in flight instead of two | 0.83 to 1.14 | passes; no clear gain, not kept |
+
+The exchange still takes 17 to 19 s. Two requests per receiver form a closed queueing network, in which the uplinks idle a fifth of the time.
+
+## Faults that reviews and ported tests found
+- A site that was cut off in mid-delta found it released 25 s after the commit. Peers now keep the newest delta, and release the cached model instead.
+- Shards were collected as garbage in a round that stayed open, and the wait for an expiring update could pass P5's limit.
+- A change of `batch_bits` in mid-upload gave resent chunks another id, and **the fleet stopped for good**. The encoding is now fixed per upload.
+- After an early close, a failover committed an empty round at once. An outage counted as dissemination time, which disabled backups.
+
+## Not built
+- **A hub does not sum as chunks arrive.** It stores them and sums after the close. A running sum cannot drop a batch that stays incomplete,
+  and holding the incomplete ones in memory needs about 600 MB at 4,000 peers, until a codec shrinks them.
+- **A site starts its upload only when its inputs are complete.** It does sum as it sends, so the sum is no longer written.
+- **The transfer engine** has the pacers, the priorities and the payload requests, but the download and the archive keep their own loops. A
+  pacer belongs to one peer and the link to its site, so priorities alone cannot replace the archive's wait for the site's download.
+- Slow sites do not get the delta first, and an empty round still writes the unchanged model.
