@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn
@@ -75,8 +74,9 @@ class Transfers:
         self.geometry = vector_store.geometry
         self.measured_wan_seconds: float | None = None
         """How long the uplink needs for one vector, by the latest upload to the hubs."""
-        self.slow_holders: Counter[int] = Counter()
-        """The holders that need a backup, with the number of uploads in progress that say so."""
+        self.upload_count = 0
+        self.slow_holders: dict[int, tuple[int, int]] = {}
+        """The holders that have needed a backup, each with the round and the coordinator at that time."""
         self.progress = RelayProgress(context)
         self._encoder = EightBitEncoder(context, vector_store)
         self._context = context

@@ -51,10 +51,11 @@ class Upload:
 
         Raises WrongSumError, or OSError if the vector cannot be encoded.
         """
+        self._transfers.upload_count += 1
         try:
             return await self._submit_under_each_plan(on_delivered)
         finally:
-            self._transfers.slow_holders.subtract(self._slow_holders)
+            self._transfers.upload_count -= 1
 
     async def _submit_under_each_plan(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
         current_plan, transfers = self._current_plan, self._transfers
@@ -155,9 +156,9 @@ class Upload:
         }
         for holder, progress in slow.items():
             is_late = now + progress.estimate_remaining_seconds(now) > self._current_plan.deadline
-            if (has_idle_link or is_late) and holder not in self._slow_holders:
+            if has_idle_link or is_late:
                 self._slow_holders.add(holder)
-                self._transfers.slow_holders[holder] += 1
+                self._transfers.slow_holders[holder] = plan.round, plan.coordinator
         if (
             slow and self._slow_holders and not has_idle_link
         ):  # If this link is the slow one, no other hub is faster.

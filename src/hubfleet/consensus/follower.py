@@ -245,7 +245,7 @@ class Follower:
                 self.open_time = min(self.open_time, now + round_period)
             else:  # A round can also close early for a change that it leaves out, or for a fenced peer.
                 self.open_time = max(now, min(now, self.open_time) + round_period)
-            if context.ledger.record.body.batches and self._draft_time <= now:
+            if context.ledger.record.body.batches and self._draft_time <= now and self.is_live:
                 self.dissemination_seconds = min(now - self._draft_time, COMMIT_INTERVAL_SECONDS / 2)
             self.commit_time = now
             self.heard_peer_count = context.ledger.record.live_peers.bit_count()

@@ -59,8 +59,8 @@ class LivenessTracker:
         self.ever_live_peers = 0
         self.full = 0
         """Bitmap of the peers whose latest response has Flag.FULL."""
-        self.quarantined = self.pending = 0
-        """Likewise for Flag.QUARANTINED and Flag.PENDING."""
+        self.quarantined = self.pending = self.uploading = 0
+        """Likewise for Flag.QUARANTINED, Flag.PENDING and Flag.UPLOADING."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._healthy = 0
@@ -77,6 +77,7 @@ class LivenessTracker:
         self.full = self.full & ~live_peers | select_flagged(entries, Flag.FULL)
         self.quarantined = self.quarantined & ~live_peers | select_flagged(entries, Flag.QUARANTINED)
         self.pending = self.pending & ~live_peers | select_flagged(entries, Flag.PENDING)
+        self.uploading = self.uploading & ~live_peers | select_flagged(entries, Flag.UPLOADING)
         return promised
 
     def add_live_peer(self, peer_id: int, now: float) -> None:

@@ -12,7 +12,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import Draft, DraftProgress, merge_draft_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 7
+FLAG_BIT_COUNT = 8
 
 
 class Flag(enum.IntEnum):
@@ -25,6 +25,7 @@ class Flag(enum.IntEnum):
     FULL = 16  # Its disk has space for a vote, but for no further archive copy (rule S9).
     QUARANTINED = 32  # It has just found a wrong result or a failed read of its own.
     PENDING = 64  # It has an own update that is not settled.
+    UPLOADING = 128  # It sends an unsettled batch to the hubs, or has sent one.
 
 
 def select_flagged(entries: tuple[int, ...], flag: Flag) -> int:

@@ -1,7 +1,7 @@
 """The Paxos acceptor: promises and votes for the followed coordinator, and responds once they are durable."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
@@ -18,7 +18,7 @@ from hubfleet.runtime.tasks import Signal, get_time
 
 def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:
     """Return the fields whose change triggers a response before the next heartbeat."""
-    entries = [entry & ~Flag.PENDING for entry in response.entries]
+    entries = [entry & ~(Flag.PENDING | Flag.UPLOADING) for entry in response.entries]
     holders = response.draft_progress.holders if response.draft_progress else ()
     ballots = response.round, response.ballot, response.higher_ballot
     return ballots, entries, holders, response.archived_rounds, response.faulty_peers
@@ -38,7 +38,8 @@ class Voter:
         is_disk_full: Callable[[], bool],
         list_archived_rounds: Callable[[], tuple[int, ...]],
         has_pending_update: Callable[[], bool],
-        list_slow_holders: Callable[[], tuple[int, ...]],
+        is_uploading: Callable[[], bool],
+        slow_holders: Mapping[int, tuple[int, int]],
         list_owners: Callable[[int], tuple[int, ...]],
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
@@ -53,7 +54,8 @@ class Voter:
         self._is_disk_full = is_disk_full
         self._list_archived_rounds = list_archived_rounds
         self._has_pending_update = has_pending_update
-        self._list_slow_holders = list_slow_holders
+        self._is_uploading = is_uploading
+        self._slow_holders = slow_holders
         self._list_owners = list_owners
         self._durable_acceptor = Acceptor(0)
         """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
@@ -179,6 +181,7 @@ class Voter:
             Flag.HEALTHY * is_healthy
             | Flag.CONTRIBUTING * (is_healthy and self.is_contributing())
             | Flag.PENDING * (is_healthy and self._has_pending_update())
+            | Flag.UPLOADING * self._is_uploading()
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
             | Flag.FULL * self._is_disk_full()
@@ -196,7 +199,11 @@ class Voter:
             expiring_owners=self._list_expiring_owners(heartbeat),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
-            slow_holders=tuple((self._context.peer_id, holder) for holder in self._list_slow_holders()),
+            slow_holders=tuple(
+                (self._context.peer_id, holder)
+                for holder, plan in self._slow_holders.items()
+                if plan == (heartbeat.round, heartbeat.coordinator)
+            ),
             faulty_peers=self._context.faults.list_faulty_peers(),
             draft_progress=self._disseminator.get_draft_progress() if heartbeat.draft else None,
         )

@@ -99,7 +99,8 @@ class PeerComponents:
             is_disk_full=lambda: archive.space.is_full,
             list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
             has_pending_update=lambda: bool(self.replicator.list_own()),
-            list_slow_holders=lambda: tuple(+transfers.slow_holders),
+            is_uploading=lambda: transfers.upload_count > 0,
+            slow_holders=transfers.slow_holders,
             list_owners=vector_store.list_owners,
         )
 

@@ -72,7 +72,7 @@ class HubAssignment:
         self.slow_peers |= self.get_site_peers(peer_id)
 
     def add_slow_report(self, sender: int, holder: int, now: float) -> None:
-        """A hub is slow if most sites with an update have found that. One of them may be slow itself."""
+        """A hub is slow if most uploading sites have found that. One of them may be slow itself."""
         by_id = self._roster.by_id
         if (
             holder in self.hubs
@@ -80,8 +80,8 @@ class HubAssignment:
             and by_id[sender].site not in self._reporting_sites[holder]
         ):
             self._reporting_sites[holder].add(by_id[sender].site)
-            pending = self._liveness.pending & self._liveness.get_live_peers(now)
-            site_count = sum(bool(peers & pending) for peers in self._site_bitmaps)
+            uploading = self._liveness.uploading & self._liveness.get_live_peers(now)
+            site_count = sum(bool(peers & uploading) for peers in self._site_bitmaps)
             if len(self._reporting_sites[holder]) > max(1, site_count / 2) and not has_bit(
                 self.slow_peers, holder
             ):
@@ -110,7 +110,11 @@ class HubAssignment:
         if now - self._start_time < self._roster.settings.request_timeout:
             # Replacing a hub that is merely slow to respond would waste what was sent to it.
             usable |= ~self._liveness.ever_live_peers & ~self.unreachable_peers & ~self.slow_peers
-        return peers & ~usable if self.is_liveness_check_over(now) else 0
+        # A coordinator that hears no quorum is more likely to be cut off itself.
+        has_verdict = self.is_liveness_check_over(now) and self._roster.is_quorum(
+            self._liveness.get_live_peers(now)
+        )
+        return peers & ~usable if has_verdict else 0
 
     def replace_hubs(self, peers: int, now: float) -> list[int]:
         """Return the hubs without peers. A replacement takes the same index, so the others keep their shards."""

@@ -46,6 +46,7 @@ from hubfleet.transport.progress import Progress
 logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the coordinator steps down.
+MAX_SELECTIVE_BALLOT_NUMBER = 3  # After it, a suspect coordinator stays, since no better peer may ever stand.
 
 
 class Phase(enum.IntEnum):
@@ -98,6 +99,7 @@ class Round:
         self.admission = BatchAdmission(timing.ledger, projector.layout)
         self.voters = 0
         self._ballot = ballot
+        self._inherited_slow_peers = self.assignment.slow_peers
         self._is_successor = previous is not None
         self._timing = timing
         self._ledger = ledger = timing.ledger
@@ -530,11 +532,10 @@ class Round:
             self._get_stall_timeout() if self._roster.is_quorum(healthy) else self._failure_timeout
         )
         candidates = assignment.get_candidates(now)
-        is_excluded = (
-            own_bit
-            & ~candidates
-            & (assignment.slow_peers | assignment.faulty_peers | self.liveness.quarantined)
-        )
+        excluded = assignment.slow_peers | assignment.faulty_peers | self.liveness.quarantined
+        if self._ballot[0] > MAX_SELECTIVE_BALLOT_NUMBER:
+            excluded = assignment.slow_peers & ~self._inherited_slow_peers
+        is_excluded = own_bit & excluded & ~candidates
         is_replaceable = 2 * candidates.bit_count() > len(assignment.hubs)
         if (
             now - self._quorum_time > quorum_timeout

@@ -61,7 +61,9 @@ class RoundTiming:
         )
         timeout_time, close_limit = self._get_limits(hubs, is_empty=missing_ratio == math.inf)
         resend_seconds = min(self.resend_seconds, max(settings.collect_timeout, 2 * settings.failure_timeout))
-        wait_seconds = min(missing_ratio * dissemination_seconds, COMMIT_INTERVAL_SECONDS)
+        # Updates that take longer than a whole upload are stuck, and the next round's hubs may help.
+        upload_seconds = self.estimate_resend_seconds(hubs, 1.0) + settings.failure_timeout
+        wait_seconds = min(missing_ratio * dissemination_seconds, upload_seconds + dissemination_seconds)
         extended_time = max(
             self.plan_time + resend_seconds, max(self.submit_time, self.plan_time) + wait_seconds
         )
