@@ -76,8 +76,8 @@ Differences that apply to many rows:
 ## `test_data_path.py`
 | test | row | limits | difference |
 | --- | --- | --- | --- |
-| `updates_in_overlapping_batches…` | `aggregation/relay-cut-from-its-site` | Round 2 has exactly the 18 fresh updates; the audit | No longer asserts that the coordinator refused an overlapping batch |
-| `relay_that_was_presumed_dead…` | `aggregation/relay-paused` | Its senders use another peer within 30 s, in the same round; 11 fresh updates; the audit | No longer asserts that both copies reached the hubs |
+| `updates_in_overlapping_batches…` | `aggregation/relay-cut-from-its-site` | Round 2 has exactly the 18 fresh updates; the audit | Does not assert that the coordinator refused an overlapping batch, so the test stays in `test_overlapping_batches.py` |
+| `relay_that_was_presumed_dead…` | `aggregation/relay-paused` | Its senders use another peer within 30 s, in the same round; 11 fresh updates; the audit | Does not assert that both copies reached the hubs, so the test stays in `test_overlapping_batches.py` |
 | `site_is_included_although_its_relay_cannot_reach_one_hub` | `aggregation/relay-cut-from-hub`, `-coordinator` | 12 fresh updates; the hub stays; the audit | The cut starts once the relay is known. The forwarded message is not inspected |
 | `peers_in_sites_of_their_own…` | `aggregation/one-peer-sites` | 3 complete rounds; before the spread a site sends at most 1 model, and nothing to a peer that is no hub | The hubs' own uploads are not inspected |
 | `no_peer_in_a_site_of_100…` | `aggregation/site-of-100` | 17 vectors and the model | Counts all payload, and even sample counts. Its two lower bounds described the tree, and are gone |
@@ -89,8 +89,8 @@ Differences that apply to many rows:
 | test | row | limits | difference |
 | --- | --- | --- | --- |
 | `killed_hubs_are_replaced…` | `failover/killed-hubs-are-replaced` | 6.5 s | Reads `status.hubs` |
-| `peer_that_a_firewall_keeps…` | `failover/firewall-before-coordinator` | All 16 name the coordinator for 8 s; no hub is replaced in that round | **Not checked:** the shortened timeout, and an injected second suspicion |
-| `coordinator_keeps_its_ballot…` | `failover/every-disk-hangs-before-promises` | All 16 name it for 19.5 s | The coordinator instead of its ballot. The disks hang at the commit's first report |
+| `peer_that_a_firewall_keeps…` | `failover/firewall-before-coordinator` | All 16 name the coordinator for 8 s; no hub is replaced in that round | Lacks the shortened timeout and an injected second suspicion, so the test stays |
+| `coordinator_keeps_its_ballot…` | `failover/every-disk-hangs-before-promises` | All 16 name it for 19.5 s | The coordinator instead of its ballot, so the test stays. The disks hang at the commit's first report |
 | `round_with_a_short_collect_timeout…` | `failover/short-timeout-*` (3) | 30 s; not empty; no failed hub in the record | The hubs fail as the last batch is sent, just before the close |
 | `losing_all_hubs_delays…` | `failover/all-hubs-*-period-300` (3) | Round 2 by 330 s, with every survivor | The run without a fault committed after 300 s, so this is stricter. The hubs failed 200 s before the round opened, so the new rows `-period-0` fail them in an open round: 30 s, or 10 s if killed |
 | `default_period_has_no_gap…` | `failover/three-coordinators-per-round` | 600 s | |
@@ -154,7 +154,7 @@ D is the time of one download at the link's rate.
 | `downloads_finish_although…` | `lagging-peer-finishes-downloads` | 40 s, three times | |
 | `all_links_but_one_are_throttled…` | `lagging-peer-control-traffic` | 2,500 B/s; active; current within 2 s after the repair | Bytes instead of heartbeats per link. Ten seeds had 2,041 to 2,380 B/s |
 | `other_peers_archive_the_skipped_rounds…` | `lagging-peer-archive` | Under 12 recent models; 120 s | Files instead of the store's index |
-| `test_lost_source.py` | `source-cut-in-mid-request` | 13 s | **Not forced:** an extra timeout of 56 s |
+| `test_lost_source.py` | `source-cut-in-mid-request` | 13 s | Does not force an extra timeout of 56 s, so the test stays |
 | `test_stale_download.py` | `partial-model-deleted-everywhere` | 60 s; the audit | Cut after half a model was sent |
 | `test_site_restart.py` | `site-of-96-restarts` | 30 s | The root and the relays follow from the traffic |
 | `test_fast_rounds.py` | `rounds-of-half-a-second`, `chunk-outlasts-rounds-*` (3) | 5 s; 60 s | |
@@ -188,5 +188,25 @@ The voters' checksum of a model, objections, `Flag.STAGED`, the measured uplink 
 | `test_authorship` | The coordinator refuses a batch without a checksum before it verifies signatures | The forged batches have a valid checksum and placement, and must be refused for their signatures |
 | `test_wrong_arithmetic`: the three faults of a coordinator | A wrong model is outvoted, so its peer stays a hub for that round | The same model, updates and blame. The peer must be no hub of the next round |
 | `test_two_peers_whose_hash_fails_in_the_same_round…` | `find_model_error` is gone | The transient fault ends after the first `rebuild_model`. The assertion is the same |
-| `test_round_waits_for_the_second_upload_of_a_slow_site…` | The round now also waits for the third upload, if P5 allows it | With the same link, all 12 updates must be included and the absurd one clipped. A slower link keeps the old assertions on its expiry |
+| `test_round_waits_for_the_second_upload_of_a_slow_site…` | The round now also waits for the third upload, if P5 allows it | With the same link, all 12 updates must be included and the absurd one clipped. A slower link keeps the old assertions on its expiry, on the same 3 seeds |
 | `test_parent_that_changes_in_the_memory_of_the_coordinator…` | An idle peer releases its cached model after 25 s, so the damaged copy was never read | Training takes 8 s instead of 30 s. The assertions are the same |
+
+# Tests that changed with the hub election
+
+Both changes were weaker than necessary, and were not recorded here until an independent review found them.
+
+| test | reason | first change | now |
+| --- | --- | --- | --- |
+| `test_seed_has_no_violation` | The election draws other random numbers, and seed 34 then acknowledged no update in a fleet that had lost its stores | Any run with lost stores could include no update. That also exempted seeds 7 and 27, which included 114 and 67 | Only a run with lost stores and no acknowledged update is exempt |
+| `test_large_minority_probes_each_member_once_per_site_and_scan` | `DialBackProbe` probes ports too, also in a healthy fleet | It was disabled, so nothing bounded its probes | It runs. Each probe is attributed to its caller. The scan's counts are exact as before, and the dial-backs to one peer are at least 30 heartbeats apart |
+
+# Tests that were restored after the independent review
+
+The five scripted tests are those of 96e1e8d with today's names, and with their seeds, faults and limits. Their rows of the table stay too.
+
+| test | what had been dropped | now |
+| --- | --- | --- |
+| `test_round_waits_for_the_second_upload_of_a_slow_site…` | The expiry was checked on 1 seed instead of 3 | Both link rates run on the 3 seeds |
+| `test_overlapping_batches.py` (2) | The rows pass without any overlap | The coordinator must refuse an overlapping key, and both copies of a paused relay's updates must be offered |
+| `test_failover.py` (2) | Rule S5's one suspicion per ballot, and the ballot while every disk hangs | A second suspicion must shorten no timeout, and every peer must follow the same ballot |
+| `test_lost_source.py` | Without the timeout of 56 s, the row need not depend on `Download.abandon_source` | All 3 seeds fail if that method does nothing |

@@ -1,14 +1,16 @@
 """A cut-off peer that can reach one member only must still catch up within 60 s (promise P4)."""
 
 import contextlib
+import contextvars
 import itertools
+from collections import defaultdict
 
 import msgspec
 import pytest
 
 from hubfleet.ledger.roster import Settings
 from hubfleet.overlay import reachability
-from hubfleet.overlay.dial_back import DialBackProbe
+from hubfleet.overlay.dial_back import PROBE_HEARTBEATS, DialBackProbe
 from hubfleet.overlay.links import REDRAW_HEARTBEATS
 from hubfleet.overlay.search import NEWEST_COUNT
 from simulator import FleetConfig, Simulation, create_sites
@@ -82,13 +84,23 @@ def test_large_minority_probes_each_member_once_per_site_and_scan(monkeypatch):
         reachability, "SITE_PROBES_PER_SECOND", 36 / 16
     )  # As for 4,000 peers: one roster per scan.
     probes, probe = [], NetworkInterface.probe_port
+    dial_back_times, on_request = defaultdict(list), DialBackProbe._on_request
+    is_dial_back = contextvars.ContextVar("is_dial_back", default=False)
+
+    def tag_dial_back(*arguments):
+        context = contextvars.copy_context()
+        context.run(is_dial_back.set, True)
+        context.run(on_request, *arguments)
 
     async def record_probe(interface, peer_id, address):
-        probes.append((interface.peer_id, peer_id))
+        if is_dial_back.get():
+            dial_back_times[peer_id].append(interface.network.scheduler.now)
+        else:
+            probes.append((interface.peer_id, peer_id))
         await probe(interface, peer_id, address)
 
     monkeypatch.setattr(NetworkInterface, "probe_port", record_probe)
-    monkeypatch.setattr(DialBackProbe, "send_request_if_due", lambda self: None)  # It probes ports too.
+    monkeypatch.setattr(DialBackProbe, "_on_request", tag_dial_back)
     with run_regular_fleet(*[4] * 9) as simulation:
         assert not probes
         cut_id = simulation.partition(simulation.hosts[:16], simulation.hosts[16:])
@@ -109,6 +121,12 @@ def test_large_minority_probes_each_member_once_per_site_and_scan(monkeypatch):
         probes.clear()
         simulation.run_for(20.0)
         assert not probes
+        intervals = [
+            later - earlier
+            for times in dial_back_times.values()
+            for earlier, later in itertools.pairwise(times)
+        ]
+        assert min(intervals) >= PROBE_HEARTBEATS * simulation.settings.heartbeat_interval
 
 
 def test_added_member_looks_for_absent_peers_before_a_liveness_check_has_listed_it():

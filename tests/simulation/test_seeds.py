@@ -28,7 +28,9 @@ def run_simulator(*arguments, hash_seed="0"):
 def test_seed_has_no_violation(seed):
     result = run_seed(seed, maintenance_probability=0.0)
     assert result.violation is None, f"replay with: python -m simulator replay {seed} --maintenance 0 --log"
-    assert result.included_update_count > 0 or result.has_lost_stores
+    assert result.included_update_count > 0 or (
+        result.has_lost_stores and not result.acknowledged_update_count
+    )
 
 
 def test_seed_determines_the_trace():

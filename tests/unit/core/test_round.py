@@ -292,6 +292,35 @@ def test_failed_sum_excludes_its_holder_at_once(failed_holder, hubs):
     assert list_excluded_peers(script) == [failed_holder or 1]
 
 
+def test_failed_holder_without_chunks_of_the_shard_excludes_the_hub():
+    script = run_to_phase(Phase.REDUCE)
+    script.fail_shard(1, failed_holder=5)
+    assert (script.phase, script.heartbeat.hubs, list_excluded_peers(script)) == (
+        Phase.COLLECT,
+        (0, 3, 2),
+        [1],
+    )
+
+
+@pytest.mark.parametrize("is_expiring", [False, True])
+def test_failover_after_an_early_close_waits_for_the_repeated_submissions(is_expiring):
+    """Peer 6 never submits, so the first close has used up the wait for expiring updates."""
+    script = RoundScript(create_ledger(max_staleness=0))
+    script.respond(is_awaited=True, expiring_owners=tuple(PEERS) * is_expiring)
+    script.submit(PEERS[:-1])
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    script.respond(expiring_owners=tuple(PEERS) * is_expiring)
+    script.fail_shard(1)
+    timeout = EXPIRY_TIMEOUT_FACTOR * script.settings.failure_timeout * is_expiring
+    script.run_for(timeout + script.settings.request_timeout - 0.5)
+    assert script.phase == Phase.COLLECT
+    script.submit(PEERS[:-1])
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    script.return_shards()
+    script.report_draft({RESULT: QUORUM})
+    assert script.list_included_peers() == [*PEERS[:-1]]
+
+
 def test_hub_gets_a_backup_in_collect_once_most_sending_sites_report_it_as_slow():
     script = RoundScript()
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
@@ -369,6 +398,14 @@ def test_backup_recomputes_the_same_delta_and_keeps_the_reports():
     assert (script.heartbeat.draft.id, script.heartbeat.draft.hubs) == (draft.id, (0, 1, 3))
     script.report_draft({RESULT: QUORUM[-1:]})
     assert script.list_included_peers() == [*PEERS[:-1]]
+
+
+def test_repeated_close_keeps_the_separated_peers():
+    script, _ = start_backup_of_a_draft()
+    script.round.admission.separated_peers = 1 << 6
+    script.submit(PEERS[:-1])
+    script.fail_shard(1)
+    assert list_bits(decode_bitmap(script.heartbeat.separated_peers)) == [6]
 
 
 def test_reports_of_a_replaced_draft_do_not_count_for_the_next():

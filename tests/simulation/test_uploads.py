@@ -1,0 +1,52 @@
+"""Faults during the upload of a batch. The uplink of the first site needs about a minute for one."""
+
+from msgspec.structs import replace
+
+from hubfleet.ledger.roster import Settings
+from simulator import Simulation, Site
+from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
+from tests.simulation.test_membership import commit_change
+
+
+def create_slow_site_config(collect_timeout):
+    return create_config(
+        (Site(2, 0.33, 100.0, 32), *[Site(1, 100.0, 100.0)] * 8),
+        settings=Settings(round_period=0.0, collect_timeout=collect_timeout, hub_count=3),
+        coordinates_per_peer=2**16,
+        training_time=5.0,
+    )
+
+
+def test_upload_keeps_its_encoding_if_batch_bits_change_before_a_holder_is_lost():
+    with Simulation(create_slow_site_config(collect_timeout=30.0), 0) as simulation:
+        simulation.start_all()
+        simulation.run_for(25.0)
+        holder, senders = simulation.find_hosts_with_role("hub")[0], simulation.hosts[:2]
+        checker = simulation.monitor.exactly_once
+        updated = [replace(host.member, batch_bits=8) for host in senders]
+        commit_change(simulation, simulation.hosts[-1], updated=updated)
+        simulation.run_for(2.0)
+        update_ids = {simulation.history.submissions[host.name, 0][0].update_id for host in senders}
+        assert update_ids <= checker.acknowledgements.keys() - checker.included_rounds.keys()
+
+        holder.lose_power()
+
+        simulation.run_until(
+            lambda: update_ids <= checker.included_rounds.keys(), 180, "the slow site's updates"
+        )
+
+
+def test_holder_that_restarts_in_mid_upload_gets_its_chunks_again_and_stays_a_hub():
+    with Simulation(create_slow_site_config(collect_timeout=180.0), 0) as simulation:
+        # The other sites submit after the restart, since a submitted batch is not offered again under its plan.
+        simulation.workload.fixed_training_times |= dict.fromkeys(simulation.hosts[2:], 55.0)
+        simulation.start_all()
+        simulation.run_for(50.0)
+        hubs, holder = simulation.find_hosts_with_role("hub"), find_host_with_role(simulation, "hub")
+        assert simulation.history.latest_round == 0
+
+        holder.kill()
+        holder.start()
+
+        view = run_to_round(simulation, 1)
+        assert (set(view.hubs), len(view.updates)) == ({hub.name for hub in hubs}, len(simulation.hosts))
