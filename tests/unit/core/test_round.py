@@ -143,22 +143,22 @@ def test_expiring_update_extends_the_round_for_a_bounded_time(is_submitted):
     assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
 
 
-@pytest.mark.parametrize("arrived_count", [1, 6])
+@pytest.mark.parametrize("arrived_count", [2, 6])
 def test_round_waits_past_its_timeout_while_that_costs_less_than_a_further_round(arrived_count):
-    script = RoundScript()
+    script = RoundScript(create_ledger(collect_timeout=2.0))
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
-    script.run_for(script.settings.collect_timeout + 60.0)
+    script.run_for(script.settings.collect_timeout + 10.0)
     assert script.phase == Phase.COLLECT, "no update has arrived"
     script.submit(PEERS[:arrived_count])
     expected_seconds = DISSEMINATION_SECONDS * (len(PEERS) - arrived_count) / arrived_count
     assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
 
 
-def test_pending_updates_that_never_arrive_leave_time_for_an_empty_round_under_p5():
+def test_pending_updates_that_never_arrive_do_not_delay_the_rotation_of_the_hubs():
     script = RoundScript()
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
     close_time = script.run_until(lambda: script.phase != Phase.COLLECT)
-    assert close_time + DISSEMINATION_SECONDS + script.settings.failure_timeout <= COMMIT_INTERVAL_SECONDS
+    assert close_time == pytest.approx(script.settings.collect_timeout, abs=0.5)
 
 
 def test_only_update_of_a_round_does_not_hold_it_past_p5_if_it_expires():
@@ -323,7 +323,7 @@ def test_failover_after_an_early_close_waits_for_the_repeated_submissions(is_exp
 
 def test_hub_gets_a_backup_in_collect_once_most_sending_sites_report_it_as_slow():
     script = RoundScript()
-    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
+    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.UPLOADING)
     for sender in (4, 5, 6, 6):
         script.respond(slow_holders=((sender, 1),))
     assert script.heartbeat.hubs == (0, 1, 2)
