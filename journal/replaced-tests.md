@@ -197,7 +197,7 @@ Both changes were weaker than necessary, and were not recorded here until an ind
 
 | test | reason | first change | now |
 | --- | --- | --- | --- |
-| `test_seed_has_no_violation` | The election draws other random numbers, and seed 34 then acknowledged no update in a fleet that had lost its stores | Any run with lost stores could include no update. That also exempted seeds 7 and 27, which included 114 and 67 | Only a run with lost stores and no acknowledged update is exempt |
+| `test_seed_has_no_violation` | Seed 34 lost its stores and acknowledged no update | Any run with lost stores could include no update. That also exempted seeds 7 and 27, which included 114 and 67 | Only a run with lost stores and no acknowledged update is exempt |
 | `test_large_minority_probes_each_member_once_per_site_and_scan` | `DialBackProbe` probes ports too, also in a healthy fleet | It was disabled, so nothing bounded its probes | It runs. Each probe is attributed to its caller. The scan's counts are exact as before, and the dial-backs to one peer are at least 30 heartbeats apart |
 
 # Tests that were restored after the independent review
