@@ -308,9 +308,8 @@ class ModelDisseminator:
             excluded = avoided | download.failing_sources
             if (peer_id := policy.find_new_source(sources, missing, excluded, now, context.rng)) is not None:
                 self._links.add_link(peer_id)
-        # The hubs serve each other and the sites that finish last. Any other peer asks them only after a stall.
-        is_critical = policy.is_importer and context.roster.has_slowest_downlink(context.member)
-        if target.parent and (context.peer_id in target.hubs or is_critical or download.has_stalled(now)):
+        # The hubs exchange their shards directly. Any other peer asks them only if no neighbour has a chunk.
+        if target.parent and (context.peer_id in target.hubs or download.has_stalled(now)):
             for hub, chunks in target.shards.items():
                 sources[hub] = sources.get(hub, 0) | chunks
                 avoided.discard(hub)

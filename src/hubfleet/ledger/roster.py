@@ -279,15 +279,6 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         members = (self.by_id[ids[0]] for ids in self.by_site.values() if len(ids) == 1)
         return min((member.uplink_bytes_per_second for member in members), default=math.inf)
 
-    @cached_property
-    def _slowest_downlink_bytes_per_second(self) -> float:
-        return min(member.downlink_bytes_per_second for member in self.members)
-
-    def has_slowest_downlink(self, member: Member) -> bool:
-        """Return whether the site of member is too slow for a hub, and among the last to finish a download."""
-        is_slowest = member.downlink_bytes_per_second <= self._slowest_downlink_bytes_per_second
-        return is_slowest and self.is_slow_source(member.id)
-
     def estimate_intake_seconds(self, hubs: Sequence[int], model_size: int) -> float:
         """Return how long the slowest of hubs needs to receive its shard from every site, by the stated rates."""
         rate = min(self.all_by_id[hub].downlink_bytes_per_second for hub in hubs)
