@@ -190,6 +190,9 @@ The voters' checksum of a model, objections, `Flag.STAGED`, the measured uplink 
 | `test_two_peers_whose_hash_fails_in_the_same_round…` | `find_model_error` is gone | The transient fault ends after the first `rebuild_model`. The assertion is the same |
 | `test_round_waits_for_the_second_upload_of_a_slow_site…` | The round now also waits for the third upload, if P5 allows it | With the same link, all 12 updates must be included and the absurd one clipped. A slower link keeps the old assertions on its expiry, on the same 3 seeds |
 | `test_parent_that_changes_in_the_memory_of_the_coordinator…` | An idle peer releases its cached model after 25 s, so the damaged copy was never read | Training takes 8 s instead of 30 s. The assertions are the same |
+| `test_round_waits_past_its_timeout_while_that_costs_less…` | The wait now ends after one upload and one dissemination, which is before the cost of one arrived update is reached | The same formula, with 2 and 6 arrived updates instead of 1 and 6, and a collect timeout of 2 s. The next test covers the bound |
+| `test_pending_updates_that_never_arrive…` | The wait until P5's limit was the stall that the promise check found | The round must close at its collect timeout, which implies the old assertion |
+| `test_hub_gets_a_backup_in_collect…`, `test_each_flag_has_its_own_bitmap` | `Flag.UPLOADING` is new | The same assertions, with that flag |
 
 # Tests that changed with the hub election
 

@@ -78,10 +78,30 @@ The exchange still takes 17 to 19 s. Two requests per receiver form a closed que
 - A change of `batch_bits` in mid-upload gave resent chunks another id, and **the fleet stopped for good**. The encoding is now fixed per upload.
 - After an early close, a failover committed an empty round at once. An outage counted as dissemination time, which disabled backups.
 
+- The promise check slowed the coordinator of 7 one-peer sites, and no round committed for 144 s. Slow-hub reports were counted against the sites
+  with an update, but a lone peer's second holder uploads for it, so the majority was out of reach. They are now counted among the uploading
+  sites, and the wait for missing updates ends after one upload and one dissemination.
+- Random seed 22000075: reports from an earlier ballot made every successor step down. A report now belongs to its ballot.
+
+## On separate machines
+Real processes: `main-1000` on 44 VMs of 4 cores, 80 MB, 4 rounds, one run each. The link bound is 85.3 s, and the target 1.15 times that.
+
+| commit | rounds, s | worst / bound | latency p99, s | included on time | live hubs replaced |
+| --- | --- | --- | --- | --- | --- |
+| 95a9f50 | 102.1, 102.5, 104.8, 109.5 | 1.28 | 113.2 | 4,000 of 4,000 | 0 |
+| d417036 | 102.8, 104.3, 105.3, 103.6 | 1.23 | 113.2 | 4,000 of 4,000 | 1, not traced |
+
+A later round is 14 to 21 s for the slowest site's download, 70 to 71 s of upload, 5 to 10 s from the close to the summed shards, and 8 to 12 s until
+the commit. The slowest uplink alone is busy for 70 s, and the slowest downlink for 14 s. So the excess is the last two phases, in which no slow link is busy.
+
+In d417036 the importers of the slowest sites asked the hubs directly, to start their download before the others. The median round did not
+change (104.0 s against 103.7 s), and a site that cannot reach the hubs lost time on them (`only-path-with-its-site`). It is reverted.
+
 ## Not built
 - **A hub does not sum as chunks arrive.** It stores them and sums after the close. A running sum cannot drop a batch that stays incomplete,
-  and holding the incomplete ones in memory needs about 600 MB at 4,000 peers, until a codec shrinks them.
+  and holding the incomplete ones in memory needs about 600 MB at 4,000 peers, until a codec shrinks them. Its order would also
+  differ from chunk to chunk, so tied tensors would drift apart.
 - **A site starts its upload only when its inputs are complete.** It does sum as it sends, so the sum is no longer written.
 - **The transfer engine** has the pacers, the priorities and the payload requests, but the download and the archive keep their own loops. A
   pacer belongs to one peer and the link to its site, so priorities alone cannot replace the archive's wait for the site's download.
-- Slow sites do not get the delta first, and an empty round still writes the unchanged model.
+- An empty round still writes the unchanged model.
