@@ -178,6 +178,24 @@ def _list_slow_role_scenarios() -> Iterator[Scenario]:
         ],
     )
     yield Scenario(
+        "slow-hub-does-not-disqualify-its-senders",
+        create_config(
+            (Site(3, 100.0, 100.0), Site(3, 100.0, 100.0), Site(1, 100.0, 100.0)),
+            Settings(round_period=20.0, collect_timeout=15.0, hub_count=2),
+            training_time=0.5,
+            coordinates_per_peer=5_000,
+            chunk_count=16,
+        ),
+        [
+            *start_fleet(2),
+            SetLinkRate(ALL[-1], "uplink", 0.128),
+            SetLinkRate(ALL[-1], "downlink", 0.128),
+            expect_commit(12, 600),
+            *(Expect(HostCount(RecordedHubs(number, number) - ALL[-1]) > 0) for number in range(3, 13)),
+        ],
+        test_seed=7,
+    )
+    yield Scenario(
         "slow-coordinator-is-not-elected-again",
         SHORT_ROUNDS,
         [

@@ -73,7 +73,9 @@ class Transfers:
         self.takes_updates: Callable[[], bool] = lambda: True
         self.geometry = vector_store.geometry
         self.measured_wan_seconds: float | None = None
-        """How long the uplink needs for one vector, by the latest upload to the hubs."""
+        """How long the latest upload to the hubs needed for one vector."""
+        self.measured_uplink_seconds = 0.0
+        """The part of such a time that the uplink has caused, and not a holder's downlink."""
         self.upload_count = 0
         self.slow_holders: dict[int, tuple[int, int]] = {}
         """The holders that have needed a backup, each with the round and the coordinator at that time."""
@@ -107,7 +109,7 @@ class Transfers:
     def has_slow_uplink(self) -> bool:
         """Return whether the uplink is far below its stated rate, and too slow for one upload per round."""
         limit_seconds = max(self._context.settings.collect_timeout, 4 * self.get_stated_seconds())
-        return (self.measured_wan_seconds or 0.0) > limit_seconds
+        return self.measured_uplink_seconds > limit_seconds
 
     async def push_vector(
         self, vector: Vector, target: int, kind: VectorKind, progress: Progress, pacer: Pacer

@@ -6,6 +6,7 @@ A chunk crosses the uplink again only if a plan excludes its holder.
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Iterable
 
 from hubfleet.aggregation.admission import Submit
@@ -102,7 +103,9 @@ class Upload:
         context, chunks = self._context, self._transfers.geometry.chunks
         start_time, self._unconfirmed = get_time(), set(chunks)
         self._is_link_bound = not self._holders
+        best_seconds = math.inf
         while True:
+            best_seconds = min(best_seconds, self._extrapolate_duration(start_time))
             for task, _ in self._senders.values():
                 if task.done():
                     task.result()
@@ -115,9 +118,25 @@ class Upload:
                     break
                 self._start_senders()
             await self._changed.wait(context.heartbeat_interval / 2)
-        if self._is_link_bound and (count := sum(not context.is_in_site(item) for item in self._holders)):
-            self._transfers.measured_wan_seconds = (get_time() - start_time) * len(chunks) / count
+        if self._is_link_bound and best_seconds < math.inf:
+            self._record_duration(self._extrapolate_duration(start_time), best_seconds)
         return plan
+
+    def _extrapolate_duration(self, start_time: float) -> float:
+        """Return the time for a whole vector at the mean rate at which other sites have confirmed chunks."""
+        count = sum(
+            index not in self._unconfirmed and not self._context.is_in_site(holder)
+            for index, holder in enumerate(self._holders)
+        )
+        return (get_time() - start_time) * len(self._holders) / count if count else math.inf
+
+    def _record_duration(self, seconds: float, best_seconds: float) -> None:
+        """The uplink has at least its best rate. With one remote site, the slow link may be that site's."""
+        context, transfers = self._context, self._transfers
+        sites = {context.roster.all_by_id[holder].site for holder in self._holders} - {context.member.site}
+        transfers.measured_wan_seconds = seconds
+        if len(sites) > 1 or best_seconds < transfers.measured_uplink_seconds:
+            transfers.measured_uplink_seconds = best_seconds
 
     def _move_chunks(self, plan: Plan, owners: list[int]) -> None:
         """Give all chunks of an excluded holder, and the unconfirmed ones of a slow holder, to other hubs."""
