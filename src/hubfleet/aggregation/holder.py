@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Sequence
+from typing import NoReturn
 
 from hubfleet.aggregation.progress import StallMonitor
 from hubfleet.aggregation.routes import Routes
@@ -39,7 +40,10 @@ class HolderClient:
         while True:
             start_time = get_time()
             try:
-                holder, conflicts = await self.copy_vector(vector, kind, [holder, *backups])
+                copy = self.copy_vector(vector, kind, [holder, *backups])
+                holder, conflicts = await (
+                    run_until_first(copy, self._check_rounds(monitor, holder)) if monitor else copy
+                )
                 if conflicts:
                     return conflicts
                 if monitor:
@@ -58,6 +62,13 @@ class HolderClient:
                 return []
             on_delivered(holder)
             await asyncio.sleep(context.heartbeat_interval)
+
+    async def _check_rounds(self, monitor: StallMonitor, holder: int) -> NoReturn:
+        """Run beside a repeated offer, which a congested holder can delay for many rounds."""
+        start_time = get_time()
+        while True:
+            await asyncio.sleep(self._context.heartbeat_interval)
+            monitor.check_rounds(holder, get_time() - start_time)
 
     async def copy_vector(
         self, vector: Vector, kind: VectorKind, holders: Sequence[int]
