@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from pathlib import Path
 
 from promise_check import faults
 from promise_check.clients import wait_until
@@ -86,6 +87,15 @@ async def return_lost_peers(fleet: Fleet, lost: list[str]) -> None:
     await fleet.observe_value("violations of audit", [], list_violations, 60)
 
 
+def list_voted_models(fleet: Fleet, peer: str) -> list[Path]:
+    """A peer stores a model before any record is proposed. Its vote then puts the SHA-256 into `data/state`."""
+    state = (fleet.get_data_directory(peer) / "state").read_bytes()
+    paths = faults.list_files(fleet, [peer], f"*/{fleet.clients.latest_round + 1:010}-*.safetensors")
+    hashes = {path.stem.split("-")[1]: path for path in paths}
+    hashes.pop(fleet.clients.statuses[peer]["model_hash"], None)  # The state names the committed model too.
+    return [path for model_hash, path in hashes.items() if bytes.fromhex(model_hash) in state]
+
+
 async def run_kept_vote(fleet: Fleet) -> None:
     """The last peer of a bare quorum dies while the others wait for its vote."""
     result = await fleet.try_command(fleet.members[0], "recover", "--yes")
@@ -98,8 +108,8 @@ async def run_kept_vote(fleet: Fleet) -> None:
     fleet.record_value("exit code of recover with a bare quorum", 1, result["exit_code"])
     await fleet.wait_for_progress()
 
-    def list_candidates() -> list:
-        return faults.list_files(fleet, survivors, f"*/{fleet.clients.latest_round + 1:010}-*.safetensors")
+    def list_candidates() -> list[Path]:
+        return [path for peer in survivors for path in list_voted_models(fleet, peer)]
 
     async with faults.delay_fsyncs(fleet, [last_victim], 2), asyncio.timeout(120):
         candidates = []
@@ -116,6 +126,7 @@ async def run_kept_vote(fleet: Fleet) -> None:
     fleet.record_value(
         "model_hash of the round that the survivors voted for", model_hash, record["model_hash"]
     )
+    fleet.record_value("round of the recovery after the kept vote", int(number) + 1, result["round"])
     fleet.sites["added-p0"] = "added"
     address, api_address = format_addresses(fleet.network.add_host("added-p0"), 0)
     await change_roster(
