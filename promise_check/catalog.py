@@ -6,6 +6,7 @@ from promise_check import scenarios
 from promise_check.dtypes import INITIAL_TENSORS, UNQUANTIZED_TENSORS
 from promise_check.feature_scenarios import (
     archive,
+    data_path,
     disks,
     forks,
     monitoring,
@@ -46,6 +47,11 @@ SCENARIOS = {
         archive.run_full_archive,
         Settings((2, 2, 1), 1_000_000, collect_timeout=5, has_own_disks=True),
     ),
+    "dissemination_outages": (
+        data_path.run_dissemination_outages,
+        Settings((2, 2, 2, 1, 1, 1), 1_000_000, round_period=5, collect_timeout=8),
+    ),
+    "slow_upload_outages": (data_path.run_slow_upload_outages, Settings((3, 3, 3, 2), 300_000)),
     **scenarios.SCENARIOS,
     "recover_vote": (recovery.run_kept_vote, create_settings()),
     "recover_partition": (recovery.run_abandoned_majority, create_settings()),

@@ -64,21 +64,25 @@ class Network:
         run_program("nft", "-f", "-", input_text=rule)
 
     def _list_link_ends(self, host: str) -> list[tuple[list[str], str, str]]:
-        """Return the command prefix and device of each end, and the IP field with the router's address there."""
+        """Return the command prefix and device of each end, and the IP field with the remote address there."""
         return [
             ([], f"veth{list(self.addresses).index(host)}", "src"),
             (self.get_command_prefix(host), "eth0", "dst"),
         ]
 
-    def limit_rate(self, host: str, rate_kbit: int, queue_seconds: int = 2) -> None:
-        """Shape both directions of the link of `host`. The clients' traffic is exempt."""
-        router_address = self.addresses[host].removesuffix("2") + "1"
+    def limit_rate(
+        self, host: str, rate_kbit: int, queue_seconds: int = 2, exempt_hosts: Iterable[str] = ()
+    ) -> None:
+        """Shape both directions of the link of `host`. The traffic of the clients and `exempt_hosts` is exempt."""
+        exempt_addresses = [self.addresses[other] for other in exempt_hosts if other != host]
+        exempt_addresses.append(self.addresses[host].removesuffix("2") + "1")
         for prefix, device, field in self._list_link_ends(host):
             commands = f"""qdisc add dev {device} root handle 1: htb default 1
                 class add dev {device} parent 1: classid 1:1 htb rate {rate_kbit}kbit
                 class add dev {device} parent 1: classid 1:2 htb rate 1gbit
-                qdisc add dev {device} parent 1:1 bfifo limit {rate_kbit * 125 * queue_seconds}
-                filter add dev {device} parent 1: protocol ip u32 match ip {field} {router_address} flowid 1:2"""
+                qdisc add dev {device} parent 1:1 bfifo limit {rate_kbit * 125 * queue_seconds}"""
+            for address in exempt_addresses:
+                commands += f"\nfilter add dev {device} parent 1: protocol ip u32 match ip {field} {address} flowid 1:2"
             run_program(*prefix, "tc", "-batch", "-", input_text=commands)
 
     def remove_rate_limit(self, host: str) -> None:

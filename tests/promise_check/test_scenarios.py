@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from promise_check import faults, scenarios
+from promise_check.feature_scenarios import data_path
 from promise_check.fleet import ScenarioError
 
 STATUS = {"round": 7, "hubs": ["a", "b"], "coordinator": "a", "held_update_count": 3}
@@ -15,7 +16,8 @@ EMPTY_RECORD = {**COMPLETE_RECORD, "updates": []}
 
 @pytest.fixture(autouse=True)
 def skip_healing(monkeypatch):
-    monkeypatch.setattr(scenarios, "hold_and_heal", mock.AsyncMock())
+    for module in (scenarios, data_path):
+        monkeypatch.setattr(module, "hold_and_heal", mock.AsyncMock())
 
 
 def count_outages(lost_peers, records):
@@ -67,3 +69,26 @@ def test_a_rate_limit_that_missed_the_role_is_removed_and_applied_again(monkeypa
         mock.call.remove_rate_limit("a"),
         mock.call.limit_rate("b", 500),
     ]
+
+
+def test_a_fault_that_missed_the_transfer_is_repeated():
+    apply_fault = mock.AsyncMock(side_effect=[False, True])
+    asyncio.run(data_path.repeat_until_effective(mock.Mock(), apply_fault))
+    assert apply_fault.call_count == 2
+    with pytest.raises(ScenarioError):
+        asyncio.run(data_path.repeat_until_effective(mock.Mock(), mock.AsyncMock(return_value=False)))
+
+
+@pytest.mark.parametrize(
+    ("latest_round", "file_count", "is_effective"), [(6, 2, True), (6, 3, False), (7, 2, False)]
+)
+def test_an_outage_interrupts_a_dissemination_only_before_a_quorum_has_the_model(
+    monkeypatch, latest_round, file_count, is_effective
+):
+    status = {**STATUS, "peer": "b", "round": latest_round}
+    monkeypatch.setattr(faults, "find_role", mock.AsyncMock(return_value=status))
+    monkeypatch.setattr(data_path, "count_model_files", mock.Mock(side_effect=[1, file_count]))
+    fleet, apply_outage = mock.Mock(members=list("abcde")), mock.AsyncMock()
+    fleet.clients.latest_round = 5
+    assert asyncio.run(data_path.interrupt_dissemination(fleet, apply_outage, slice(1))) is is_effective
+    apply_outage.assert_called_once_with(fleet, ["b"])
