@@ -81,6 +81,11 @@ The exchange still takes 17 to 19 s. Two requests per receiver form a closed que
 - The promise check slowed the coordinator of 7 one-peer sites, and no round committed for 144 s. Slow-hub reports were counted against the sites
   with an update, but a lone peer's second holder uploads for it, so the majority was out of reach. They are now counted among the uploading
   sites, and the wait for missing updates ends after one upload and one dissemination.
+- The promise check then made a slow peer the only hub for five rounds. Fast sites had measured their uploads to it, and declared their own uplinks
+  slow. An uplink is now judged by its best rate, and only an upload to several sites can worsen that (`slow-hub-does-not-disqualify-its-senders`:
+  6 of 100 seeds failed before, and none after).
+- In the same check, an update stayed 75 s on a congested holder. The rule that leaves a late holder ran only after the holder's response, and
+  now also runs while it is outstanding. That cause is inferred from the logs; no test reproduces it.
 - Random seed 22000075: reports from an earlier ballot made every successor step down. A report now belongs to its ballot.
 
 ## On separate machines
@@ -88,11 +93,14 @@ Real processes: `main-1000` on 44 VMs of 4 cores, 80 MB, 4 rounds, one run each.
 
 | commit | rounds, s | worst / bound | latency p99, s | included on time | live hubs replaced |
 | --- | --- | --- | --- | --- | --- |
+| 58b758e (0.2.4) | 111.8, 100.3, 98.8, 102.2 | 1.31 | 118.8 | 4,000 of 4,000 | 0 |
 | 95a9f50 | 102.1, 102.5, 104.8, 109.5 | 1.28 | 113.2 | 4,000 of 4,000 | 0 |
 | d417036 | 102.8, 104.3, 105.3, 103.6 | 1.23 | 113.2 | 4,000 of 4,000 | 1, not traced |
 
 A later round is 14 to 21 s for the slowest site's download, 70 to 71 s of upload, 5 to 10 s from the close to the summed shards, and 8 to 12 s until
 the commit. The slowest uplink alone is busy for 70 s, and the slowest downlink for 14 s. So the excess is the last two phases, in which no slow link is busy.
+**At this size the rewrite is no faster than 0.2.4**: its first round is 9 s shorter, and its later rounds are 2 to 7 s longer. The release needs 2 s from the close
+to the sum. It also uses 2.7 s of CPU per peer and round against 3.9 s, and writes 3.3 M against 4.0 M. Neither was run with 4,000 peers.
 
 In d417036 the importers of the slowest sites asked the hubs directly, to start their download before the others. The median round did not
 change (104.0 s against 103.7 s), and a site that cannot reach the hubs lost time on them (`only-path-with-its-site`). It is reverted.
