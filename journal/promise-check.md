@@ -653,3 +653,50 @@ The same run on 587748b failed two more scenarios. Both times the product follow
   The rounding does not accumulate: all 65,536 codes return to themselves when they are decoded and encoded. The record now passes, and 56 others of that run still pass `limits`.
 - **`remove_sites`.** The refusal also named a site that had been removed before. Since 8a0dec1, it names every box that was removed inside the staleness window, whose updates a hand-over
   may have left on the absent ones. The scenario still had the condition of finding 31. It now requires exactly both sites, and passed with seed 34255.
+
+## The rewritten data path
+
+The data path, the collect phase and the election were replaced. Hubs now hold the only copy of their shard of the delta, and former hubs hold the chunks of an
+upload that outlasts its round. No scenario aimed a fault at either, so `dissemination_outages` and `slow_upload_outages` are new. The source was read only to
+design these and to diagnose failures.
+
+### Runs
+
+All used real processes on a 32-core VM that other work shared, with load averages of 8 to 47 in the samples taken. No safety check failed in any run.
+
+| scenarios | commit | seed | passed | rounds | acknowledged updates | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| All 58 | 927a81e | 322975 | 56 | 3,728 | 26,586 | 32, 33 |
+| The two new ones, first drafts | 927a81e | 322975 | 0 | 119 | 1,070 | see below |
+| The two new ones | 927a81e | 322975 | 2 | 139 | 1,052 | |
+| `recover_vote`, corrected | 927a81e | 322975 | 1 | 23 | 110 | |
+| `slow_coordinator` twice, rerun for diagnosis with debug logs | 927a81e | 322975 | 1 | 61 | 377 | 32 |
+| All 60 | d417036 | 42409 | 58 | 3,864 | 27,566 | 34, 35 |
+| `slow_coordinator`, with debug logs | f5216ca | 322975, 7035, 6745, 19899, 19762 | 4 of 5 | 194 | 1,199 | 36, 37 |
+| 9 with slow or cut links | f5216ca | 410790 | 8 | | | 38, 39 |
+
+`large` and the separate machines were not run.
+
+### Findings
+
+The limit for a commit, an inclusion and an acknowledgement is 60 s. The outcomes are as of f5216ca.
+
+| | at fault | finding | outcome |
+| --- | --- | --- | --- |
+| 32 | product | **A slow coordinator held a round for 144 s**, and for 77 and 39 s in the reruns. A slow hub needed reports from most sites with an update, but a lone peer's update is uploaded by its second holder. In the first run it also dropped the other hub without a replacement | d2f1b0c. The longest gap is now 22 s, but see 36 |
+| 33 | checker | `recover_vote` took a stored model for a vote. Peers now store it before any record is proposed, so the survivors had not voted | The scenario waits for the model's hash in each survivor's state file, and also requires that the recovery follows the kept round |
+| 34 | product | **The one slow peer became the only hub of rounds 6 to 10** in `slow_link_long_rounds`, and had no inclusion for 88 s. By the source, the fast sites take an upload to it for a measurement of their own links, and withdraw | Open |
+| 35 | product | In `slow_link_large_model`, an acknowledgement took 61.5 s and an inclusion 63.3 s, after the slow peer had been a hub. The other two runs had inclusions of 56.5 and 55.7 s | Open, not diagnosed |
+| 36 | product | A slow coordinator is no longer replaced: in 10 of 10 faults it committed an empty round after 14 to 18 s. Once, the next round's healthy coordinator was then found slow. No check fails | Open |
+| 37 | product | A healthy peer's update waited 75 s on that slow peer, its second holder, while 10 later ones were included | Open |
+| 38 | product | **A slow site's oldest batch took 72 s** after its former hubs were paused, and two newer ones overtook it | Open |
+| 39 | product | In `slow_hub`, the slow peer's two healthy site-mates lacked a round for 53 s, and had no inclusion for 59.8 s. No check fails | Open, not diagnosed |
+
+### The drafts of the new scenarios
+
+Both were changed while the drafts still ran, and both drafts then failed.
+
+- `slow_upload_outages` had a model of 6.4 s, and waited for an update that missed two rounds. Rounds now stay open for an upload, so that was rare, and the scenario
+  timed out without a violation. It now has a model of 9.6 s, and waits for a round that lacks an update which is at least 3 s old.
+- `dissemination_outages` had links of 16 Mbit/s. Rounds took 20 s and the scenario over 11 minutes, so the rate became 40 Mbit/s. The draft exceeded the limit of `inclusion`
+  three times, with 60.6 to 62.0 s: an update missed one close, and the next round had the outage, which took 43 or 49 s. The manual allows both. That rate was not run again.
