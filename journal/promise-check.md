@@ -679,16 +679,16 @@ All used real processes on a 32-core VM that other work shared, with load averag
 
 ### Findings
 
-The limit for a commit, an inclusion and an acknowledgement is 60 s. The outcomes are as of f5216ca.
+The limit for a commit, an inclusion and an acknowledgement is 60 s.
 
 | | at fault | finding | outcome |
 | --- | --- | --- | --- |
 | 32 | product | **A slow coordinator held a round for 144 s**, and for 77 and 39 s in the reruns. A slow hub needed reports from most sites with an update, but a lone peer's update is uploaded by its second holder. In the first run it also dropped the other hub without a replacement | d2f1b0c. The longest gap is now 22 s, but see 36 |
 | 33 | checker | `recover_vote` took a stored model for a vote. Peers now store it before any record is proposed, so the survivors had not voted | The scenario waits for the model's hash in each survivor's state file, and also requires that the recovery follows the kept round |
-| 34 | product | **The one slow peer became the only hub of rounds 6 to 10** in `slow_link_long_rounds`, and had no inclusion for 88 s. By the source, the fast sites take an upload to it for a measurement of their own links, and withdraw | Open |
+| 34 | product | **The one slow peer became the only hub of rounds 6 to 10** in `slow_link_long_rounds`, and had no inclusion for 88 s. By the source, the fast sites take an upload to it for a measurement of their own links, and withdraw | An uplink is judged by its best rate to several sites. A row of the scenario table reproduces it |
 | 35 | product | In `slow_link_large_model`, an acknowledgement took 61.5 s and an inclusion 63.3 s, after the slow peer had been a hub. The other two runs had inclusions of 56.5 and 55.7 s | Open, not diagnosed |
 | 36 | product | A slow coordinator is no longer replaced: in 10 of 10 faults it committed an empty round after 14 to 18 s. Once, the next round's healthy coordinator was then found slow. No check fails | Open |
-| 37 | product | A healthy peer's update waited 75 s on that slow peer, its second holder, while 10 later ones were included | Open |
+| 37 | product | A healthy peer's update waited 75 s on that slow peer, its second holder, while 10 later ones were included | The rule that leaves a late holder now also runs during an offer. No test reproduces it |
 | 38 | product | **A slow site's oldest batch took 72 s** after its former hubs were paused, and two newer ones overtook it | Open |
 | 39 | product | In `slow_hub`, the slow peer's two healthy site-mates lacked a round for 53 s, and had no inclusion for 59.8 s. No check fails | Open, not diagnosed |
 
