@@ -355,13 +355,13 @@ class VectorStore:
         await self._current_plan.changed.wait_until(lambda: self._current_plan.plan, deadline - get_time())
 
     async def is_stored(self, entry: Entry) -> bool:
-        """Return whether entry is complete and, for an update, durable. Waits for a sync in progress."""
+        """Return whether entry is complete and, for an update, durable and not dropped. Waits for a sync."""
         if entry.kind != VectorKind.UPDATE:
             return entry.is_complete
         if entry.is_complete and not entry.is_durable:
             async with entry.lock:
                 pass
-        return entry.is_complete and entry.is_durable
+        return entry.is_complete and entry.is_durable and self.contains(entry)
 
     def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
         geometry = self.geometry

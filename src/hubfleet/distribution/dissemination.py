@@ -18,7 +18,7 @@ from hubfleet.distribution.chunk_server import ChunkServer
 from hubfleet.distribution.download import Download
 from hubfleet.distribution.import_policy import find_upstream
 from hubfleet.distribution.model_buffer import ModelBuffer
-from hubfleet.distribution.rebuild import find_wrong_chunks, is_valid_delta, rebuild_model
+from hubfleet.distribution.rebuild import WrongModelError, find_wrong_chunks, is_valid_delta, rebuild_model
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.target import Target
 from hubfleet.integrity.checksum import Projector
@@ -339,17 +339,25 @@ class ModelDisseminator:
         needs_magnitudes = bool(
             state and state.draft.delta and not ledger.record.size_history.model_magnitudes
         )
-        model, result = await context.disk.run(
-            partial(
-                rebuild_model,
-                self._projector.layout,
-                parent,
-                target.parent,
-                delta.data,
-                target.round,
-                needs_magnitudes,
+        try:
+            model, result = await context.disk.run(
+                partial(
+                    rebuild_model,
+                    self._projector.layout,
+                    parent,
+                    target.parent,
+                    delta.data,
+                    target.round,
+                    needs_magnitudes,
+                )
             )
-        )
+        except WrongModelError as error:
+            context.faults.report_own_fault(str(error))
+            if state:
+                state.is_evaluated = True
+            else:
+                self._failed_delta = target.key
+            return
         del parent
         if target.record and result.model != target.record.body.model:
             context.faults.report_own_fault(WRONG_MODEL_REASON)

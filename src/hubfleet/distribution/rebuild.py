@@ -10,6 +10,10 @@ from hubfleet.overlay.plan import Draft, DraftResult
 from hubfleet.runtime.buffers import Buffer
 
 
+class WrongModelError(ArithmeticError):
+    pass
+
+
 def is_valid_delta(projector: Projector, delta: ModelManifest | None) -> bool:
     """Return whether delta, which another peer has sent, describes a vector of this layout."""
     size, chunk_size = projector.layout.vector_size, projector.chunk_size
@@ -33,8 +37,11 @@ def rebuild_model(
     round_number: int,
     needs_magnitudes: bool,
 ) -> tuple[Buffer, DraftResult]:
-    """Return the model of round_number. manifest describes parent, and delta may be empty."""
+    """Return the model of round_number, or raise WrongModelError. manifest describes parent. delta may be empty."""
     model = layout.apply_delta(parent, delta, round_number) if len(delta) else parent
+    # A quorum of equal hashes does not find a mistake that most peers share.
+    if len(delta) and not layout.has_applied_delta(parent, delta, model):
+        raise WrongModelError("its model is not the parent plus the delta")
     # In store version 1, small models have chunks of the usual size too.
     chunk_size = None if len(delta) and manifest.chunk_size == USUAL_CHUNK_BYTES else manifest.chunk_size
     return model, DraftResult(

@@ -130,6 +130,19 @@ def add_floats(base: Array, delta: Array, output: Array, round_number: int) -> N
                 output[block] = _round_with_dither(total, base.dtype, _compute_dither(block, round_number))
 
 
+def is_rounded_sum(base: Array, delta: Array, output: Array) -> bool:
+    """Check the result of add_floats and clear_negative_residues by another computation."""
+    if is_bfloat16(base.dtype):
+        limit, relative_error, absolute_error = BFLOAT16_MAX, 2.0**-7, 2.0**-126
+    else:
+        info = np.finfo(base.dtype)
+        limit, relative_error, absolute_error = float(info.max), float(info.eps), float(info.smallest_normal)
+    with np.errstate(all="ignore"):
+        expected, actual = (base.astype(np.float64) + delta).clip(-limit, limit), output.astype(np.float64)
+        is_close = np.abs(actual - expected) <= relative_error * np.abs(expected) + absolute_error
+    return bool((is_close | (actual == 0) & (expected < 0) & (base.astype(np.float64) > 0)).all())
+
+
 def _compute_dither(indices: slice, round_number: int) -> Array:
     """Return a value in [0, 1) for each index of a tensor, which over the rounds is a golden-ratio sequence.
 

@@ -24,6 +24,7 @@ Coefficient: TypeAlias = float | tuple[float, float]
 _WIDE: DType = np.dtype("<f8")
 _NARROW: DType = np.dtype("<f4")
 _MAGNITUDE_SAMPLE_COUNT = 2**16
+_CHECKED_SAMPLE_COUNT = 2**12
 
 
 @dataclass(frozen=True, slots=True)
@@ -302,6 +303,17 @@ class Layout:
         for tensor in (self._segments[name].tensor for name in self.statistics):
             arithmetic.clear_negative_residues(tensor.get_values(model), tensor.get_values(result))
         return result
+
+    def has_applied_delta(self, model: Buffer, vector: Buffer, result: Buffer) -> bool:
+        """Return whether a sample of the floating-point values of result is model + vector, within rounding."""
+        for segment in self._merged_segments:
+            sample = slice(None, None, segment.tensor.element_count // _CHECKED_SAMPLE_COUNT + 1)
+            base, output = (segment.tensor.get_values(item)[sample] for item in (model, result))
+            if segment.is_float and not arithmetic.is_rounded_sum(
+                base, segment.get_delta(vector)[sample], output
+            ):
+                return False
+        return True
 
     def has_same_statistics(self, model: Buffer, other_model: Buffer) -> bool:
         tensors = (self._segments[name].tensor for name in self.statistics)

@@ -38,6 +38,8 @@ class HubAssignment:
         """The peers that count as dead until they respond."""
         self.excluded_peers = 0
         """See Plan.excluded_peers."""
+        self._replaced_hubs = 0
+        """They do not return in this ballot, since each replacement postpones the close."""
         self._reporting_sites: defaultdict[int, set[str]] = defaultdict(set)
         self._roster = ledger.roster
         self._expected_peers = ledger.record.live_peers or ledger.roster.bitmap
@@ -121,10 +123,11 @@ class HubAssignment:
         kept = [hub for hub in self.hubs if not has_bit(peers, hub)]
         if len(kept) == len(self.hubs):
             return kept
-        added = self._extend_hubs(kept, self.get_candidates(now) & ~peers)[len(kept) :]
+        added = self._extend_hubs(kept, self.get_candidates(now) & ~peers & ~self._replaced_hubs)[len(kept) :]
         return [hub if hub in kept else added.pop(0) for hub in self.hubs if hub in kept or added]
 
     def exclude_peers(self, peers: int, now: float) -> None:
+        self._replaced_hubs |= peers & make_bitmap(self.hubs)
         previous, self.hubs = self.hubs, self.replace_hubs(peers, now)
         if lost := [self._roster.get_name(hub) for hub in previous if hub not in self.hubs]:
             added = [self._roster.get_name(hub) for hub in self.hubs if hub not in previous]

@@ -274,6 +274,17 @@ def test_lost_hub_is_replaced_at_its_index_under_a_new_plan(phase):
     assert (script.record.body.hubs, script.list_included_peers()) == ((0, 3, 2), [*script.flags])
 
 
+def test_hubs_that_fail_in_turn_do_not_postpone_the_close_for_ever():
+    script = RoundScript()
+    replaced = []
+    while len(hubs := script.heartbeat.hubs) > 1:
+        assert hubs[-1] not in replaced
+        replaced.append(hubs[-1])
+        script.flags = dict.fromkeys(PEERS, USUAL_FLAGS) | {hubs[-1]: USUAL_FLAGS & ~Flag.HEALTHY}
+        script.run_to_next_plan()
+    assert sorted(replaced) == list(PEERS[1:])
+
+
 def test_lost_former_hub_is_excluded_and_the_hubs_stay():
     script = RoundScript()
     script.submit([6], holders=(4, 5))

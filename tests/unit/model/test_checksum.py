@@ -11,7 +11,7 @@ from hypothesis.extra.numpy import arrays
 
 from hubfleet.aggregation.eight_bit import is_correctly_rounded
 from hubfleet.aggregation.manifest import Geometry
-from hubfleet.distribution.rebuild import find_wrong_chunks, rebuild_model
+from hubfleet.distribution.rebuild import WrongModelError, find_wrong_chunks, rebuild_model
 from hubfleet.integrity.checksum import WEIGHT_PERIOD, Checksum, Projector, combine_checksums
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import ModelManifest
@@ -189,7 +189,7 @@ def test_no_cell_spans_two_shards(block_count, hub_count):
 @pytest.mark.parametrize("dtype", [dtype for dtype in DTYPES if dtype.kind != "b"], ids=str)
 @pytest.mark.parametrize("error", ["unchanged", "twice", "one value", "header", "wrong delta"])
 def test_wrong_model_is_found_in_every_dtype(dtype, error, monkeypatch):
-    """A wrong delta fails its checksum. Any other error gives a result that no correct peer reports."""
+    """A wrong delta fails its checksum. Widespread errors fail the sample, and others give another result."""
     weights, trained = ({"weight": np.full(2 * WEIGHT_PERIOD, value, dtype)} for value in (8, 9))
     projector, parent = create_projector(weights), encode_weights(weights)
     layout = projector.layout
@@ -211,7 +211,11 @@ def test_wrong_model_is_found_in_every_dtype(dtype, error, monkeypatch):
         layout.decode_weights(wrong_model)["weight"][-5] = 8
     monkeypatch.setattr(layout, "apply_delta", lambda *arguments: wrong_model)
 
-    assert rebuild_result(layout, parent, delta)[1] != correct_result
+    if error in ("unchanged", "twice") and is_float_dtype(dtype):
+        with pytest.raises(WrongModelError):
+            rebuild_result(layout, parent, delta)
+    else:
+        assert rebuild_result(layout, parent, delta)[1] != correct_result
 
 
 def test_malformed_checksums_are_recognized():
