@@ -674,6 +674,7 @@ All used real processes on a 32-core VM that other work shared, with load averag
 | All 60 | d417036 | 42409 | 58 | 3,864 | 27,566 | 34, 35 |
 | `slow_coordinator`, with debug logs | f5216ca | 322975, 7035, 6745, 19899, 19762 | 4 of 5 | 194 | 1,199 | 36, 37 |
 | 9 with slow or cut links | f5216ca | 410790 | 8 | | | 38, 39 |
+| All 60 | 6067726 | 13818 | 57 | | | 35 (70.0 s), 38 (74.2 s), and an inclusion after 64.3 s in `slow_hub`, not traced |
 
 `large` and the separate machines were not run.
 

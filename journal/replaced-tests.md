@@ -193,6 +193,7 @@ The voters' checksum of a model, objections, `Flag.STAGED`, the measured uplink 
 | `test_round_waits_past_its_timeout_while_that_costs_less…` | The wait now ends after one upload and one dissemination, which is before the cost of one arrived update is reached | The same formula, with 2 and 6 arrived updates instead of 1 and 6, and a collect timeout of 2 s. The next test covers the bound |
 | `test_pending_updates_that_never_arrive…` | The wait until P5's limit was the stall that the promise check found | The round must close at its collect timeout, which implies the old assertion |
 | `test_hub_gets_a_backup_in_collect…`, `test_each_flag_has_its_own_bitmap` | `Flag.UPLOADING` is new | The same assertions, with that flag |
+| `test_wrong_model_is_found_in_every_dtype` | A peer now checks a sample of its model | An unchanged or twice changed floating-point model must raise an error. The other cases are the same |
 
 # Tests that changed with the hub election
 

@@ -87,6 +87,13 @@ The exchange still takes 17 to 19 s. Two requests per receiver form a closed que
 - In the same check, an update stayed 75 s on a congested holder. The rule that leaves a late holder ran only after the holder's response, and
   now also runs while it is outstanding. That cause is inferred from the logs; no test reproduces it.
 - Random seed 22000075: reports from an earlier ballot made every successor step down. A report now belongs to its ballot.
+- 10,000 random seeds from 23000000 had three violations:
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 23005526 | **A wrong model committed**: 3 of 5 peers dropped the same delta, and outvoted the others. The removed model checksum would have found that | Each peer checks a sample of its model by another computation. A shared mistake that misses the sample still commits |
+| 23002418 | A holder confirmed an update that it had dropped after a misread during the sync | A dropped copy is not confirmed |
+| 23008323 | All disks were at the voting space. Each refused vector withdrew its peer's vote, and replaced hubs returned in turn, which postponed the close without bound | The refusal is no `storage_error`, and a replaced hub does not return in its ballot |
 
 ## On separate machines
 Real processes: `main-1000` on 44 VMs of 4 cores, 80 MB, 4 rounds, one run each. The link bound is 85.3 s, and the target 1.15 times that.

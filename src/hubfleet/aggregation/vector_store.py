@@ -20,7 +20,7 @@ import msgspec
 from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive_space import check_voting_space
+from hubfleet.distribution.archive_space import VotingSpaceError, check_voting_space
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.integrity.checksum import Checksum, Projector
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
@@ -313,7 +313,7 @@ class VectorStore:
             except OSError as error:
                 if isinstance(error, _ReadBackError):
                     self._context.faults.report_own_fault(error)
-                elif not isinstance(error, CorruptionError):
+                elif not isinstance(error, CorruptionError | VotingSpaceError):
                     self._report_error(error)
                 self.remove([entry])
                 return error
