@@ -537,9 +537,13 @@ class Round:
             excluded = assignment.slow_peers & ~self._inherited_slow_peers
         is_excluded = own_bit & excluded & ~candidates
         is_replaceable = 2 * candidates.bit_count() > len(assignment.hubs)
+        if is_stalled := idle_seconds > self._get_stall_timeout():
+            self._draft = (
+                None  # Its hubs may have lost their shards, and each successor would wait for them again.
+            )
         if (
             now - self._quorum_time > quorum_timeout
-            or idle_seconds > self._get_stall_timeout()
+            or is_stalled
             or (
                 self.phase < Phase.ACCEPT
                 and (own_bit & assignment.failed_peers or (is_excluded and is_replaceable))

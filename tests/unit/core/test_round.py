@@ -590,7 +590,7 @@ def test_coordinator_steps_down_after_a_stall(phase):
     script.report_draft({RESULT: QUORUM} if phase == Phase.ACCEPT else None)
     stall_timeout = STALL_TIMEOUT_FACTOR * script.settings.failure_timeout
     assert script.run_until(lambda: script.outcome) == pytest.approx(stall_timeout, abs=2.5)
-    assert (script.phase, script.outcome) == (phase, Outcome.STEPPED_DOWN)
+    assert (script.phase, script.outcome, script.heartbeat.draft) == (phase, Outcome.STEPPED_DOWN, None)
 
 
 @pytest.mark.parametrize("cause", ["failed shard", "slow shard", "reported fault", "fence"])
