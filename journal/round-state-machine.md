@@ -95,6 +95,13 @@ The exchange still takes 17 to 19 s. Two requests per receiver form a closed que
 | 23002418 | A holder confirmed an update that it had dropped after a misread during the sync | A dropped copy is not confirmed |
 | 23008323 | All disks were at the voting space. Each refused vector withdrew its peer's vote, and replaced hubs returned in turn, which postponed the close without bound | The refusal is no `storage_error`, and a replaced hub does not return in its ballot |
 
+Later runs found two more:
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 24003625 | The hubs of a draft had restarted and lost their shards. Without stated rates a hub is overdue only after half the collect timeout, which was after the coordinator's stall timeout, so **every successor waited for the same draft** | A coordinator that stalls drops the draft |
+| 25002804 | Three hubs got disks of 8 s per call. They are replaced one at a time, and each backup doubles the allowance, so a roster change waited for over 90 s | Open |
+
 ## On separate machines
 Real processes: `main-1000` on 44 VMs of 4 cores, 80 MB, 4 rounds, one run each. The link bound is 85.3 s, and the target 1.15 times that.
 
@@ -111,6 +118,9 @@ to the sum. It also uses 2.7 s of CPU per peer and round against 3.9 s, and writ
 
 In d417036 the importers of the slowest sites asked the hubs directly, to start their download before the others. The median round did not
 change (104.0 s against 103.7 s), and a site that cannot reach the hubs lost time on them (`only-path-with-its-site`). It is reverted.
+
+On the stand-in (200 peers, 1M floats, ec23627 alternated with 0.2.4), the median round took 4.1 and 4.7 s against 2.4 and 3.9 s, and a peer used 0.27 to 0.28 s of CPU
+against 0.16 to 0.21 s. The VM's host was overloaded, and the first of three runs of each timed out, so only the direction is reliable.
 
 ## Not built
 - **A hub does not sum as chunks arrive.** It stores them and sums after the close. A running sum cannot drop a batch that stays incomplete,

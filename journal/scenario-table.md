@@ -32,6 +32,11 @@ In H4 the simulated rounds commit in time through detours, and the row fails onl
 
 Not in the table: the round times on long round trips in [slow-links.md](slow-links.md), which are benchmarks; the effects of BBR and of a modem's queue, which need real sockets; and the search for a single reachable member, which `test_search.py` keeps.
 
+## Pass rates after the data path's rewrite
+With its test seed, each row passes except the 6 in `known_failures.py`. The last run over several seeds was in mid-rewrite: 70 of 1,408 runs failed, in 26 rows (8 seeds).
+The target of 50 fresh seeds per row has not been run. Rows that failed on some seeds then, and were not traced since, include `only-fast-source-was-slow`,
+`uplink-1.5-mbit-in-mid-spread-sites-of-6` and `coordinator-loses-power-4-times`.
+
 ## Pass rates before the data path's rewrite
 Simulated, with the product of 45d3912 and the seeds 0 to 9 (`--seeds 0:10`). One seed of the 176 rows cost 1,900 s of CPU on a loaded 32-core VM. The 215 tests of the files that
 were converted had taken 2,036 s, those that stay included. **148 rows pass every seed**: all of `aggregation` and `black-holes`, and every other row that is not listed below.
