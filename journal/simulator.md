@@ -98,8 +98,8 @@ Seeds 0 to 69, run at the same time on a loaded machine, took 4.45 s of CPU each
 simulator, and 5.39 s (median 3.33 s) with the new faults and the fixes.
 
 ### Runs of fresh seeds
-The last run is the first without a violation. The five runs before it
-failed in 11 of 25,000 seeds, nearly always for a new cause, so further fresh seeds will probably find more.
+Only the run of 2fc0a49 had no violation. The others failed nearly always for a new cause, so further fresh seeds will probably find more.
+The last four are of the [rewritten data path](round-state-machine.md), whose entry has their causes.
 
 | commit | first seed | seeds | failed |
 | --- | --- | --- | --- |
@@ -113,6 +113,10 @@ failed in 11 of 25,000 seeds, nearly always for a new cause, so further fresh se
 | 1cd4d27 | 12600000 | 5,000 | 1 |
 | d5baa3d | 13700000 | 5,000 | 2 |
 | 2fc0a49 | 14800000 | 5,000 | 0 |
+| d417036 | 22000000 | 5,016 | 1 |
+| b43f086 | 23000000 | 10,000 | 3 |
+| 877dbdc | 24000000 | 5,000 | 2 |
+| c7bafe3 | 25000000 | 10,000 | 2 |
 
 ### Wrong guesses
 - An overwriting restore did not sync its directory. In seed 9304476 a power loss undid it, and the peer rightly voted with its last durable state, while the checker expected a fence.

@@ -53,8 +53,10 @@ class Routes:
         return skipped
 
     def _get_site(self, peer_id: int) -> str:
+        """A peer whose log of changes was damaged can hold an update of an unknown owner, who has no site."""
         context = self._context
-        return (context.member if peer_id == context.peer_id else context.roster.all_by_id[peer_id]).site
+        member = context.member if peer_id == context.peer_id else context.roster.all_by_id.get(peer_id)
+        return member.site if member else ""
 
     def list_remote_holders(self, base_round: int, peer_id: int) -> list[int]:
         """Return well-connected peers of other sites that can take a whole vector of peer_id, best first."""
