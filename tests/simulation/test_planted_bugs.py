@@ -80,6 +80,7 @@ def plant_pruning_before_confirmation(monkeypatch):
 
 
 def plant_delta_applied_twice(monkeypatch):
+    monkeypatch.setattr(Layout, "has_applied_delta", lambda *arguments: True)
     apply_delta = Layout.apply_delta
     monkeypatch.setattr(
         Layout,

@@ -114,6 +114,7 @@ def test_bug_in_another_checkout_is_caught(tmp_path: Path) -> None:
         file.write(
             "\n_apply_once = Layout.apply_delta\n"
             "Layout.apply_delta = lambda self, m, v, r: _apply_once(self, _apply_once(self, m, v, r), v, r)\n"
+            "Layout.has_applied_delta = lambda *arguments: True\n"
         )
     command = build_command("small", "network.provider=loopback", "load.round_count=1")
 
