@@ -195,7 +195,6 @@ The voters' checksum of a model, objections, `Flag.STAGED`, the measured uplink 
 | `test_hub_gets_a_backup_in_collect…`, `test_each_flag_has_its_own_bitmap` | `Flag.UPLOADING` is new | The same assertions, with that flag |
 | `test_wrong_model_is_found_in_every_dtype` | A peer now checks a sample of its model | An unchanged or twice changed floating-point model must raise an error. The other cases are the same |
 | `plant_delta_applied_twice`, `test_bug_in_another_checkout_is_caught`, again | That sample stops the planted bug before it commits, so the checkers under test never see it | The sample is disabled with the planting. The assertions are the same |
-| `test_bare_quorum_commits_although_its_updates_exceed…` | A refusal for the voting space is no longer in `state.storage_error` | It waits for `get_space_error`. The assertions are the same |
 
 # Tests that changed with the hub election
 

@@ -93,7 +93,7 @@ The exchange still takes 17 to 19 s. Two requests per receiver form a closed que
 | --- | --- | --- |
 | 23005526 | **A wrong model committed**: 3 of 5 peers dropped the same delta, and outvoted the others. The removed model checksum would have found that | Each peer checks a sample of its model by another computation. A shared mistake that misses the sample still commits |
 | 23002418 | A holder confirmed an update that it had dropped after a misread during the sync | A dropped copy is not confirmed |
-| 23008323 | All disks were at the voting space. Each refused vector withdrew its peer's vote, and replaced hubs returned in turn, which postponed the close without bound | The refusal still shows in `status` but withdraws no vote, and a replaced hub does not return in its ballot |
+| 23008323 | All disks were at the voting space. Each refused vector withdrew its peer's vote, and replaced hubs returned in turn, which postponed the close without bound | Open. A replaced hub no longer returns in its ballot, which is not enough. Keeping the vote after a refusal fixed the seed, but a round then lacked updates in `test_working_space.py`, so it is reverted |
 
 Later runs found four more:
 

@@ -36,9 +36,7 @@ def test_bare_quorum_commits_although_its_updates_exceed_the_space_of_their_hold
         holder.set_disk_capacity(12 * len(simulation.initial_model))
         for host in simulation.list_other_hosts(quorum):
             host.kill()
-        simulation.run_until(
-            lambda: holder.peer.components.vector_store.get_space_error(), 30, "a refused vector"
-        )
+        simulation.run_until(lambda: holder.peer.components.state.storage_error, 30, "a refused vector")
         simulation.run_until(lambda: holder.ledger.round == 3, 90, "round 3")
 
         view = simulation.call_peer(holder, lambda peer: peer.get_round(3))

@@ -20,7 +20,7 @@ import msgspec
 from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_digest
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
-from hubfleet.distribution.archive_space import VotingSpaceError, check_voting_space
+from hubfleet.distribution.archive_space import check_voting_space
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.integrity.checksum import Checksum, Projector
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
@@ -133,7 +133,6 @@ class VectorStore:
         self._context = context
         self.layout = layout
         self._report_error = report_error
-        self._space_error: tuple[str, float] | None = None
         self._probe_disk = probe_disk
         self._current_plan = current_plan
         self._commit_time = -math.inf
@@ -314,18 +313,11 @@ class VectorStore:
             except OSError as error:
                 if isinstance(error, _ReadBackError):
                     self._context.faults.report_own_fault(error)
-                elif isinstance(error, VotingSpaceError):
-                    self._space_error = str(error), get_time()
                 elif not isinstance(error, CorruptionError):
                     self._report_error(error)
                 self.remove([entry])
                 return error
         return None
-
-    def get_space_error(self) -> str | None:
-        """Return the message of a VotingSpaceError of the last heartbeat interval."""
-        error = self._space_error
-        return error[0] if error and get_time() - error[1] <= self._context.heartbeat_interval else None
 
     async def run_on_disk(self, function: Callable[[], ResultT]) -> ResultT:
         """Like Disk.run. If function takes long, a write of the state file shows whether the disk hangs."""

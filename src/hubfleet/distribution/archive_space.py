@@ -61,18 +61,14 @@ def count_working_rounds(roster: Roster) -> int:
     return max(WORKING_ROUND_COUNT, HUB_OWN_ROUND_COUNT + math.ceil(vector_count / roster.hub_count))
 
 
-class VotingSpaceError(OSError):
-    """The disk works, and the peer can still vote."""
-
-
 def check_voting_space(context: PeerContext, byte_count: int) -> None:
-    """Raise VotingSpaceError if byte_count more bytes of updates or sums would take the space for voting. Blocks.
+    """Raise OSError if byte_count more bytes of updates or sums would take the space that voting needs. Blocks.
 
     Held updates have no bound while rounds stall, and only a commit removes them.
     """
     voting_bytes = VOTING_ROUND_COUNT * compute_round_bytes(context.ledger.record)
     if context.disk.get_free_bytes() < voting_bytes + byte_count:
-        raise VotingSpaceError(
+        raise OSError(
             errno.ENOSPC, f"No space left for updates: {voting_bytes} bytes are reserved for voting"
         )
 

@@ -208,7 +208,7 @@ class Peer:
             roles=[role for role, is_held in roles.items() if is_held],
             held_update_count=components.vector_store.count_held_updates(),
             fence_reason=components.state.fence.reason if components.state.fence else None,
-            storage_error=components.state.storage_error or components.vector_store.get_space_error(),
+            storage_error=components.state.storage_error,
             peer_count=len(context.roster.members),
             quorum_size=context.roster.quorum_size,
             heard_peer_count=max(live_counts),
