@@ -4,25 +4,16 @@ import pytest
 
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.record import USUAL_CHUNK_BYTES
-from hubfleet.ledger.roster import Settings
-from simulator import FleetConfig, Simulation, Site, create_sites
+from simulator import Simulation
+from simulator.scenarios.table.catch_up import LAGGING_PEER_CONFIG
 
-CONFIG = FleetConfig(
-    (*create_sites(3, 3), Site(1, 100.0, 100.0)),
-    Settings(round_period=1.0, collect_timeout=0.5),
-    training_time=0.1,
-    coordinates_per_peer=3600,
-    chunk_count=13,
-    has_rates_in_roster=False,
-    irregular_update_probability=0.0,
-)
 LAGGING_ID = 6
 
 
 @pytest.fixture
 def simulation():
     """The last peer has needed 16 s per model for 40 s."""
-    with Simulation(CONFIG) as simulation:
+    with Simulation(LAGGING_PEER_CONFIG) as simulation:
         simulation.start_all()
         simulation.wait_for_round(3, simulation.hosts)
         simulation.network.site_ports[-1].downlink.set_rate(0.05)
@@ -35,7 +26,7 @@ def test_small_model_of_an_earlier_release_gets_small_chunks(monkeypatch):
     monkeypatch.setattr(
         Genesis, "create", lambda *arguments: create_genesis(*arguments[:3], USUAL_CHUNK_BYTES)
     )
-    with Simulation(CONFIG) as simulation:
+    with Simulation(LAGGING_PEER_CONFIG) as simulation:
         simulation.start_all()
         context = simulation.hosts[0].peer.components.context
         assert len(context.ledger.record.body.model.chunk_digests) == 1
@@ -53,6 +44,8 @@ def test_holder_whose_reply_is_retransmitted_for_over_a_request_timeout_is_liste
     assert len(expected) == len(holders) == 5
 
     cut_id = simulation.network.partition(range(LAGGING_ID), [LAGGING_ID], is_one_way=True)
-    simulation.scheduler.call_later(CONFIG.settings.request_timeout, simulation.network.heal, cut_id)
+    simulation.scheduler.call_later(
+        LAGGING_PEER_CONFIG.settings.request_timeout, simulation.network.heal, cut_id
+    )
 
     assert sorted(simulation.call_peer(host, lambda peer: peer.get_holders(round_number))) == expected

@@ -48,6 +48,14 @@ from simulator.scenarios.table.common import (
 )
 
 SLOW_SITE = Site(1, 8.0, 30.0)
+LAGGING_PEER_CONFIG = create_config(
+    (*create_sites(3, 3), Site(1, 100.0, 100.0)),
+    Settings(round_period=1.0, collect_timeout=0.5),
+    training_time=0.1,
+    coordinates_per_peer=3600,
+    chunk_count=13,
+    has_rates_in_roster=False,
+)
 DOWNLOAD_SECONDS = compute_transfer_seconds(30.0)
 PEER, OTHERS = ALL[0], ALL[1:]
 MISS_ROUND_2 = [*start_fleet(1), Apply(Host.lose_power, PEER), WaitForRound(2, OTHERS)]
@@ -281,24 +289,16 @@ def _list_fast_round_scenarios() -> Iterator[Scenario]:
             ),
             [Apply(Host.start), Sleep(90.0), Mark(), expect_catch_up(Relative(), peer, 60.0)],
         )
-    config = create_config(
-        (*create_sites(3, 3), Site(1, 100.0, 100.0)),
-        Settings(round_period=1.0, collect_timeout=0.5),
-        training_time=0.1,
-        coordinates_per_peer=3600,
-        chunk_count=13,
-        has_rates_in_roster=False,
-    )
     lag = [*start_fleet(3), SetLinkRate(peer, "downlink", 0.05), Sleep(40.0)]  # One model takes 16 s.
     repair_link = SetLinkRate(peer, "downlink", 100.0)
     yield Scenario(
         "lagging-peer-finishes-downloads",
-        config,
+        LAGGING_PEER_CONFIG,
         [*lag, *[Mark(), Sleep(40.0), Expect(RoundsBehind(Relative(), peer) == 0)] * 3],
     )
     yield Scenario(
         "lagging-peer-control-traffic",
-        config,
+        LAGGING_PEER_CONFIG,
         [
             *lag,
             Mark(),
@@ -313,7 +313,7 @@ def _list_fast_round_scenarios() -> Iterator[Scenario]:
     )
     yield Scenario(
         "lagging-peer-archive",
-        config,
+        LAGGING_PEER_CONFIG,
         [
             *lag,
             Sleep(30.0),

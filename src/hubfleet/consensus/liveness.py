@@ -96,6 +96,9 @@ class LivenessTracker:
     def get_promised(self, now: float) -> int:
         return self._promised.get_bitmap(now)
 
+    def get_possible_voters(self, now: float) -> int:
+        return self.get_promised(now) & self.get_healthy(now)
+
     def get_promise_age(self, is_quorum: Callable[[int], bool], now: float) -> float | None:
         """Return the seconds within which a quorum has promised, or None if that exceeds the timeout."""
         return self._promised.get_quorum_age(is_quorum, now)

@@ -97,6 +97,16 @@ class Ledger:
         return decode_bitmap(self.record.body.started) | self.commit.voters
 
     @property
+    def expected_peers(self) -> int:
+        """Bitmap of the live peers of the latest record, or of the whole roster if it names none."""
+        return self.record.live_peers or self.roster.bitmap
+
+    @property
+    def expiring_base_round(self) -> int:
+        """The base round whose updates the next round is the last to include."""
+        return self.round - self.roster.settings.max_staleness
+
+    @property
     def timeline_id(self) -> bytes:
         """The Timeline.id of the latest recovery, or b"" if there was none."""
         return self.roster.timeline.id if self.roster.timeline else b""

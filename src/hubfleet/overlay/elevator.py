@@ -124,7 +124,7 @@ class Elevator:
         election = Election(context.peer_id, context.roster, round_number, attempt, seed)
         election.previous_hubs = frozenset(previous_hubs)
         if self._is_starting:
-            election.presumed_peers = record.live_peers or context.roster.bitmap
+            election.presumed_peers = context.ledger.expected_peers
         self._elections[round_number] = election
         self._run_cycle(election)
         return election

@@ -42,7 +42,7 @@ class HubAssignment:
         """They do not return in this ballot, since each replacement postpones the close."""
         self._reporting_sites: defaultdict[int, set[str]] = defaultdict(set)
         self._roster = ledger.roster
-        self._expected_peers = ledger.record.live_peers or ledger.roster.bitmap
+        self._expected_peers = ledger.expected_peers
         self._coordinator = coordinator
         self._liveness = liveness
         self._extend_hubs = extend_hubs

@@ -120,7 +120,7 @@ class Round:
         self._placements: dict[bytes, Placement] = {}
         self._holders = 0
         """Bitmap of the peers in _placements."""
-        self._on_time = ledger.record.live_peers or ledger.roster.bitmap
+        self._on_time = ledger.expected_peers
         self._expiring_keys: dict[UpdateKey, float] = {}
         """When each update in its last round was last reported."""
         self._content: RoundContent | None = None
@@ -142,7 +142,7 @@ class Round:
         self._promises.add(self.liveness.add(response.entries, now), response.latest_vote)
         self.assignment.faulty_peers |= make_bitmap(response.faulty_peers)
         self._archived_rounds.update(response.archived_rounds)
-        base_round = self._ledger.round - self._settings.max_staleness
+        base_round = self._ledger.expiring_base_round
         self._expiring_keys.update(((owner, base_round), now) for owner in response.expiring_owners)
         if response.higher_ballot:
             self._is_outbid = True
@@ -239,7 +239,7 @@ class Round:
     def _has_all_promises(self, now: float) -> bool:
         """Return whether a peer without a promise can be taken as down. A promise waits for an fsync."""
         promised = self.liveness.get_promised(now)
-        missing = (self._ledger.record.live_peers or self._roster.bitmap) & ~promised
+        missing = self._ledger.expected_peers & ~promised
         return self._roster.is_quorum(promised) and (
             now - self._start_time > self._failure_timeout or not missing
         )
@@ -314,7 +314,7 @@ class Round:
         """Forget all submissions. The senders repeat them once their holders have confirmed the chunks."""
         hubs = self.assignment.hubs
         self._plan_id = 1 + self._rng.getrandbits(31)
-        self.admission = BatchAdmission(self._ledger, self._projector.layout, self.admission.separated_peers)
+        self._reset_admission()
         self._placements, self._holders = {}, 0
         # The plan renews the wait for an expiring update, unless its owner still responds but no longer reports it.
         live_peers, oldest_time = self.liveness.get_live_peers(now), now - 2 * self._settings.failure_timeout
@@ -330,6 +330,9 @@ class Round:
         self._timing.plan_time = now
         self._timing.resend_seconds = self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
         self._enter_phase(Phase.COLLECT, now)
+
+    def _reset_admission(self) -> None:
+        self.admission = BatchAdmission(self._ledger, self._projector.layout, self.admission.separated_peers)
 
     def _replace_workers(self, now: float) -> None:
         assignment, hubs, timing = self.assignment, self.assignment.hubs, self._timing
@@ -422,20 +425,17 @@ class Round:
         timing, hubs = self._timing, self.assignment.hubs
         if self._draft and self._member_ids and self._has_all_members():
             # Further batches would change every chunk of the draft that is already spreading.
-            accepted, self.admission = (
-                self.admission.accepted,
-                BatchAdmission(self._ledger, self._projector.layout, self.admission.separated_peers),
-            )
+            accepted = self.admission.accepted
+            self._reset_admission()
             for manifest in accepted:
                 if manifest.id in self._member_ids or not self._expiring_keys.keys().isdisjoint(
                     manifest.keys
                 ):
                     self.admission.add(manifest)
         limits = self.admission.compute_limits()
-        if keys := self.admission.return_mixed_batches(
-            limits
-        ):  # Their relays split them, and send them again.
-            base_round = self._ledger.round - self._settings.max_staleness
+        if keys := self.admission.return_mixed_batches(limits):
+            # Their relays split them, and send them again.
+            base_round = self._ledger.expiring_base_round
             self._expiring_keys.update((key, now) for key in keys if key[1] == base_round)
             timing.plan_time = now
             timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
@@ -474,7 +474,7 @@ class Round:
 
     def _propose_reported_model(self, draft: Draft, members: Members, now: float) -> None:
         """A change of the membership also needs the model on a quorum of the new roster (rule S1)."""
-        able = self.liveness.get_promised(now) & self.liveness.get_healthy(now)
+        able = self.liveness.get_possible_voters(now)
         result = next(
             (item for item, peers in self._results.items() if self._roster.is_quorum(peers & able)), None
         )
@@ -538,9 +538,8 @@ class Round:
         is_excluded = own_bit & excluded & ~candidates
         is_replaceable = 2 * candidates.bit_count() > len(assignment.hubs)
         if is_stalled := idle_seconds > self._get_stall_timeout():
-            self._draft = (
-                None  # Its hubs may have lost their shards, and each successor would wait for them again.
-            )
+            # The draft's hubs may have lost their shards, and each successor would wait for them again.
+            self._draft = None
         if (
             now - self._quorum_time > quorum_timeout
             or is_stalled

@@ -39,7 +39,7 @@ class Staging:
 
     def get_live(self, now: float) -> int:
         """Return the bitmap of the members of the new roster that could vote now."""
-        return self._liveness.get_promised(now) & self._liveness.get_healthy(now) & self._roster.bitmap
+        return self._liveness.get_possible_voters(now) & self._roster.bitmap
 
     def has_live_quorum(self, now: float) -> bool:
         return self._roster.is_quorum(self.get_live(now))
