@@ -23,6 +23,7 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.archive_space import check_voting_space
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.integrity.checksum import Checksum, Projector
+from hubfleet.ledger.record import UpdateKey, parse_update_key
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan
@@ -129,6 +130,8 @@ class VectorStore:
         """The updates that have left the staleness window and may have expired, whose files stay until
         release_closed. The value is the latest round after which each is known to have been open."""
         self.changed = Signal()
+        self._dropped_keys: set[UpdateKey] = set()
+        """The open keys of the durable updates that were found damaged."""
         self._previous_ledger = context.ledger
         self._context = context
         self.layout = layout
@@ -158,6 +161,11 @@ class VectorStore:
         return len(
             {key for entry in self.entries.values() if entry.verified_chunks for key in entry.manifest.keys}
         )
+
+    def has_lost_update(self) -> bool:
+        """Return whether a durable copy of an open update was found damaged, and is not here again."""
+        entries = self.list_complete(VectorKind.UPDATE)
+        return bool(self._dropped_keys - {entry.manifest.updates[0].key for entry in entries})
 
     def is_open(self, manifest: Manifest) -> bool:
         """Return whether every update of manifest can still be included."""
@@ -214,9 +222,13 @@ class VectorStore:
                 if not is_damage(error):
                     raise
                 logger.warning(
-                    "removing the damaged file %s, whose update has a second copy: %s", path, error
+                    "dropping the damaged file %s, whose update has a second copy: %s", path, error
                 )
-                disk.remove(path)
+                key = parse_update_key(path.removeprefix(f"{UPDATE_DIRECTORY}/"))
+                if key and self._context.ledger.settled.is_open(key):
+                    self._dropped_keys.add(key)  # The file stays, so that the next start finds the loss too.
+                else:
+                    disk.remove(path)
                 return None
             if trailer[4 + DIGEST_SIZE] < STORE_VERSION:  # Earlier versions named a file before its fsync.
                 disk.write(path, 0, [disk.read(path)])  # In place, since the disk may be full.
@@ -435,6 +447,8 @@ class VectorStore:
         entries = [entry for entry in entries if self.contains(entry)]
         for entry in entries:
             del self.entries[entry.key]
+            if entry.is_durable and self.is_open(entry.manifest):
+                self._dropped_keys.update(entry.manifest.keys)
         if entries:
             obsolete = [entry for entry in entries if entry not in self.closed_entries]
             self._context.tasks.spawn(self._remove_files(obsolete))
@@ -489,6 +503,7 @@ class VectorStore:
         self._commit_time = get_time()
         previous, ledger = self._previous_ledger, self._context.ledger
         self._previous_ledger = ledger
+        self._dropped_keys = set(filter(ledger.settled.is_open, self._dropped_keys))
         for entry in self.list_complete(VectorKind.UPDATE):
             key = entry.manifest.updates[0].key
             if entry.is_durable and key[1] < ledger.settled.oldest_base_round:
