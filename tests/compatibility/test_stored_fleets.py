@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from hubfleet.errors import PrunedError
 from tests.cluster.workload import wait_until
 from tests.compatibility.stored_fleet import (
     FIXTURE_DIRECTORY,
@@ -23,7 +24,7 @@ from tests.compatibility.stored_fleet import (
     open_fleet,
 )
 
-FIXTURE_NAMES = ["store-v1", "store-v2"]
+FIXTURE_NAMES = ["store-v1", "store-v2", "store-v2-pruned", "store-v3"]
 
 
 def verify_stored_rounds(fleet: StoredFleet, expected_rounds: list[dict]) -> None:
@@ -31,9 +32,9 @@ def verify_stored_rounds(fleet: StoredFleet, expected_rounds: list[dict]) -> Non
         for expected in expected_rounds:
             actual = msgspec.to_builtins(client.get_round(expected["round"]))
             actual["voters"] = expected["voters"]  # Each peer reports the quorum that it saw.
-            for update in actual["updates"]:
-                limits = update.pop("capped_sample_count"), update.pop("clip_factor")
-                assert limits == (update["sample_count"], 1.0)
+            for update in expected["updates"]:  # Store versions 1 and 2 have no limits.
+                update.setdefault("capped_sample_count", update["sample_count"])
+                update.setdefault("clip_factor", 1.0)
             assert {key: actual[key] for key in expected} == expected
             model = client.get_model_file(expected["round"])
             assert hashlib.sha256(model).hexdigest() == expected["model_hash"]
@@ -42,14 +43,20 @@ def verify_stored_rounds(fleet: StoredFleet, expected_rounds: list[dict]) -> Non
                 assert (state.state, state.round) == ("committed", expected["round"])
 
 
-def verify_weights(fleet: StoredFleet, last_round: int) -> None:
+def verify_weights(fleet: StoredFleet, pruned_rounds: list[dict], last_round: int) -> None:
     client, expected = fleet.clients["d"], create_tensors(0)
     for round_number in range(1, last_round + 1):
-        updates = client.get_round(round_number).updates
-        total_sample_count = sum(get_sample_count(update.peer) for update in updates)
+        is_pruned = round_number < len(pruned_rounds)
+        view = pruned_rounds[round_number] if is_pruned else client.get_round(round_number)
+        updates = msgspec.to_builtins(view)["updates"]
+        total_sample_count = sum(get_sample_count(update["peer"]) for update in updates)
         for update in updates:
-            for name, values in create_delta(update.peer, update.base_round).items():
-                expected[name] = expected[name] + update.weight * values / total_sample_count
+            for name, values in create_delta(update["peer"], update["base_round"]).items():
+                expected[name] = expected[name] + update["weight"] * values / total_sample_count
+        if is_pruned:
+            with pytest.raises(PrunedError):
+                client.get_model_file(round_number)
+            continue
         for name, values in safetensors.numpy.load(client.get_model_file(round_number)).items():
             np.testing.assert_allclose(values, expected[name], atol=1e-5)
 
@@ -64,6 +71,8 @@ def test_stored_fleet_keeps_its_history_and_continues(tmp_path: Path, fixture_na
     copy_fixture(FIXTURE_DIRECTORY / fixture_name, directory)
     expected = json.loads((directory / "expected.json").read_text())
     stored_round, unsettled = expected["rounds"][-1]["round"], expected["unsettled_update"]
+    oldest_round = expected.get("oldest_round", 0)
+    pruned_rounds, stored_rounds = expected["rounds"][:oldest_round], expected["rounds"][oldest_round:]
     assert list(directory.glob("peers/*/data/archive/*.safetensors"))
 
     with open_fleet(directory) as fleet:
@@ -72,7 +81,7 @@ def test_stored_fleet_keeps_its_history_and_continues(tmp_path: Path, fixture_na
         wait_until(lambda: all(client.get_status().is_voter for client in clients), "every peer votes")
         fleet.wait_for_round(stored_round)
         assert {client.get_status().round for client in clients} == {stored_round}
-        verify_stored_rounds(fleet, expected["rounds"])
+        verify_stored_rounds(fleet, stored_rounds)
         assert fleet.clients["c"].get_update_status(unsettled["update_id"]).state == "deferred"
 
         update_ids = [unsettled["update_id"]]
@@ -86,8 +95,8 @@ def test_stored_fleet_keeps_its_history_and_continues(tmp_path: Path, fixture_na
 
         states = [fleet.clients["c"].get_update_status(update_id) for update_id in update_ids[:4]]
         assert [state.state for state in states] == ["committed"] * 4
-        verify_stored_rounds(fleet, expected["rounds"])
-        verify_weights(fleet, stored_round + 3)
+        verify_stored_rounds(fleet, stored_rounds)
+        verify_weights(fleet, pruned_rounds, stored_round + 3)
         command = build_command("audit", "--fleet-directory", directory, "--all")
         result = subprocess.run(command, capture_output=True, text=True)
         assert result.returncode == 0, result

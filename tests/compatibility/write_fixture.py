@@ -29,8 +29,9 @@ from tests.compatibility.stored_fleet import (
     open_fleet,
 )
 
-ROUND_COUNT = 5
+ROUND_COUNT = 9
 CHANGE_BASE_ROUND = 2
+PRUNE_BASE_ROUND = 7
 SETTLE_SECONDS = 3.0
 OMITTED_NAMES = ("*.key", "api.token", "scratch", "*.tmp")
 
@@ -52,34 +53,39 @@ def provision_fleet(directory: Path) -> Path:
     return directory / "fleet"
 
 
-def record_history(fleet: StoredFleet) -> dict[str, object]:
-    """Commit ROUND_COUNT rounds with one roster change, leave an update unsettled, and return the history."""
+def record_history(fleet: StoredFleet, oldest_round: int) -> dict[str, object]:
+    """Commit ROUND_COUNT rounds with a roster change and a prune, leave an update unsettled, and return the history."""
+    commands = {
+        CHANGE_BASE_ROUND: "members update --max-staleness 4",
+        PRUNE_BASE_ROUND: f"prune --before {oldest_round} --yes",
+    }
     fleet.start(*SITE_BY_PEER)
     fleet.wait_for_round(0)
+    rounds = [fleet.clients["a"].get_round(0)]
     for base_round in range(ROUND_COUNT):
         time.sleep(SETTLE_SECONDS)  # Every peer answers the liveness check, and the archive confirms.
-        if base_round == CHANGE_BASE_ROUND:
-            options = "members update --max-staleness 4 --peer-directory peers/a --admin-directory admin"
+        if base_round in commands:
+            options = f"{commands[base_round]} --peer-directory peers/a --admin-directory admin"
             subprocess.run(build_command(*options.split()), cwd=fleet.directory, check=True)
         else:
             for name in SITE_BY_PEER:
                 fleet.submit_update(name, base_round)
         fleet.wait_for_round(base_round + 1)
-    client = fleet.clients["a"]
-    rounds = [client.get_round(round_number) for round_number in range(ROUND_COUNT + 1)]
+        rounds.append(fleet.clients["a"].get_round(base_round + 1))
     fleet.stop("c", "d")  # Two peers can acknowledge an update, but cannot commit it.
     unsettled_id = fleet.submit_update("a", ROUND_COUNT)
     return {
+        "oldest_round": oldest_round,
         "rounds": msgspec.to_builtins(rounds),
         "unsettled_update": {"update_id": unsettled_id, "peer": "a", "base_round": ROUND_COUNT},
     }
 
 
-def write_fixture(output_directory: Path) -> None:
+def write_fixture(output_directory: Path, oldest_round: int) -> None:
     with tempfile.TemporaryDirectory() as temporary_directory:
         fleet_directory = provision_fleet(Path(temporary_directory))
         with open_fleet(fleet_directory) as fleet:
-            expected = record_history(fleet)
+            expected = record_history(fleet, oldest_round)
         for name in SITE_BY_PEER:
             subprocess.run(build_command("prepare-move", fleet_directory / "peers" / name), check=True)
         shutil.copytree(fleet_directory, output_directory, ignore=shutil.ignore_patterns(*OMITTED_NAMES))
@@ -89,4 +95,7 @@ def write_fixture(output_directory: Path) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("output_directory", type=Path, help="must not exist")
-    write_fixture(parser.parse_args().output_directory)
+    parser.add_argument(
+        "--oldest-round", type=int, default=6, help="of the prune; at most 3 for release 0.2.4"
+    )
+    write_fixture(**vars(parser.parse_args()))
