@@ -18,11 +18,15 @@ STORE_VERSION = 3
 """Version 3 adds the limits of updates and the ancestry of records, which a reader of version 2 would misread."""
 MIN_STORE_VERSION = 1
 TEMPORARY_SUFFIX = ".tmp"
-_DAMAGE_ERRORS = (errno.ENOENT, errno.EISDIR, errno.ENOTDIR, errno.EIO, errno.EBADMSG)
+_DAMAGE_ERRORS = (errno.ENOENT, errno.EISDIR, errno.ENOTDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 
 class CorruptionError(OSError):
     """Stored bytes are not those that were written."""
+
+
+class StoreFormatError(ConfigurationError, ValueError):
+    """Stored bytes are intact, but this release cannot interpret them, so they must not be discarded."""
 
 
 def is_damage(error: OSError) -> bool:
@@ -48,7 +52,9 @@ def decode_with_checksum(data: bytes, value_type: type[ValueT]) -> ValueT:
     try:
         return msgspec.msgpack.decode(body[1:], type=value_type)
     except msgspec.DecodeError as error:
-        raise CorruptionError(str(error)) from error
+        raise StoreFormatError(
+            f"an intact file of store version {body[0]} holds no valid {value_type.__name__}: {error}"
+        ) from error
 
 
 @contextmanager

@@ -1,3 +1,4 @@
+import errno
 import random
 
 import pytest
@@ -10,6 +11,7 @@ from hubfleet.storage.durable import (
     CorruptionError,
     decode_with_checksum,
     encode_with_checksum,
+    is_damage,
     replace_file,
     stage_replacement,
 )
@@ -37,9 +39,14 @@ def test_every_bit_flip_truncation_and_extension_is_detected():
             decode_with_checksum(data, Acceptor)
 
 
-def test_value_of_another_type_is_corrupt():
-    with pytest.raises(CorruptionError, match="Expected"):
+def test_value_of_another_type_is_refused_but_is_no_damage():
+    with pytest.raises(ConfigurationError, match="no valid Acceptor: Expected") as raised:
         decode_with_checksum(encode_with_checksum("text"), Acceptor)
+    assert not isinstance(raised.value, OSError)
+
+
+def test_corrupt_inode_of_ext4_is_damage():
+    assert is_damage(OSError(errno.EUCLEAN, "Structure needs cleaning"))
 
 
 def test_other_store_version_is_a_configuration_error():
