@@ -97,6 +97,7 @@ class FakeClient(AdminClient):
         view = self.rounds[-1]
         return SimpleNamespace(
             membership="member",
+            state="active",
             denial_reason=None,
             fork=None,
             round=view.round,
@@ -221,3 +222,20 @@ def test_violations_beyond_the_limit_are_only_counted(monkeypatch: pytest.Monkey
     report = run_audit({"a": client})
 
     assert (len(report.violations), report.omitted_violation_count) == (2, 3)
+
+
+@pytest.mark.parametrize("initial_state", ["isolated", "active"])
+def test_history_is_not_judged_through_a_peer_that_is_cut_off(initial_state: str) -> None:
+    """A peer stays active for some seconds after the cut."""
+
+    class CutOffClient(FakeClient):
+        state = initial_state
+
+        def get_status(self) -> SimpleNamespace:
+            return SimpleNamespace(**vars(super().get_status()) | {"state": self.state})
+
+        def get_holders(self, round_number: int) -> list[str]:
+            self.state = "isolated"
+            return ["a"]
+
+    assert list_failed_checks(CutOffClient(), FakeClient()) == set()

@@ -27,7 +27,7 @@ MAX_VIOLATION_COUNT = 1000
 
 class AuditReport(msgspec.Struct):
     source_peer: str
-    """The peer with the highest round, from which the history was read. Empty if a fork has stopped them all."""
+    """The peer from which the history was read. Empty if a fork has stopped them all."""
     first_round: int
     last_round: int
     record_count: int
@@ -144,13 +144,37 @@ def run_audit(
     # A peer that a fork has stopped reaches too few holders to be the source.
     sources = [claim for claim in claims if not (claim.peer in forks and forks[claim.peer].is_stopped)]
     if sources:
-        source = max(sources, key=lambda claim: claim.round)
-        claims += _check_history(report, clients[source.peer], source, claims, record_count, model_count)
+        fork_report = report
+        for source in _iterate_sources(clients, sources):
+            report = msgspec.structs.replace(fork_report, violations=list(fork_report.violations))
+            client = clients[source.peer]
+            source_claims = _check_history(report, client, source, claims, record_count, model_count)
+            if all(item.promise != "P2" for item in report.violations) or _is_active(client):
+                break
+        claims += source_claims
     elif not forks:
         name, reason = min(skipped_peers.items())
         raise UnavailableError(f"no peer reports a round; {name}: {reason}")
     report.add_violations(check_agreement(claims))
     return report
+
+
+def _is_active(client: Client) -> bool:
+    try:
+        return client.get_status().state == "active"
+    except UnavailableError:
+        return False
+
+
+def _iterate_sources(clients: Mapping[str, Client], claims: list[RoundClaim]) -> Iterator[RoundClaim]:
+    """Yield the claims of the peers that hear a quorum, the highest round first, or else the highest claim.
+
+    A peer that is cut off reaches too few holders, which says nothing about the fleet's copies.
+    """
+    ranked = sorted({claim.peer: claim for claim in claims}.values(), key=lambda claim: -claim.round)
+    active = (claim for claim in ranked if _is_active(clients[claim.peer]))
+    yield next(active, ranked[0])
+    yield from active
 
 
 def _check_history(
