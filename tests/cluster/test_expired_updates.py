@@ -4,7 +4,7 @@ import re
 
 from hubfleet.api.client import Client
 from testbed.fleet import Fleet
-from tests.cluster.admin_commands import parse_lines, run_through_peer
+from tests.cluster.admin_commands import parse_lines, run_as_admin, run_through_peer
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, WorkloadFactory, create_tensors, wait_until
 
 
@@ -84,3 +84,27 @@ def test_state_of_an_expired_update_costs_a_fraction_of_the_records_of_its_windo
         assert client.get_update_status(f"1-0-{digest}").reason == "expired"
 
     assert read_metric(client, "received_bytes_total") - start_bytes < missing_bytes / 2
+
+
+def test_committed_update_is_not_reported_as_expired_after_a_prune(create_workload: WorkloadFactory) -> None:
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT, max_staleness=2)
+    fleet = workload.fleet
+    owner, via = fleet.names[:2]
+    update_id = workload.submit_update(owner, 0)
+    path = fleet.stores[owner].path / "updates" / update_id
+    content = path.read_bytes()
+    workload.run_rounds(8)
+    assert fleet.clients[via].get_update_status(update_id).state == "committed"
+    (result,) = parse_lines(run_as_admin(fleet, via, "prune", "--keep", "2", "--yes", "--json"))
+    workload.wait_for_round(result["round"], owner)
+    fleet.stop(owner)
+    path.write_bytes(content)  # As if a power loss had undone the removal.
+
+    fleet.start(owner)
+
+    wait_until(lambda: not path.exists(), "the owner has deleted it")
+    workload.wait_for_round(result["round"], owner)
+    assert list_rejections(fleet, owner) == []
+    assert read_metric(fleet.clients[owner], "expired_updates") == 0
+    rows = parse_lines(run_through_peer(fleet, owner, "updates", "--json"))
+    assert [row["state"] for row in rows if row["update_id"] == update_id] == ["unknown"]

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, TypeAlias
+from typing import Annotated, NamedTuple, TypeAlias
 
 import msgspec
 import typer
@@ -18,7 +18,7 @@ from hubfleet.api.probing_client import ProbingClient
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, format_metrics, print_json, print_table
 from hubfleet.errors import ConfigurationError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.ledger.record import parse_update_key
-from hubfleet.peer.views import IncludedUpdate, RoundView, UpdateView
+from hubfleet.peer.views import IncludedUpdate, RoundView
 from hubfleet.provisioning.files import sync_path
 
 DEFAULT_ROUND_COUNT = 20
@@ -35,6 +35,14 @@ class UpdateState(StrEnum):
     COMMITTED = "committed"
     REJECTED = "rejected"
     DEFERRED = "deferred"
+    UNKNOWN = "unknown"
+    """The rounds that could have included the update were pruned before its holder returned."""
+
+
+class UpdateOutcome(NamedTuple):
+    state: UpdateState
+    round: int | None = None
+    reason: str | None = None
 
 
 class UpdateRow(msgspec.Struct, frozen=True):
@@ -144,12 +152,13 @@ def export_model(
     output = output or Path(f"round-{view.round}.safetensors")
     if (output.exists() and not output.is_file()) or not output.parent.is_dir():
         raise ConfigurationError(f"--output must be a regular file in an existing directory, got {output}")
+    model_file = client.get_model_file(view.round, view.model_hash)
     if output.exists() and not overwrite:
-        _check_replaceable(client, output, view)
+        _check_replaceable(client, output, view, len(model_file))
     partial_path = output.with_name(f".{output.name}.{os.getpid()}.partial")
     try:
         with partial_path.open("xb") as partial_file:
-            partial_file.write(client.get_model_file(view.round, view.model_hash))
+            partial_file.write(model_file)
             partial_file.flush()
             with suppress(OSError):  # Not every file system has extended attributes.
                 os.setxattr(partial_file.fileno(), ROUND_ATTRIBUTE, b"%d" % view.round)
@@ -164,14 +173,15 @@ def export_model(
         print(f"Wrote round {view.round} to {output} (SHA-256 {view.model_hash})")
 
 
-def _check_replaceable(client: Client, path: Path, view: RoundView) -> None:
+def _check_replaceable(client: Client, path: Path, view: RoundView, model_size: int) -> None:
     """Raise ConfigurationError unless path is empty, or has the model of a round that the fleet still stores."""
     with path.open("rb") as file:
         file_hash = hashlib.file_digest(file, "sha256").hexdigest()
     if file_hash == view.model_hash or not path.stat().st_size:
         return
-    latest_round = _get_latest_round(client)
-    rounds = list(range(latest_round, max(-1, latest_round - DEFAULT_ROUND_COUNT), -1))
+    rounds: list[int] = []
+    if path.stat().st_size == model_size:  # Every round's model has the same size.
+        rounds += range(_get_latest_round(client), client.get_status().oldest_round - 1, -1)
     with suppress(OSError, ValueError):
         rounds.insert(0, int(os.getxattr(path, ROUND_ATTRIBUTE)))
     for round_number in rounds:
@@ -208,19 +218,19 @@ def _fetch_rounds(client: Client, first_round: int | None, last_round: int | Non
 
 def _fetch_updates(
     client: AdminClient, state: UpdateState | None, first_round: int | None, last_round: int | None
-) -> Iterator[tuple[str, UpdateView, IncludedUpdate | None]]:
+) -> Iterator[tuple[str, UpdateOutcome, IncludedUpdate | None]]:
     """Yield the id, the state and the entry in its round, if any, of at least the updates in state."""
     if state != UpdateState.DEFERRED:
         for view in _fetch_rounds(client, first_round, last_round):
             for update in view.updates:
-                yield update.update_id, UpdateView(view.round, "committed", view.round), update
+                yield update.update_id, UpdateOutcome(UpdateState.COMMITTED, view.round), update
             for rejection in view.rejected:
                 yield (
                     rejection.update_id,
-                    UpdateView(view.round, "rejected", view.round, rejection.reason),
+                    UpdateOutcome(UpdateState.REJECTED, view.round, rejection.reason),
                     None,
                 )
-    if state in (None, UpdateState.REJECTED):
+    if state in (None, UpdateState.REJECTED, UpdateState.UNKNOWN):
         expiries, roster = client.list_expired_updates(), client.get_ledger().roster
         for expiry in expiries:
             key = parse_update_key(expiry.update_id)
@@ -230,11 +240,12 @@ def _fetch_updates(
             if (first_round or 0) <= expiry_round and (last_round is None or expiry_round <= last_round):
                 yield (
                     expiry.update_id,
-                    UpdateView(expiry_round, "rejected", expiry_round, expiry.reason),
+                    UpdateOutcome(UpdateState.REJECTED, expiry_round, expiry.reason)
+                    if expiry.is_certain
+                    else UpdateOutcome(UpdateState.UNKNOWN, None, expiry.reason),
                     None,
                 )
     if state in (None, UpdateState.DEFERRED):
         for update_id in client.list_held_updates():
-            update_view = client.get_update_status(update_id)
-            if update_view.state == "deferred":
-                yield update_id, update_view, None
+            if client.get_update_status(update_id).state == "deferred":
+                yield update_id, UpdateOutcome(UpdateState.DEFERRED), None

@@ -6,7 +6,6 @@ is known and reported, and a restart in between repeats the report.
 
 import asyncio
 import logging
-import math
 from collections.abc import Iterable
 from functools import partial
 
@@ -16,6 +15,7 @@ from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
 from hubfleet.errors import PrunedError, UnavailableError
+from hubfleet.ledger.change import MIN_ROUND_SECONDS
 from hubfleet.ledger.record import RoundNumber, Update
 from hubfleet.peer.update_outcomes import UpdateOutcomes
 from hubfleet.runtime.buffers import Buffer
@@ -30,8 +30,8 @@ EXPIRY_LOG_PATH = "expired"
 MAX_EXPIRY_COUNT = 1024
 RECENT_SECONDS = 3600.0
 """How long an expiry counts in StatusView.expired_update_count."""
-RECENT_ROUND_COUNT = 12
-"""RECENT_SECONDS at the default round_period. Used at a start, since monotonic times do not survive a restart."""
+UNKNOWN_OUTCOME_REASON = "expired, unless a round that is no longer stored settled it"
+"""Part of the store format."""
 MAX_RETRY_HEARTBEATS = 150
 MAX_CONCURRENT_REQUESTS = 64
 
@@ -41,6 +41,11 @@ class Expiry(msgspec.Struct, frozen=True):
     reason: str
     report_round: RoundNumber
     """The holder's round when it learnt of the expiry."""
+
+    @property
+    def is_certain(self) -> bool:
+        """False if a pruned round may have committed the update."""
+        return self.reason != UNKNOWN_OUTCOME_REASON
 
 
 class ListExpiries(Message, frozen=True):
@@ -52,7 +57,7 @@ class ExpiryLog:
         self, context: PeerContext, vector_store: VectorStore, history: History, outcomes: UpdateOutcomes
     ) -> None:
         self.expired = Signal()
-        """Notified once for each update that is added to the log."""
+        """Notified once for each certain expiry that is added to the log."""
         self._context = context
         self._vector_store = vector_store
         self._history = history
@@ -78,24 +83,31 @@ class ExpiryLog:
                 raise
             logger.warning("the list of expired updates is damaged: %s", error)
             return
+        # Monotonic times do not survive a restart. The rounds since a report give a lower bound of its age.
+        round_seconds = max(self._context.settings.round_period, MIN_ROUND_SECONDS)
         for expiry in expiries:
-            is_recent = expiry.report_round + RECENT_ROUND_COUNT > self._context.ledger.round
             self._expiries[expiry.update_id] = expiry
-            self._report_times[expiry.update_id] = get_time() if is_recent else -math.inf
+            if expiry.is_certain:
+                round_count = max(0, self._context.ledger.round - expiry.report_round - 1)
+                self._report_times[expiry.update_id] = get_time() - round_count * round_seconds
 
     def report_expiry(self, update_id: str, reason: str = "expired") -> None:
         """A repeated update_id is ignored."""
         if update_id in self._expiries:
             return
-        fields = {"event": "update_rejected", "update_id": update_id, "reason": reason}
-        logger.warning("update %s is rejected: %s", update_id, reason, extra=fields)
-        self._expiries[update_id] = Expiry(update_id, reason, self._context.ledger.round)
-        self._report_times[update_id] = get_time()
+        expiry = self._expiries[update_id] = Expiry(update_id, reason, self._context.ledger.round)
+        if expiry.is_certain:
+            fields = {"event": "update_rejected", "update_id": update_id, "reason": reason}
+            logger.warning("update %s is rejected: %s", update_id, reason, extra=fields)
+            self._report_times[update_id] = get_time()
+            self.expired.notify()
+        else:
+            logger.warning("the outcome of update %s is unknown: %s", update_id, reason)
         if len(self._expiries) > MAX_EXPIRY_COUNT:
             oldest_id = next(iter(self._expiries))
-            del self._expiries[oldest_id], self._report_times[oldest_id]
+            del self._expiries[oldest_id]
+            self._report_times.pop(oldest_id, None)
         self._is_saved = False
-        self.expired.notify()
         self._changed.notify()
 
     async def run(self) -> None:
