@@ -2,7 +2,8 @@
 
 import msgspec
 
-from hubfleet.api.client import ResultT
+from hubfleet.api.client import REQUEST_TIMEOUT_SECONDS, ResultT
+from hubfleet.api.formats import FORMATS, FORMATS_HEADER, check_formats
 from hubfleet.api.probing_client import ProbingClient
 from hubfleet.api.schema import ExpiredUpdateList
 from hubfleet.errors import HubfleetError
@@ -14,6 +15,12 @@ from hubfleet.peer.views import ChangeView, RosterView
 
 
 class AdminClient(ProbingClient):
+    def __init__(
+        self, address: str, token: str | None = None, request_timeout: float = REQUEST_TIMEOUT_SECONDS
+    ) -> None:
+        super().__init__(address, token, request_timeout)
+        self._headers[FORMATS_HEADER] = FORMATS
+
     def get_members(self) -> RosterView:
         return self._get_json("/v1/members", RosterView)
 
@@ -35,14 +42,16 @@ class AdminClient(ProbingClient):
         Raises InvalidSignatureError or ChangeRefusedError if the change will not be committed.
         """
         target = f"/v1/changes?wait={wait_seconds:.3f}&skip_hand_over={skips_drain:d}"
-        return self._decode_response(
-            self._send_request("POST", target, msgspec.msgpack.encode(change)), ChangeView
-        )
+        return self._decode_response(self._post_msgpack(target, change), ChangeView)
+
+    def _post_msgpack(self, target: str, body: object) -> bytes:
+        check_formats(FORMATS, self.get_status().formats)  # A peer before 0.3.0 ignores FORMATS_HEADER.
+        return self._send_request("POST", target, msgspec.msgpack.encode(body))
 
     def _exchange_msgpack(self, target: str, body: object, response_type: type[ResultT]) -> ResultT:
         """POST body, or GET if it is None."""
-        method, data = ("GET", None) if body is None else ("POST", msgspec.msgpack.encode(body))
+        response = self._send_request("GET", target) if body is None else self._post_msgpack(target, body)
         try:
-            return msgspec.msgpack.decode(self._send_request(method, target, data), type=response_type)
+            return msgspec.msgpack.decode(response, type=response_type)
         except (ValueError, msgspec.DecodeError) as error:
             raise HubfleetError(f"the peer at {self.address} sent an invalid answer: {error}") from None

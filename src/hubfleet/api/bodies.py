@@ -6,6 +6,7 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
+from hubfleet.api.formats import FORMATS, FORMATS_HEADER, check_formats
 from hubfleet.api.schema import BadRequestError, BodyTooLargeError, RequestTimeoutError
 from hubfleet.ledger.change import MAX_CHANGE_BYTES
 
@@ -32,6 +33,7 @@ async def read_msgpack_body(request: web.Request, body_type: type[BodyT]) -> Bod
     try:
         async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
             body = await request.content.readexactly(size)
+        check_formats(request.headers.get(FORMATS_HEADER), FORMATS)
         return msgspec.msgpack.decode(body, type=body_type)
     except TimeoutError:
         raise RequestTimeoutError(f"the body did not arrive within {STALL_TIMEOUT_SECONDS:g} s") from None

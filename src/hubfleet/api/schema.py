@@ -4,6 +4,7 @@ from typing import Self
 
 import msgspec
 
+from hubfleet.api.formats import FORMATS
 from hubfleet.errors import HubfleetError
 from hubfleet.peer.expiry_log import Expiry
 from hubfleet.peer.views import StatusView
@@ -15,10 +16,12 @@ MAX_WAIT_SECONDS = 60.0
 class Status(StatusView, frozen=True, kw_only=True):
     trainer_error: str | None
     """Why the trainer last failed, until it succeeds."""
+    formats: str | None = None
+    """The store and wire versions of the peer. None from a release before 0.3.0."""
 
     @classmethod
     def from_view(cls, view: StatusView, trainer_error: str | None) -> Self:
-        return cls(**msgspec.structs.asdict(view), trainer_error=trainer_error)
+        return cls(**msgspec.structs.asdict(view), trainer_error=trainer_error, formats=FORMATS)
 
 
 class HolderList(msgspec.Struct, frozen=True):

@@ -77,10 +77,9 @@ def _print_version(is_requested: bool) -> None:
     if is_requested:
         from importlib.metadata import version
 
-        from hubfleet.storage.durable import STORE_VERSION
-        from hubfleet.transport.network import WIRE_VERSION
+        from hubfleet.api.formats import FORMATS
 
-        print(f"hubfleet {version('hubfleet')} (store format {STORE_VERSION}, wire protocol {WIRE_VERSION})")
+        print(f"hubfleet {version('hubfleet')} ({FORMATS})")
         raise typer.Exit
 
 

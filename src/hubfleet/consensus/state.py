@@ -6,7 +6,8 @@ and so have the full blocks of the ancestry.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 
 import msgspec
 
@@ -24,7 +25,9 @@ from hubfleet.runtime.buffers import DIGEST_SIZE
 from hubfleet.runtime.tasks import Signal
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.durable import (
+    STORE_VERSION,
     CorruptionError,
+    StoreFormatError,
     decode_with_checksum,
     encode_with_checksum,
     is_damage,
@@ -81,19 +84,24 @@ class State(msgspec.Struct, frozen=True):
     registry: Registry = Registry()
 
 
-def _read_state(disk: Disk) -> tuple[State, str, bool]:
-    """Return the state, the identity of its file, and whether that is the latest file that the peer wrote."""
+def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
+    """Return the state, its store version, its file's identity, and whether that is the latest file written."""
     (data, is_replaced), identity = read_unique_file(disk, STATE_PATH), disk.get_identity(STATE_PATH)
-    state = decode_with_checksum(data, State)
-    if data[DIGEST_SIZE] < FIRST_MARKING_STORE_VERSION and state.identity is not None:
+    state, version = decode_with_checksum(data, State), data[DIGEST_SIZE]
+    if version < FIRST_MARKING_STORE_VERSION and state.identity is not None:
         is_replaced = is_replaced or disk.is_relinked(STATE_PATH)
-    return state, identity, not is_replaced and is_same_identity(state.identity or identity, identity)
+    return (
+        state,
+        version,
+        identity,
+        not is_replaced and is_same_identity(state.identity or identity, identity),
+    )
 
 
 def mark_portable(disk: Disk) -> None:
     """Let the directory of a stopped peer be copied elsewhere, and started there once, without a fence."""
     try:
-        state, _, is_original = _read_state(disk)
+        state, _, _, is_original = _read_state(disk)
         if not is_original:
             raise ConfigurationError("the store is already a copy, so it will be fenced when it starts")
         # A store that has not seen its fleet founded has forgotten nothing if it starts as an unused one.
@@ -117,6 +125,8 @@ class DurableState:
         self.registry = Registry()
         self.saved: State | None = None
         """The latest value that is known to be durable."""
+        self.loaded_version = STORE_VERSION
+        """The store version of the state file at the start."""
         self.held_round = -1
         self.first_abandoned_round: int | None = None
         self.storage_error: str | None = None
@@ -151,12 +161,17 @@ class DurableState:
         """Read the state, or set a fence. Return whether the state must be saved before anything else."""
         context, disk = self._context, self._context.disk
         try:
-            state, self._identity, is_original = await disk.run(lambda: _read_state(disk))
+            state, self.loaded_version, self._identity, is_original = await disk.run(
+                lambda: _read_state(disk)
+            )
             if (state.fleet_id, state.peer_id) != (self._fleet_id, context.peer_id):
                 raise ConfigurationError("the data directory belongs to another peer or another fleet")
             if state.first_abandoned_round is not None:
                 state = self._discard_ledger(state)
-            ledger = await self._load_ledger(state.snapshot)
+            with self.refuse_failed_migration():
+                ledger = await self._load_ledger(state.snapshot)
+        except StoreFormatError:
+            raise
         except FileNotFoundError:
             names = await disk.run(lambda: disk.list_directory("."))
             self.is_unused = UNUSED_MARKER in names and not {RECENT_DIRECTORY, ARCHIVE_DIRECTORY} & set(names)
@@ -179,6 +194,19 @@ class DurableState:
         if not is_original:
             self._fence_lost_store("the store is a restored copy")
         return not is_original
+
+    @contextmanager
+    def refuse_failed_migration(self) -> Iterator[None]:
+        """In a store of an earlier version, a failed replay of intact files is no evidence of damage."""
+        try:
+            yield
+        except ValueError as error:
+            if self.loaded_version == STORE_VERSION:
+                raise
+            raise StoreFormatError(
+                f"the store of version {self.loaded_version} is intact, but does not replay in this release: "
+                f"{error}. It is unchanged; see the upgrade steps in CHANGELOG.md"
+            ) from error
 
     def _fence_lost_store(self, reason: str) -> None:
         """The original may still exist, so this store must supersede it before it votes."""

@@ -5,8 +5,10 @@ from collections.abc import Callable
 
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.ledger.genesis import UNUSED_MARKER
+from hubfleet.ledger.record import Commit
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.rejoin import finish_abandonment
+from hubfleet.storage.durable import STORE_VERSION
 
 logger = logging.getLogger(__name__)
 
@@ -20,6 +22,8 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
     if (damage := await _find_damage(components)) and state.fence is None:
         state.set_fence(damage)
         must_save = True
+    if state.loaded_version < STORE_VERSION:
+        await _check_migration(components)
     components.store.model_lost_callbacks.append(components.catch_up.on_model_lost)
     # The state file names the held round, so the files of that round must be durable first.
     await state.retry_disk_operation(lambda: context.disk.run(components.store.sync_directories))
@@ -58,6 +62,16 @@ async def _find_damage(components: PeerComponents) -> str | None:
         if not is_obsolete and not store.has_model(record.round, record.body.model.sha256):
             damage = damage or f"the model voted for in round {record.round} is missing"
     return damage
+
+
+async def _check_migration(components: PeerComponents) -> None:
+    """Raise StoreFormatError, before the state file is migrated, if _replay_records would fail afterwards."""
+    ledger, state = components.context.ledger, components.state
+    with state.refuse_failed_migration():
+        if record := state.acceptor.decode_voted_record():
+            ledger.advance(Commit(record, 0))
+        while commit := await components.store.read_commit(ledger.round + 1):
+            ledger = ledger.advance(commit)
 
 
 async def _prepare_files(components: PeerComponents, read_initial_model: Callable[[], bytes]) -> None:
