@@ -35,6 +35,7 @@ class RemovalChecker(Checker):
             if all(set(holders).isdisjoint(later.hosts) for later in membership.versions[index:])
         )
         is_accepted = any(submission.peer in version.abandoned_owners for version in membership.versions)
+        is_accepted |= any(host.name in removal.abandoned_owners for host in holders)
         return not is_accepted and removal.first_round <= membership.get_last_round(submission.base_round)
 
 

@@ -42,6 +42,14 @@ def parse_options(refusal: str) -> list[str]:
     return refusal.partition("repeat the command with ")[2].split()
 
 
+def remove_with_accepted_loss(fleet: Fleet, via: str, *names: str) -> None:
+    """Remove names one by one, and require that each command is first refused."""
+    for name in names:
+        options = parse_options(get_refusal(fleet, via, "members", "remove", name))
+        assert options == ["--accept-update-loss", name]
+        run_command(fleet, via, "members", "remove", name, *options)
+
+
 def defer_update(workload: Workload, owner: str, holder: str, base_round: int) -> str:
     """Leave an acknowledged update on only owner and holder, which are off afterwards."""
     fleet = workload.fleet
@@ -95,10 +103,7 @@ def test_boxes_that_are_off_keep_their_updates_unless_the_loss_is_accepted(
     assert f"{owner}, {holder} may have acknowledged updates" in refusal
     assert f"{owner}, {holder} may have" in get_refusal(fleet, via, "members", "update", "--max-staleness", 1)
 
-    run_command(fleet, via, "members", "remove", owner)  # holder may still return with its copy.
-    refusal = get_refusal(fleet, via, "members", "remove", holder)
-    assert parse_options(refusal) == ["--accept-update-loss", f"{owner},{holder}"]
-    run_command(fleet, via, "members", "remove", holder, *parse_options(refusal))
+    remove_with_accepted_loss(fleet, via, owner, holder)
     assert fleet.clients[via].get_update_status(update_id).holders == []
 
 
@@ -107,19 +112,13 @@ def test_pair_in_different_sites_is_refused_when_removed_by_separate_commands(
 ) -> None:
     workload = create_workload(7, 7, collect_timeout=NO_COLLECT_TIMEOUT)
     fleet = workload.fleet
-    owner, holder, via, *_, last = fleet.names
+    owner, holder, via, *_ = fleet.names
     workload.run_rounds()
     defer_update(workload, owner, holder, 1)
     # The update has 100 more rounds, but would have had 288.
     assert "may have acknowledged" in get_refusal(fleet, via, "members", "update", "--max-staleness", 100)
 
-    run_command(fleet, via, "members", "remove", owner)
-    refusal = get_refusal(fleet, via, "members", "remove", holder)
-
-    assert parse_options(refusal) == ["--accept-update-loss", f"{owner},{holder}"]
-    run_command(fleet, via, "members", "remove", holder, *parse_options(refusal))
-    fleet.kill(last)
-    run_command(fleet, via, "members", "remove", last)  # It ran during both removals.
+    remove_with_accepted_loss(fleet, via, owner, holder)
 
 
 def test_pair_that_has_just_failed_is_refused_when_removed_by_separate_commands(
@@ -133,9 +132,7 @@ def test_pair_that_has_just_failed_is_refused_when_removed_by_separate_commands(
     first, second, *_ = (name for name in fleet.names if name != coordinator)
     fleet.kill(first, second)
 
-    run_command(fleet, coordinator, "members", "remove", first)
-
-    assert "may have acknowledged" in get_refusal(fleet, coordinator, "members", "remove", second)
+    remove_with_accepted_loss(fleet, coordinator, first, second)
 
 
 def test_lower_max_staleness_is_refused_while_it_would_expire_an_update(

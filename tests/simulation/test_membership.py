@@ -126,7 +126,7 @@ def test_update_of_a_dead_peer_is_included_after_its_removal():
         for host in holders:
             host.kill()
         via = simulation.list_other_hosts(holders)[0]
-        round_number = commit_change(simulation, via, removed=[owner])
+        round_number = commit_change(simulation, via, removed=[owner], abandoned_update_owners=(owner.id,))
         retire_hosts([owner])
     assert checker.included_rounds[update_id] > round_number
 

@@ -121,17 +121,23 @@ def test_pair_that_the_liveness_check_still_lists_is_not_removed_by_separate_com
         owner.kill()
         holder.kill()
 
-        commit_change(simulation, coordinator, removed=[owner])
+        for host in (owner, holder):
+            assert get_refusal(simulation, coordinator, removed=[host]).endswith(f"loss {host.name}")
+            commit_change(simulation, coordinator, removed=[host], abandoned_update_owners=(host.id,))
 
-        assert get_refusal(simulation, coordinator, removed=[holder]).endswith(f"{owner.name},{holder.name}")
 
+def test_second_dead_box_needs_the_option_until_the_first_can_share_no_open_update():
+    settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=4)
+    with test_membership.run_fleet(3, 3, 3, settings=settings) as simulation:
+        via, first, second = simulation.hosts[:3]
+        first.kill()
+        round_number = commit_change(simulation, via, removed=[first])
+        second.kill()
+        assert "since p1" in get_refusal(simulation, via, removed=[second])
 
-def test_dead_boxes_are_removed_one_after_another_without_an_option():
-    with run_idle_fleet(3, 3, 3) as simulation:
-        via, *others = simulation.hosts
-        for host in others[:3]:
-            host.kill()
-            commit_change(simulation, via, removed=[host])
+        simulation.wait_for_round(round_number + settings.max_staleness, [via])
+
+        commit_change(simulation, via, removed=[second])
 
 
 def test_dead_box_is_removed_without_an_option_after_a_running_one():
@@ -144,40 +150,23 @@ def test_dead_box_is_removed_without_an_option_after_a_running_one():
         commit_change(simulation, via, removed=[dead])
 
 
-def test_box_that_missed_a_removal_needs_no_option_once_it_has_run_for_a_round():
-    with test_membership.run_fleet(3, 3, 3) as simulation:
-        via, first, second = simulation.hosts[:3]
-        first.kill()
-        second.kill()
-        commit_change(simulation, via, removed=[first])
-        test_membership.run_rounds(simulation, 2)
-        assert "--accept-update-loss" in get_refusal(simulation, via, removed=[second])
-
-        second.start()
-        test_membership.run_rounds(simulation, 4)
-        second.kill()
-
-        commit_change(simulation, via, removed=[second])
-
-
-def test_box_that_never_started_holds_no_update():
-    with test_membership.run_fleet(3, 3, spares=(0,), is_audited=False) as simulation:
-        via, dead = simulation.hosts[:2]
-        request = submit_change(simulation, via, added_count=1)
-        simulation.run_until(lambda: request.round, 120, "the commit of the change")
-        dead.kill()
-
-        commit_change(simulation, via, removed=[dead, simulation.hosts[-1]])
-
-
-def test_refusal_names_the_removed_owner_whose_update_was_handed_over():
+def test_refusal_names_the_holders_of_an_update_that_was_handed_over():
     with run_idle_fleet(3, 3, 3) as simulation:
         owner, *holders, via = simulation.hosts[:4]
         commit_change(simulation, via, removed=[owner])
         for host in holders:
             host.kill()
 
-        assert get_refusal(simulation, via, removed=holders).endswith("--accept-update-loss p0,p1,p2")
+        assert get_refusal(simulation, via, removed=holders).endswith("--accept-update-loss p1,p2")
+
+
+def test_box_that_never_started_is_removed_without_an_option():
+    with test_membership.run_fleet(3, 3, spares=(0,), is_audited=False) as simulation:
+        via = simulation.hosts[0]
+        request = submit_change(simulation, via, added_count=1)
+        simulation.run_until(lambda: request.round, 120, "the commit of the change")
+
+        commit_change(simulation, via, removed=simulation.hosts[-1:])
 
 
 def test_drained_peer_is_no_second_holder_for_a_staying_owner():
@@ -189,20 +178,6 @@ def test_drained_peer_is_no_second_holder_for_a_staying_owner():
 
         with pytest.raises(UnavailableError, match="no second peer"):
             submit_update(simulation, owner)
-
-
-def test_boxes_that_were_off_for_a_whole_staleness_window_need_no_option():
-    with test_membership.run_fleet(*[1] * 7, is_audited=False, training_time=0.1) as simulation:
-        via, *dead = simulation.hosts[:4]
-        for host in dead:
-            host.kill()
-        test_membership.run_rounds(simulation, Settings().max_staleness - 10)
-        assert "--accept-update-loss" in get_refusal(simulation, via, removed=dead[:2])
-
-        test_membership.run_rounds(simulation, 15)
-
-        commit_change(simulation, via, removed=dead[:2])
-        commit_change(simulation, via, removed=dead[2:])
 
 
 @pytest.mark.parametrize("unreadable_count", [1, 2])
@@ -257,5 +232,5 @@ def test_two_wiped_peers_do_not_acknowledge_with_each_other_alone():
         simulation.run_for(30.0)
         vector = bytes(4 * simulation.config.coordinate_count)
 
-        with pytest.raises(UnavailableError, match="no second peer"):
+        with pytest.raises(UnavailableError, match="has not joined"):
             simulation.call_peer(pair[0], lambda peer: peer.submit_update(0, 1, vector))

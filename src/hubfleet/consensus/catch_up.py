@@ -91,8 +91,10 @@ class StartupCatchUp:
 
     @property
     def has_joined(self) -> bool:
-        """Whether this peer may hold an acknowledged update. A removal looks for those only on started peers."""
-        return self._state.fence is not None or has_bit(self.known_started, self._context.peer_id)
+        """Whether this peer may hold an acknowledged update. A removal cannot allow for an unregistered store."""
+        if fence := self._state.fence:
+            return self.has_read_quorum or fence.highest_round is not None
+        return has_bit(self.known_started, self._context.peer_id)
 
     @property
     def is_unfounded(self) -> bool:

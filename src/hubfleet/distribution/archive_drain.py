@@ -22,6 +22,8 @@ from hubfleet.transport.channel import Message
 
 MAX_CONCURRENT_REQUESTS = 256
 PAGE_ROUND_COUNT = 2**15
+STAGED_ROUND_COUNT = 2
+"""A majority of the new roster stores the round of the change and its parent (rule S1)."""
 
 
 class ListRounds(Message, frozen=True):
@@ -66,7 +68,8 @@ class ArchiveDrain:
         self._holders = holders
         self._placement = placement
         self._disseminator = disseminator
-        self._last_round = 0
+        self._last_round = -1
+        """The latest round that the peers have listed."""
         self._is_left_to_holders = is_left_to_holders
         self._start_time = self._advance_time = get_time()
         self._work_seconds = 0.0
@@ -76,11 +79,14 @@ class ArchiveDrain:
             self._start_time, self._work_seconds = previous._start_time, previous._work_seconds
         self._next_placement: Placement | None = None
         self._leaving: set[int] = set()
+        self._skipped = skipped
         self._unreachable = set(skipped)
         self._stored_by: dict[int, list[int]] = {}
         """For each round, the peers that have listed it."""
         self._affected: set[int] = set()
         self._pending: dict[int, None] = {}
+        self._confirmed_holders: dict[int, list[int]] = {}
+        """For each affected round that is no longer pending, the staying peers that have verified it."""
         self._verified_sources: dict[int, int] = {}
         """For a pending round, a staying peer that has verified it."""
         self._failed_holders: set[tuple[int, int]] = set()
@@ -88,18 +94,43 @@ class ArchiveDrain:
         self._unavailable: list[int] = []
         self._unplaced: list[int] = []
 
+    @property
+    def has_pending_rounds(self) -> bool:
+        return bool(self._pending)
+
+    def is_complete(self, change_round: int) -> bool:
+        """Return whether the latest report covers every round that a change in change_round could lose."""
+        return not self._pending and self._last_round >= change_round - STAGED_ROUND_COUNT
+
+    async def list_again(self) -> None:
+        """Make the rounds pending whose result is outdated, since a peer has stopped, returned or lost its store."""
+        unreachable, self._unreachable, self._stored_by = self._unreachable, set(self._skipped), {}
+        await self._add_rounds_at_risk(self._context.roster.oldest_record_round)
+        outdated = [
+            number
+            for number, holders in self._confirmed_holders.items()
+            if len(set(holders).intersection(self._stored_by.get(number, ()))) < MIN_COPY_COUNT
+        ]
+        if unreachable - self._unreachable:
+            outdated += self._unavailable + self._unplaced
+            self._unavailable, self._unplaced = [], []
+        for number in outdated:
+            self._confirmed_holders.pop(number, None)
+            self._pending[number] = None
+
     async def advance(self, next_roster: Roster) -> DrainReport:
         """Work on the next MAX_ROUNDS_PER_REQUEST rounds for about one heartbeat. Call it until none is pending."""
         roster = self._context.roster
         if self._next_placement is None:
-            # The record and the model of the latest round may not have reached the disks yet.
-            self._last_round = max(0, self._disseminator.held_round, self._context.ledger.round - 1)
             self._leaving = roster.by_id.keys() - next_roster.by_id.keys()
-            await self._list_rounds(sorted(roster.by_id.keys() - self._unreachable))
             self._next_placement = Placement(next_roster)
-            self._add_rounds(self._list_rounds_at_risk())
-        else:
-            await self._list_rounds(sorted(self._leaving - self._unreachable))
+        if self._pending:
+            await self._list_rounds(sorted(self._leaving - self._unreachable), roster.oldest_record_round)
+        first_round = max(self._last_round + 1, roster.oldest_record_round)
+        # The record and the model of the latest round may not have reached the disks yet.
+        self._last_round = max(0, self._disseminator.held_round, self._context.ledger.round - 1)
+        if first_round <= self._last_round:
+            await self._add_rounds_at_risk(first_round)
         rounds = list(islice(self._pending, MAX_ROUNDS_PER_REQUEST))
         for number in rounds:
             if number not in self._stored_by:
@@ -116,14 +147,16 @@ class ArchiveDrain:
                 self._affected.add(number)
                 self._pending[number] = None
 
-    async def _list_rounds(self, peer_ids: Iterable[int]) -> None:
+    async def _add_rounds_at_risk(self, first_round: int) -> None:
+        await self._list_rounds(sorted(self._context.roster.by_id.keys() - self._unreachable), first_round)
+        self._add_rounds(self._list_rounds_at_risk(first_round))
+
+    async def _list_rounds(self, peer_ids: Iterable[int], first_round: int) -> None:
         context, slots = self._context, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
         async def ask_peer(peer_id: int) -> None:
             is_leaving = peer_id in self._leaving
-            for start in range(
-                context.roster.oldest_record_round, context.ledger.round + 2, PAGE_ROUND_COUNT
-            ):
+            for start in range(first_round, context.ledger.round + 2, PAGE_ROUND_COUNT):
                 request = ListRounds(start, self._history.get_branch(self._last_round), is_leaving)
                 try:
                     async with slots:
@@ -138,18 +171,17 @@ class ArchiveDrain:
 
         await run_concurrently(map(ask_peer, peer_ids))
 
-    def _list_rounds_at_risk(self) -> list[int]:
-        """Return the rounds that have too few copies, or of which an unreachable leaving peer may have one."""
-        rounds = range(self._context.roster.oldest_record_round, self._last_round + 1)
-        if not (absent := self._leaving & self._unreachable):
-            return [number for number in rounds if len(self._stored_by.get(number, ())) < MIN_COPY_COUNT]
+    def _list_rounds_at_risk(self, first_round: int) -> list[int]:
+        """Return the rounds with too few copies or no holders yet, or that an unreachable leaving peer may have."""
+        absent = self._leaving & self._unreachable
+        min_count = self._placement.copy_count if absent else MIN_COPY_COUNT
         may_have_copy = self._placement.build_copy_filter(absent)
         return [
             number
-            for number in rounds
-            if len(self._stored_by.get(number, ())) < self._placement.copy_count
+            for number in range(first_round, self._last_round + 1)
+            if len(self._stored_by.get(number, ())) < min_count
             or not self._is_left_to_holders(number)
-            or may_have_copy(number)
+            or (absent and may_have_copy(number))
         ]
 
     def _select_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
@@ -187,6 +219,8 @@ class ArchiveDrain:
             elif len(list_confirmed_holders(states)) < MIN_COPY_COUNT:
                 self._replace_failed_holders(number, states)
                 continue
+            else:
+                self._confirmed_holders[number] = list_confirmed_holders(states)
             del self._pending[number]
             self._verified_sources.pop(number, None)
 

@@ -1,93 +1,99 @@
-"""Finds the peers that may have an acknowledged update with both copies on peers that do not answer (promise P3).
+"""Proves that a peer which does not answer has the last copy of no acknowledged update (promise P3).
 
-Any two peers in one partition can acknowledge an update, in one site or not, and no record shows it.
-So every such pair counts, also if an earlier change has removed one of the two.
+Any two peers in one partition can acknowledge an update, and neither the records nor the liveness checks show it.
+So the proof needs every other peer that was enrolled inside the staleness window: either it answers now and has
+lost no copy of an open update, or it had lost none when it copied its updates to two staying peers and left.
 """
 
-from collections.abc import AsyncIterator, Collection
+from collections.abc import Collection
 from contextlib import suppress
 
-from hubfleet.context import PeerContext
-from hubfleet.distribution.history import History
 from hubfleet.errors import PrunedError, UnavailableError
-from hubfleet.ledger.bitmap import decode_bitmap, has_bit, list_bits, make_bitmap
-from hubfleet.ledger.roster import FormerMember, Settings
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.roster import FormerMember
+from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum, replace_file
 
-SCAN_WIDTH = 8
+INCARNATION_PATH = "incarnation"
 
 
-class AbsentHolders:
-    """Sets of peers are bitmaps. Each record is fetched once."""
+def _list_recent_former_members(ledger: Ledger) -> list[FormerMember]:
+    return [
+        item for item in ledger.roster.former_members if item.last_round > ledger.settled.oldest_base_round
+    ]
 
-    def __init__(self, context: PeerContext, history: History) -> None:
-        self._context = context
-        self._history = history
-        self._live_peers: dict[int, int] = {}
-        self._unconfirmed: dict[int, int] = {}
 
-    async def find_owners(self, absent_peer_ids: Collection[int], started: int) -> list[int]:
-        """Return the peers whose updates may be lost with absent_peer_ids, unless an earlier change accepts that."""
-        ledger, absent = self._context.ledger, make_bitmap(absent_peer_ids) & started
-        holders, removed = absent, 0
-        for former in ledger.roster.former_members if absent else ():
-            if former.last_round > ledger.settled.oldest_base_round and has_bit(started, former.member.id):
-                removed |= 1 << former.member.id
-                if await self._may_share_update(former, absent):
-                    holders |= 1 << former.member.id
-        if holders.bit_count() < 2 or not (holders := await self._select_recent(holders)):
-            return []
-        # A drain or a repair may have left the updates of any removed peer on holders.
-        owners = holders | await self._select_recent(removed)
-        for entry in ledger.changes[ledger.roster.get_version(ledger.settled.oldest_base_round) :]:
-            owners &= ~(removed & make_bitmap(entry.signed.decode().abandoned_update_owners))
-        return list_bits(owners)
+class CopyLossTracker:
+    """The part of the proof that each answering peer supplies."""
 
-    async def _may_share_update(self, former: FormerMember, peers: int) -> bool:
-        """Return whether the removal of former may have left the last copy of an update on one of peers."""
-        await self._load_round(former.last_round)
-        unconfirmed = self._unconfirmed.get(former.last_round, ~0)
-        if not has_bit(unconfirmed, former.member.id):
-            return False  # It has copied its updates to two staying peers.
-        peers &= unconfirmed & self._context.roster.get_electorate(former.last_round)
-        if not peers:
-            return False
-        later_live_peers = 0
-        async for live_peers in self._iterate_live_peers(former.last_round + 1):
-            # A peer that was connected for a whole round has delivered its updates.
-            peers &= ~((live_peers or 0) & later_live_peers)
-            later_live_peers = live_peers or 0
-            if not peers:
-                return False
-        return True
+    def __init__(self, components: PeerComponents) -> None:
+        self._components = components
+        self._context = components.context
+        self._incarnation = 0
+        self._last_base_round = -1
+        """No store of this peer before _incarnation has held an update with a higher base round."""
 
-    async def _select_recent(self, peers: int) -> int:
-        """Return peers, without those that no record has listed in live_peers since the oldest open base round."""
-        ledger = self._context.ledger
-        # A peer can learn of a round and miss a few liveness checks, so scan at least the default max_staleness.
-        first_round = min(ledger.settled.oldest_base_round, ledger.round - Settings().max_staleness)
-        if first_round <= 0 or not peers:
-            return peers
-        silent = peers
-        async for live_peers in self._iterate_live_peers(max(first_round, ledger.roster.oldest_record_round)):
-            silent = 0 if live_peers is None else silent & ~live_peers
-            if not silent:
-                break
-        return peers & ~silent
+    async def run(self) -> None:
+        """Store the round in which each incarnation began. Without the file, the next start assumes a later round."""
+        context, state, catch_up = self._context, self._components.state, self._components.catch_up
+        while True:
+            await catch_up.changed.wait_until(
+                lambda: catch_up.has_read_quorum and state.incarnation not in (None, self._incarnation)
+            )
+            assert state.incarnation is not None
+            # Another peer may have announced the round that the quorum has only voted for.
+            marker = await self._store_marker(state.incarnation, context.ledger.round + 1)
+            self._incarnation, self._last_base_round = marker
 
-    async def _iterate_live_peers(self, first_round: int) -> AsyncIterator[int | None]:
-        """Yield record.live_peers from the latest round down to first_round, and None for an unavailable record."""
-        for last_round in range(self._context.ledger.round, first_round - 1, -SCAN_WIDTH):
-            rounds = range(last_round, max(first_round - 1, last_round - SCAN_WIDTH), -1)
-            await run_concurrently(map(self._load_round, rounds))
-            for round_number in rounds:
-                yield self._live_peers.get(round_number)
+    async def _store_marker(self, incarnation: int, round_number: int) -> tuple[int, int]:
+        """Return the stored marker if it is of incarnation, and else the new one."""
+        disk, marker = self._context.disk, (incarnation, round_number)
+        with suppress(OSError):
+            stored = decode_with_checksum(
+                await disk.run(lambda: disk.read(INCARNATION_PATH)), tuple[int, int]
+            )
+            if stored[0] == incarnation:
+                return stored
+        with suppress(OSError):
+            await disk.run(lambda: replace_file(disk, INCARNATION_PATH, encode_with_checksum(marker)))
+        return marker
 
-    async def _load_round(self, round_number: int) -> None:
-        if round_number not in self._live_peers:
-            with suppress(PrunedError, UnavailableError):
-                record = (await self._history.fetch_record(round_number)).record
-                self._live_peers[round_number] = record.live_peers
-                self._unconfirmed[round_number] = decode_bitmap(record.body.unconfirmed_peers)
-                if not record.body.ancestry_digest:  # Store versions 1 and 2 have only the liveness check.
-                    self._unconfirmed[round_number] = ~record.live_peers
+    def list_lossy_peers(self) -> tuple[int, ...]:
+        """Return those of this peer and the removed peers that may have lost a copy of an open update."""
+        context, components, state = self._context, self._components, self._components.state
+        is_intact = (
+            components.catch_up.has_read_quorum  # Before it, a re-imaged store looks like a new one.
+            and state.incarnation == self._incarnation
+            and self._last_base_round < context.ledger.settled.oldest_base_round
+            and not components.vector_store.has_lost_update()
+            and not any(entry.is_unreadable for entry in components.vector_store.entries.values())
+        )
+        # A store that replaced a drained one has no lease. It takes a copy only once a quorum has registered it.
+        removed = (item.member.id for item in _list_recent_former_members(context.ledger))
+        return *filter(state.registry.get_incarnation, removed), *(() if is_intact else (context.peer_id,))
+
+
+async def list_other_lost_holders(
+    components: PeerComponents, absent_peer_id: int, answering: Collection[int], lossy: Collection[int]
+) -> set[int]:
+    """Return the peers that may have had the only other copy of an update on absent_peer_id. Empty is the proof."""
+    ledger = components.context.ledger
+    former_members = _list_recent_former_members(ledger)
+
+    async def fetch_unconfirmed(round_number: int) -> int:
+        try:
+            body = (await components.history.fetch_record(round_number)).record.body
+        except (PrunedError, UnavailableError):
+            return ~0
+        # Neither a recovery nor a release with store version 1 or 2 has drained the peers that it removed.
+        is_drained = body.ancestry_digest and body.change and not body.change.decode().timeline
+        return decode_bitmap(body.unconfirmed_peers) if is_drained else ~0
+
+    rounds = sorted({item.last_round for item in former_members})
+    unconfirmed = dict(zip(rounds, await run_concurrently(map(fetch_unconfirmed, rounds)), strict=True))
+    removed = {
+        item.member.id for item in former_members if has_bit(unconfirmed[item.last_round], item.member.id)
+    }
+    return {*(ledger.roster.by_id.keys() - answering), *lossy, *removed} - {absent_peer_id}

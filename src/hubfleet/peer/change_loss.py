@@ -22,9 +22,11 @@ class Loss:
     expiring_keys: Collection[UpdateKey] = ()
     """Held updates that a lower max_staleness expires."""
     unverified_owners: Collection[int] = ()
-    """Peers that may have an acknowledged update of which no answering peer has a copy."""
+    """Peers that do not answer, and may have the last copy of an acknowledged update."""
     unreadable_keys: Collection[UpdateKey] = ()
     """Held updates that a leaving peer cannot read."""
+    lost_holders: Collection[int] = ()
+    """Peers that may have had the other copy of an update on unverified_owners."""
 
 
 def get_expiring_base_rounds(ledger: Ledger, max_staleness: int) -> range:
@@ -85,10 +87,16 @@ def _describe_loss(ledger: Ledger, loss: Loss, unavailable_rounds: Collection[in
         keys = _format_keys(ledger, loss.unreadable_keys)
         clauses.append(f"a leaving peer cannot read the deferred updates of {keys}")
     if loss.unverified_owners:
-        clauses.append(
+        clause = (
             f"{format_list(_list_names(ledger, loss.unverified_owners), MAX_LISTED_COUNT)} may have "
-            "acknowledged updates whose two copies are on peers that did not answer"
+            "acknowledged updates of which no answering peer has a copy"
         )
+        if others := set(loss.lost_holders).difference(loss.unverified_owners):
+            clause += (
+                f", since {format_list(_list_names(ledger, others), MAX_LISTED_COUNT)} did not answer either, or "
+                "lost data or left without a hand-over within --max-staleness rounds"
+            )
+        clauses.append(clause)
     return clauses
 
 

@@ -14,6 +14,7 @@ from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Roster
+from hubfleet.peer.absent_holders import CopyLossTracker
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.member_drain import DRAIN_STEP, MemberDrain, PrepareChange, serve_preparation
 from hubfleet.peer.staging import ProposeChange
@@ -44,7 +45,10 @@ class Changes:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
         self._context = context = components.context
-        context.messenger.serve(PrepareChange, partial(serve_preparation, components), slot_count=4)
+        self.loss_tracker = CopyLossTracker(components)
+        context.messenger.serve(
+            PrepareChange, partial(serve_preparation, components, self.loss_tracker), slot_count=4
+        )
         self._attempts: dict[SignedChange, _Attempt] = {}
         self._changed = Signal(context.ledger_changed, components.follower.heartbeat_received)
         self._ended = Signal(context.ledger_changed)
@@ -155,7 +159,7 @@ class Changes:
                     "although one answers; start more members, or repair those that `hubfleet status` names"
                 )
             return
-        if drain.is_needed():
+        if drain.is_needed(heartbeat.round):
             if not await self._call_coordinator(heartbeat, roster, attempt, is_probe=True):
                 return
             if not attempt.waiting_for.startswith(DRAIN_STEP):
@@ -163,11 +167,14 @@ class Changes:
             try:
                 remaining = await drain.advance(roster)
             except ChangeRefusedError:
-                if attempt.offered_round < heartbeat.round:
+                if attempt.offered_round <= self._context.ledger.round:
                     raise
                 remaining = f"round {heartbeat.round}, whose coordinator may already have the change"
             if remaining:
                 attempt.waiting_for = remaining
+                return
+            heartbeat = self._find_heartbeat() or heartbeat
+            if drain.is_needed(heartbeat.round):
                 return
         attempt.unconfirmed_peers = drain.unconfirmed_peers
         if await self._call_coordinator(heartbeat, roster, attempt, is_probe=False):

@@ -3,6 +3,8 @@
 The peer that receives the operator's command runs the steps: the archive copies the saved rounds, the affected peers
 report their updates, and the leaving peers are drained, which stops them from acknowledging updates. If one of them
 does not answer, the staying peers replace its copies instead.
+
+No answer outlives OFFER_TIMEOUT_FACTOR failure timeouts: a change that has not committed by then repeats the steps.
 """
 
 import enum
@@ -14,13 +16,13 @@ from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.ledger.roster import Roster
-from hubfleet.peer.absent_holders import AbsentHolders
+from hubfleet.ledger.roster import PeerId, Roster
+from hubfleet.peer.absent_holders import CopyLossTracker, list_other_lost_holders
 from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_rounds
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.update_drain import OFFER_TIMEOUT_FACTOR
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import collect_responses, get_time
+from hubfleet.runtime.tasks import collect_responses, get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
@@ -46,10 +48,12 @@ class PreparationState(Message, frozen=True):
     held_keys: tuple[UpdateKey, ...] = ()
     unreadable_keys: tuple[UpdateKey, ...] = ()
     """The updates that the peer cannot read, and so cannot copy. They are not in pending_count."""
+    lossy_peers: tuple[PeerId, ...] = ()
+    """The peers that may have lost a copy of an open update, or may forget their drain."""
 
 
 async def serve_preparation(
-    components: PeerComponents, sender: int, request: PrepareChange, payload: Buffer
+    components: PeerComponents, tracker: CopyLossTracker, sender: int, request: PrepareChange, payload: Buffer
 ) -> Reply:
     context, drain, lease_id = components.context, components.drain, (sender, request.change)
     if request.step == Step.CANCEL:
@@ -59,17 +63,22 @@ async def serve_preparation(
         change = context.decode_change(request.change)
     except ValueError as error:
         raise RefusedError(str(error)) from error
-    pending_count, unreadable = 0, []
     if context.roster.version != change.base_version:
-        pending_count = 1  # Asked again until one of the two peers has caught up.
-    elif request.step == Step.DRAIN:
+        return PreparationState(1), b""  # Asked again until one of the two peers has caught up.
+    pending: list[Entry] = []
+    is_reliable = True
+    if request.step == Step.DRAIN:
         pending = await drain.renew_lease(lease_id, frozenset(change.removed))
-        unreadable = [entry for entry in pending if entry.is_unreadable]
-        pending_count = len(pending) - len(unreadable)
+        is_reliable = drain.is_durable
     elif request.step == Step.REPLACE_COPIES:
-        pending_count = await drain.replace_copies(frozenset(change.removed))
-    entries = components.vector_store.list_complete(VectorKind.UPDATE)
-    return PreparationState(pending_count, _list_keys(entries), _list_keys(unreadable)), b""
+        pending = await drain.replace_copies(frozenset(change.removed))
+    unreadable = [entry for entry in pending if entry.is_unreadable]
+    return PreparationState(
+        len(pending) - len(unreadable),
+        _list_keys(components.vector_store.list_complete(VectorKind.UPDATE)),
+        _list_keys(unreadable),
+        (*tracker.list_lossy_peers(), *(() if is_reliable else (context.peer_id,))),
+    ), b""
 
 
 def _list_keys(entries: Collection[Entry]) -> tuple[UpdateKey, ...]:
@@ -85,61 +94,105 @@ class MemberDrain:
         """For Record.unconfirmed_peers."""
         self._components = components
         self._context = components.context
-        self._absent_holders = AbsentHolders(components.context, components.history)
         self._signed = signed
         self._change = signed.decode()
         self._skipped = frozenset(self._change.removed if skips_leaving_peers else ())
         self._rounds = components.archive.start_drain(self._skipped)
         self._drained: set[int] = set()
+        self._round_loss = Loss()
+        self._states: dict[int, PreparationState] = {}
+        """The latest answer of each peer that has answered every step since the latest query."""
+        self._replaced: set[int] = set()
+        """The staying peers that were asked for Step.REPLACE_COPIES since _finish_time."""
         self._finish_time = -math.inf
 
-    def is_needed(self) -> bool:
-        """Return whether advance must return None before the change is offered."""
-        is_recent = (
-            get_time() - self._finish_time < OFFER_TIMEOUT_FACTOR * self._context.settings.failure_timeout
-        )
-        return not is_recent and bool(self._change.removed or self._lowers_max_staleness())
+    def is_needed(self, round_number: int) -> bool:
+        """Return whether advance must return None before the change is offered for round_number."""
+        if self._change.removed:
+            return not (self._is_recent() and self._rounds.is_complete(round_number))
+        return self._lowers_max_staleness() and not self._is_recent()
+
+    def _is_recent(self) -> bool:
+        return get_time() - self._finish_time < OFFER_TIMEOUT_FACTOR * self._context.settings.failure_timeout
 
     async def advance(self, roster: Roster) -> str | None:
         """Return what remains to be done for the next roster, or None. Raises ChangeRefusedError."""
-        leaving, rounds = self._change.removed, Loss()
-        if leaving:
-            report = await self._rounds.advance(roster)
-            if report.pending_count:
-                return f"{DRAIN_STEP} of saved rounds: {report.pending_count} left"
-            rounds = Loss(report.unavailable_rounds, report.unplaced_rounds)
-        queried = self._context.roster.by_id if self._lowers_max_staleness() else leaving
-        states = await self._request_step(queried, Step.QUERY)
-        await self._check_loss(rounds, states)
-        draining = [peer_id for peer_id in leaving if peer_id in states]
-        absent = make_bitmap(set(leaving) - states.keys())
-        if absent and not self.unconfirmed_peers:
-            self.unconfirmed_peers = absent | await self._replace_copies()
-        self._drained.update(draining)
-        states = {key: item for key, item in states.items() if key not in draining}
-        states |= await self._request_step(draining, Step.DRAIN)
-        await self._check_loss(rounds, states)
-        if pending := [peer_id for peer_id, state in states.items() if state.pending_count]:
-            return (
-                f"{DRAIN_STEP} of updates: {len(pending)} peers left, such as {roster.get_name(pending[0])}"
-            )
-        if absent := make_bitmap(set(leaving) - states.keys()):
-            if not self.unconfirmed_peers:
-                return f"{DRAIN_STEP}: a leaving peer has stopped answering"
-            self.unconfirmed_peers |= absent
-        self._finish_time = get_time()
-        return None
+        remaining = await self._copy_rounds(roster)
+        if not remaining and not self._is_recent():
+            # Several rounds may commit while requests to absent peers time out.
+            remaining = await self._check_peers() or await self._copy_rounds(roster)
+        if not remaining:
+            await self._check_loss()
+        return remaining
 
     async def cancel(self) -> None:
         """Let the drained peers acknowledge updates again. No open round may have the change."""
         drained, self._drained, self._finish_time = self._drained, set(), -math.inf
         await self._request_step(sorted(drained), Step.CANCEL)
 
-    async def _replace_copies(self) -> int:
-        """Return the bitmap of the staying peers that may still share an update with a leaving peer."""
-        staying = self._context.roster.by_id.keys() - set(self._change.removed)
-        states = await self._request_step(sorted(staying), Step.REPLACE_COPIES)
-        return make_bitmap(item for item in staying if item not in states or states[item].pending_count)
+    async def _copy_rounds(self, roster: Roster) -> str | None:
+        if self._change.removed:
+            report = await self._rounds.advance(roster)
+            if (loss := Loss(report.unavailable_rounds, report.unplaced_rounds)) != self._round_loss:
+                self._round_loss, self._finish_time = loss, -math.inf  # The absent peers may have returned.
+            if report.pending_count:
+                return f"{DRAIN_STEP} of saved rounds: {report.pending_count} left"
+        return None
+
+    async def _check_peers(self) -> str | None:
+        """Ask every peer again for its rounds and updates, and drain. Return what remains to be done, or None."""
+        if self._describe_pending_updates(self._change.removed):
+            await self._copy_updates()
+            if remaining := self._describe_pending_updates(self._change.removed):
+                return remaining
+        requests = [self._request_step(self._context.roster.by_id, Step.QUERY)]
+        await run_concurrently([*requests, self._rounds.list_again()] if self._change.removed else requests)
+        if self._rounds.has_pending_rounds:
+            return DRAIN_STEP
+        await self._check_loss()
+        renewal_time = await self._copy_updates()
+        if remaining := self._describe_pending_updates(self._list_affected_peers()):
+            return remaining
+        lossy = self._get_lossy_peers()
+        self.unconfirmed_peers = make_bitmap(
+            item for item in self._change.removed if item not in self._states or item in lossy
+        )
+        self._finish_time, self._replaced = renewal_time, set()
+        return None
+
+    async def _copy_updates(self) -> float:
+        """Return a time before the renewal of every lease. Raises ChangeRefusedError."""
+        staying = self._list_unreplaced_peers()
+        await self._request_step(staying, Step.REPLACE_COPIES)
+        self._replaced.update(staying)
+        draining, renewal_time = [item for item in self._change.removed if item in self._states], get_time()
+        self._drained.update(draining)
+        await self._request_step(draining, Step.DRAIN)
+        await self._check_loss()
+        return renewal_time
+
+    def _list_unreplaced_peers(self) -> list[int]:
+        """Return the staying peers that must replace the copies of an absent peer, whose loss is not accepted."""
+        leaving = set(self._change.removed)
+        if leaving <= {*self._states, *self._change.abandoned_update_owners}:
+            return []
+        staying = sorted(self._states.keys() - leaving)
+        return [item for item in staying if item not in self._replaced or self._states[item].pending_count]
+
+    def _describe_pending_updates(self, peer_ids: Collection[int]) -> str | None:
+        states = self._states
+        pending = [item for item in peer_ids if item in states and states[item].pending_count]
+        if not (pending := pending or self._list_unreplaced_peers()):
+            return None
+        name = self._context.roster.get_name(pending[0])
+        return f"{DRAIN_STEP} of updates: {len(pending)} peers left, such as {name}"
+
+    def _list_affected_peers(self) -> Collection[int]:
+        """A lower max_staleness can expire the updates of any peer."""
+        return self._context.roster.by_id if self._lowers_max_staleness() else self._change.removed
+
+    def _get_lossy_peers(self) -> set[int]:
+        return {peer_id for state in self._states.values() for peer_id in state.lossy_peers}
 
     def _get_max_staleness(self) -> int:
         return (self._change.settings or self._context.settings).max_staleness
@@ -147,8 +200,8 @@ class MemberDrain:
     def _lowers_max_staleness(self) -> bool:
         return self._get_max_staleness() < self._context.settings.max_staleness
 
-    async def _request_step(self, peer_ids: Collection[int], step: Step) -> dict[int, PreparationState]:
-        """Return the answers, without the peers that cannot be reached."""
+    async def _request_step(self, peer_ids: Collection[int], step: Step) -> None:
+        """Put the answers into _states, and drop from it the peers that cannot be reached."""
         request = PrepareChange(self._signed, step)
 
         async def fetch_state(peer_id: int) -> PreparationState:
@@ -158,21 +211,33 @@ class MemberDrain:
                 return PreparationState(1)
 
         peer_ids = [peer_id for peer_id in peer_ids if peer_id not in self._skipped]
-        return await collect_responses(peer_ids, fetch_state, MAX_CONCURRENT_REQUESTS)
+        states = await collect_responses(peer_ids, fetch_state, MAX_CONCURRENT_REQUESTS)
+        for peer_id in peer_ids:
+            self._states.pop(peer_id, None)
+        self._states |= states
 
-    async def _check_loss(self, rounds: Loss, states: dict[int, PreparationState]) -> None:
-        """Raise ChangeRefusedError unless the change accepts the loss of rounds, and that of updates by states."""
-        unreachable = {peer_id for peer_id in self._change.removed if peer_id not in states}
-        if self._lowers_max_staleness():  # A lower max_staleness can expire the updates of absent peers.
-            unreachable |= self._context.roster.by_id.keys() - states
-        owners = await self._absent_holders.find_owners(unreachable, self._components.catch_up.known_started)
+    async def _check_loss(self) -> None:
+        """Raise ChangeRefusedError unless the change accepts _round_loss, and the loss of updates by _states."""
+        rounds, states = self._round_loss, self._states
+        absent = [peer_id for peer_id in self._list_affected_peers() if peer_id not in states]
+        lost_holders: set[int] = set()
+        if absent:
+            lost_holders = await list_other_lost_holders(
+                self._components, absent[0], states, self._get_lossy_peers()
+            )
+        owners = absent if lost_holders else []
         ledger = self._context.ledger
         base_rounds = get_expiring_base_rounds(ledger, self._get_max_staleness())
         held_keys = {key for state in states.values() for key in state.held_keys}
         keys = [key for key in held_keys if key[1] in base_rounds and ledger.settled.is_open(key)]
-        unreadable_keys = {key for state in states.values() for key in state.unreadable_keys}
+        unreadable_keys = {
+            key for item in self._change.removed if item in states for key in states[item].unreadable_keys
+        }
         for state in states.values():  # A key is not lost if another holder can read it.
             unreadable_keys -= set(state.held_keys).difference(state.unreadable_keys)
-        loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners, unreadable_keys)
+        loss = Loss(
+            rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners, unreadable_keys, lost_holders
+        )
         if refusal := explain_refusal(ledger, self._change, loss):
+            self._finish_time, self._states = -math.inf, {}
             raise ChangeRefusedError(refusal)

@@ -109,6 +109,7 @@ class Peer:
             self.driver,
             components.replica_repair,
             components.expiry_log,
+            self.changes.loss_tracker,
         ):
             context.tasks.spawn(component.run())
         context.tasks.spawn(

@@ -57,6 +57,7 @@ class UpdateDrain:
         self._locator = locator
         self._repair = repair
         self._leases: dict[Hashable, _Lease] = {}
+        self._replacement_tasks: dict[tuple[Entry, frozenset[int]], asyncio.Task[int | None]] = {}
         self._has_marker = False
         self._marker_lock = asyncio.Lock()
         context.messenger.serve(EnsureOtherCopy, self._serve_copy_request)
@@ -64,6 +65,11 @@ class UpdateDrain:
     @property
     def is_active(self) -> bool:
         return bool(self._leases)
+
+    @property
+    def is_durable(self) -> bool:
+        """Whether the drain continues after a restart."""
+        return self._has_marker
 
     async def load(self) -> None:
         """Raises OSError."""
@@ -91,26 +97,28 @@ class UpdateDrain:
             await asyncio.wait(lease.copy_tasks.values(), timeout=self._context.heartbeat_interval)
         return [entry for entry, task in lease.copy_tasks.items() if not task.done()]
 
-    async def replace_copies(self, leaving: frozenset[int]) -> int:
-        """On a staying peer, return the number of held updates with no other staying holder after one heartbeat."""
-        context = self._context
-        others = context.roster.by_id.keys() - leaving - {context.peer_id}
-        entries = [
-            entry
-            for entry in self._vector_store.list_complete(VectorKind.UPDATE)
-            if others.isdisjoint((entry.manifest.updates[0].peer, entry.other_holder))
-        ]
-        tasks = []
-        for entry in entries:
-            # UpdateReplicator copies this peer's own updates.
-            is_foreign = entry.manifest.updates[0].peer != context.peer_id
-            copying = self._repair.ensure_other_copy(entry, leaving, may_copy=is_foreign)
-            tasks.append(context.tasks.spawn(self._vector_store.run_while_present(entry, copying)))
+    async def replace_copies(self, leaving: frozenset[int]) -> list[Entry]:
+        """On a staying peer, return the held updates for which no other staying peer has confirmed a copy yet."""
+        context, tasks = self._context, {}
+        for entry in self._vector_store.list_complete(VectorKind.UPDATE):
+            if entry.manifest.updates[0].peer == context.peer_id and entry.other_holder is None:
+                continue  # UpdateReplicator is making its copy.
+            task = self._replacement_tasks.get((entry, leaving))
+            if task is None or (task.done() and task.result() is None):
+                copying = self._repair.ensure_other_copy(entry, leaving)
+                task = context.tasks.spawn(self._vector_store.run_while_present(entry, copying))
+            tasks[entry, leaving] = task
+        self._replacement_tasks = tasks
         if tasks:
-            await asyncio.wait(tasks, timeout=context.heartbeat_interval)
-        return sum(
-            self._vector_store.contains(entry) and entry.other_holder not in others for entry in entries
-        )
+            await asyncio.wait(tasks.values(), timeout=context.heartbeat_interval)
+        pending = [
+            entry
+            for (entry, _), task in tasks.items()
+            if self._vector_store.contains(entry) and not (task.done() and task.result() is not None)
+        ]
+        if not pending:
+            self._replacement_tasks = {}  # The next call queries the holders again.
+        return pending
 
     def end_lease(self, lease_id: Hashable) -> None:
         """Call only if the change of lease_id is not offered to any open round."""
