@@ -20,6 +20,8 @@ Such a copy is the last intact one only if all 5 holders have undetected damage.
 - **A restarted hand-over.** A change is valid for an hour at the defaults, and a large archive can take longer. An old verification cannot simply count, since a copy may have been
   damaged between two commands. So an attempt continues an unfinished one only if the pause was no longer than the work, which at most doubles the age of a verification.
 
+The two sections on updates describe rules that lost updates. [removal-lost-updates.md](removal-lost-updates.md) has their replacement.
+
 ## Updates: a pair that is removed one by one
 | evidence that the second box has no last copy | verdict |
 | --- | --- |

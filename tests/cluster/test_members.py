@@ -221,8 +221,9 @@ def test_replaced_box_is_locked_out_and_its_successor_survives_a_wipe(own_fleet)
     fleet, client = own_fleet, own_fleet.clients["north-1"]
     old_directory = fleet.get_peer_directory("south-1")
     fleet.stop("south-1")
-    run_members(fleet, "remove", "south-2")
-    round_number = json.loads(run_members(fleet, "replace", "south-1", "--json").stdout)["round"]
+    run_members(fleet, "remove", "south-2", "--accept-update-loss", "south-2")
+    result = run_members(fleet, "replace", "south-1", "--accept-update-loss", "south-1", "--json")
+    round_number = json.loads(result.stdout)["round"]
 
     new_directory = old_directory.rename(old_directory.with_name("new"))
     (old_directory.parent / ".retired" / "south-1-3").rename(old_directory)
@@ -253,5 +254,12 @@ def test_change_without_a_quorum_says_what_it_waits_for(own_fleet):
         run_members(own_fleet, "remove", "south-2", "--timeout", 1.5)
     own_fleet.start("north-2")
     with suppress(ChangeRefusedError):  # The first change may still be offered, and win.
-        run_members(own_fleet, "remove", "south-2")
+        run_members(own_fleet, "remove", "south-2", "--accept-update-loss", "south-2")
     assert len(own_fleet.clients["north-1"].get_members().members) == 4
+
+
+def test_peer_without_a_quorum_does_not_confirm_that_the_roster_has_the_values(own_fleet):
+    own_fleet.stop("north-2")
+    own_fleet.stop("north-3")
+    with pytest.raises(UnavailableError, match="no quorum confirms"):
+        run_members(own_fleet, "update", "--max-staleness", 288)

@@ -6,7 +6,7 @@ from hubfleet.api.client import REQUEST_TIMEOUT_SECONDS, ResultT
 from hubfleet.api.formats import FORMATS, FORMATS_HEADER, check_formats
 from hubfleet.api.probing_client import ProbingClient
 from hubfleet.api.schema import ExpiredUpdateList
-from hubfleet.errors import HubfleetError
+from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
@@ -34,14 +34,28 @@ class AdminClient(ProbingClient):
     def get_ledger(self) -> Ledger:
         return Ledger.from_genesis(self.get_genesis())
 
+    def confirm_roster(self, version: int) -> None:
+        """Raise UnavailableError unless a quorum confirms version as the latest roster version."""
+        latest_version = self._get_json("/v1/members?confirmed=1", RosterView).roster_version
+        if latest_version != version:
+            raise UnavailableError(
+                f"the peer had roster version {version}, and the latest is {latest_version}; run the command again"
+            )
+
     def submit_change(
-        self, change: SignedChange, wait_seconds: float = 30.0, skips_drain: bool = False
+        self,
+        change: SignedChange,
+        wait_seconds: float = 30.0,
+        skips_drain: bool = False,
+        is_repeated: bool = False,
     ) -> ChangeView:
-        """Offer change for up to wait_seconds. Repeat the call while the result is pending.
+        """Offer change for up to wait_seconds. Repeat the call, with is_repeated, while the result is pending.
 
         Raises InvalidSignatureError or ChangeRefusedError if the change will not be committed.
         """
-        target = f"/v1/changes?wait={wait_seconds:.3f}&skip_hand_over={skips_drain:d}"
+        target = (
+            f"/v1/changes?wait={wait_seconds:.3f}&skip_hand_over={skips_drain:d}&repeated={is_repeated:d}"
+        )
         return self._decode_response(self._post_msgpack(target, change), ChangeView)
 
     def _post_msgpack(self, target: str, body: object) -> bytes:

@@ -1,5 +1,7 @@
 """The routes that show the roster and take changes of it. docs/operations.md describes them."""
 
+from collections.abc import Mapping
+
 from aiohttp import web
 
 from hubfleet.api.bodies import create_json_response, create_msgpack_response, read_msgpack_body
@@ -9,6 +11,10 @@ from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import SignedChange
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import MemberView, RosterView
+
+
+def _parse_flag(query: Mapping[str, str], name: str) -> bool:
+    return bool(parse_integer(name, query.get(name, "0"), 0, 1, BadRequestError))
 
 
 class MemberRoutes:
@@ -23,6 +29,9 @@ class MemberRoutes:
         ]
 
     async def get_members(self, request: web.Request) -> web.Response:
+        if _parse_flag(read_query(request, ("confirmed",)), "confirmed"):
+            await self._peer.wait_for_start()
+            await self._peer.changes.refresh_ledger()
         ledger = await self._peer.get_ledger()
         roster, live_peers = ledger.roster, ledger.record.live_peers
         members = [
@@ -46,10 +55,10 @@ class MemberRoutes:
         return create_msgpack_response(await self._peer.get_genesis())
 
     async def submit_change(self, request: web.Request) -> web.Response:
-        query = read_query(request, ("wait", "skip_hand_over"))
+        query = read_query(request, ("wait", "skip_hand_over", "repeated"))
         timeout = parse_wait_seconds(query.get("wait", "30"))
-        skips_drain = parse_integer("skip_hand_over", query.get("skip_hand_over", "0"), 0, 1, BadRequestError)
+        skips_drain, is_repeated = _parse_flag(query, "skip_hand_over"), _parse_flag(query, "repeated")
         view = await self._peer.changes.submit(
-            await read_msgpack_body(request, SignedChange), timeout, bool(skips_drain)
+            await read_msgpack_body(request, SignedChange), timeout, skips_drain, is_repeated
         )
         return create_json_response(view, 200 if view.state == "committed" else 202)

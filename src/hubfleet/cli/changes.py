@@ -10,7 +10,7 @@ import typer
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.common import escape_text
-from hubfleet.errors import ConfigurationError, UnavailableError
+from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.ledger import Ledger
@@ -67,7 +67,7 @@ def commit_change(
     """Commit a Change of ledger.roster with fields, and return its round. What it waits for goes to stderr.
 
     After InvalidSignatureError or ChangeRefusedError nothing has changed. After UnavailableError, which
-    is raised at timeout, the outcome is unknown.
+    is raised at timeout or if the peer stops accepting the request, the outcome is unknown.
     """
     if math.isnan(timeout) or timeout <= 0:
         raise ConfigurationError(f"--timeout must be greater than 0, not {timeout:g}")
@@ -77,15 +77,27 @@ def commit_change(
         raise ChangeRefusedError(str(error)) from None
     deadline, shown = time.monotonic() + timeout, None
     drain_states: set[str] = set()
+    unknown_outcome = (
+        "the open round may still commit it, which `hubfleet members` then shows as roster version "
+        f"{ledger.roster.version + 1}"
+    )
     while (remaining_seconds := deadline - time.monotonic()) > 0:
         try:
-            view = client.submit_change(signed, min(POLL_SECONDS, remaining_seconds), skips_drain)
+            view = client.submit_change(
+                signed, min(POLL_SECONDS, remaining_seconds), skips_drain, is_repeated=shown is not None
+            )
             if view.round is not None:
                 return view.round
             waiting_for = str(view.waiting_for)
         except UnavailableError as error:
             waiting_for = f"the peer: {error}"
             time.sleep(min(POLL_SECONDS, remaining_seconds))
+        except HubfleetError as error:
+            if shown is None or isinstance(error, ChangeRefusedError):
+                raise
+            raise UnavailableError(
+                f"the peer no longer reports on the change ({error}); {unknown_outcome}"
+            ) from error
         if waiting_for.startswith(DRAIN_STEP) and waiting_for not in drain_states:
             # A large archive needs longer than any fixed timeout, and a new command would verify it again.
             drain_states.add(waiting_for)
@@ -94,6 +106,5 @@ def commit_change(
             print(f"Waiting for {escape_text(waiting_for)}", file=sys.stderr, flush=True)
             shown = waiting_for
     raise UnavailableError(
-        f"the change is not committed after {timeout:g} s, waiting for {shown}; the open round may still "
-        f"commit it, which `hubfleet members` then shows as roster version {ledger.roster.version + 1}"
+        f"the change is not committed after {timeout:g} s, waiting for {shown}; {unknown_outcome}"
     )

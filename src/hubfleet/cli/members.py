@@ -220,12 +220,14 @@ def update_members(
     rows = read_inventory(inventory, is_partial=True) if inventory else []
     operation = RosterOperation.start(peer_directory, admin_directory, timeout, as_json)
     edit = operation.edit
-    if name is not None or site is not None:
-        member = edit.get_member(edit.list_site_names(site or "")[0] if name is None else name)
-        new_address = member.address if address is None else address
-        rows.append(InventoryRow(member.name, member.site if site is None else site, new_address, **link))
     for row in rows:
         edit.update_member(row)
+    if name is not None:
+        row = edit.get_row(name)
+        new_address = row.address if address is None else address
+        edit.update_member(InventoryRow(name, row.site if site is None else site, new_address, **link))
+    elif site is not None:
+        edit.update_site(site, **link)
     edit.update_settings(**settings)
     operation.accept_loss(None, accept_update_loss)
     operation.commit()

@@ -44,6 +44,8 @@ def prune_rounds(
         committed_round = commit_change(
             client, admin, ledger, timeout=timeout, pruned_round_count=oldest_round
         )
+    elif not round_count:
+        client.confirm_roster(ledger.roster.version)
     subject = f"rounds {first_round} to {oldest_round - 1}"
     model_bytes = round_count * ledger.record.body.model.size
     if as_json:

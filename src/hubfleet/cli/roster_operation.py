@@ -58,6 +58,7 @@ class RosterOperation:
         edit = self.edit
         members, settings = edit.build_members(), edit.get_changed_settings()
         if not (members or settings or edit.removed):
+            self.client.confirm_roster(self.ledger.roster.version)
             self._print_result(None, [], [])
             return
         fields: dict[str, Any] = {"members": members, "removed": tuple(edit.removed), "settings": settings}

@@ -4,25 +4,37 @@ A peer offers a change only while a client keeps polling for it. The outcome fol
 the client can repeat the request through any peer.
 """
 
+import asyncio
 import math
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
+from hubfleet.errors import UnavailableError
 from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Roster
 from hubfleet.peer.absent_holders import CopyLossTracker
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.member_drain import DRAIN_STEP, MemberDrain, PrepareChange, serve_preparation
+from hubfleet.peer.member_drain import (
+    DRAIN_STEP,
+    MAX_CONCURRENT_REQUESTS,
+    MemberDrain,
+    PreparationState,
+    PrepareChange,
+    Step,
+    serve_preparation,
+)
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.peer.views import ChangeView
-from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.runtime.tasks import Signal, collect_responses, get_time
 from hubfleet.transport.channel import RefusedError
 
 RETRY_HEARTBEATS = 0.5
+ROUND_TRIP_SAMPLE_COUNT = 3  # The first one may include a handshake.
 MAX_STAGING_COUNT = 2
 """A round that stages the change and commits without it has waited for a timeout. A crash can cause that once."""
 
@@ -33,6 +45,8 @@ class _Attempt:
     waiting_for: str = "the coordinator"
     offered_round: int = -1
     """The latest round whose coordinator may have accepted the change."""
+    is_inherited: bool = False
+    """An earlier process may have offered the change, and offered_round does not allow for that yet."""
     accepted_ballot: Ballot | None = None
     staged_rounds: set[int] = field(default_factory=set)
     unconfirmed_peers: int = 0
@@ -54,10 +68,22 @@ class Changes:
         self._ended = Signal(context.ledger_changed)
         context.roster_changed.subscribe(self._attempts.clear)
 
-    async def submit(self, signed: SignedChange, timeout: float, skips_drain: bool = False) -> ChangeView:
+    async def refresh_ledger(self) -> None:
+        """Return once the ledger has every change that was committed before this call. Raises UnavailableError."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(2 * self._context.settings.failure_timeout):
+                await self._components.catch_up.refresh_ledger()
+            if not self._context.is_stopped_by_fork:
+                return
+        raise UnavailableError(self._explain_stall("no quorum confirms that this peer has the latest roster"))
+
+    async def submit(
+        self, signed: SignedChange, timeout: float, skips_drain: bool = False, is_repeated: bool = False
+    ) -> ChangeView:
         """Offer signed for up to timeout seconds. Raises InvalidSignatureError or ChangeRefusedError.
 
-        A change that is already committed is reported as such, and has no second effect.
+        A change that is already committed is reported as such, and has no second effect. is_repeated says that
+        the client has sent signed before, possibly to another process.
         """
         context = self._context
         try:
@@ -72,7 +98,7 @@ class Changes:
             raise ChangeRefusedError("only a recovery can set the timeline")
         if not self._is_decided(change):
             self._components.archive.pruner.announce_change(signed)
-            attempt = self._attempts.setdefault(signed, _Attempt(signed))
+            attempt = self._attempts.setdefault(signed, _Attempt(signed, is_inherited=is_repeated))
             attempt.expiry_time = get_time() + timeout + context.settings.request_timeout
             if not attempt.is_running and not attempt.refusal:
                 attempt.is_running = True
@@ -152,6 +178,13 @@ class Changes:
     async def _offer_once(
         self, heartbeat: Heartbeat, roster: Roster, attempt: _Attempt, drain: MemberDrain
     ) -> None:
+        if attempt.is_inherited:
+            attempt.is_inherited, attempt.offered_round = False, self._components.catch_up.highest_round + 1
+        if (
+            attempt.offered_round < 0
+            and roster.settings.heartbeat_interval < self._context.heartbeat_interval
+        ):
+            await self._check_round_trips(attempt.signed, roster)
         if len(attempt.staged_rounds) >= MAX_STAGING_COUNT and heartbeat.round > attempt.offered_round:
             if attempt.offered_round <= self._context.ledger.round:
                 raise ChangeRefusedError(
@@ -186,6 +219,25 @@ class Changes:
                     attempt.staged_rounds.add(latest.round)
             attempt.waiting_for = f"round {heartbeat.round} to {step}"
 
+    async def _check_round_trips(self, signed: SignedChange, roster: Roster) -> None:
+        """Every timeout follows heartbeat_interval, so below the round-trip time no change could correct it."""
+        interval, request = roster.settings.heartbeat_interval, PrepareChange(signed, Step.QUERY)
+
+        async def is_within_interval(peer_id: int) -> bool:
+            for _ in range(ROUND_TRIP_SAMPLE_COUNT):
+                start_time = get_time()
+                await self._components.history.call(peer_id, request, PreparationState)
+                if get_time() - start_time <= interval:
+                    return True
+            return False
+
+        results = await collect_responses(roster.by_id, is_within_interval, MAX_CONCURRENT_REQUESTS)
+        if (count := sum(results.values())) < max(roster.quorum_size, len(results)):
+            raise ChangeRefusedError(
+                f"--heartbeat-interval {interval:g} is below the round-trip time: {len(results)} members answer, "
+                f"and only {count} of them within {interval:g} s"
+            )
+
     async def _call_coordinator(
         self, heartbeat: Heartbeat, roster: Roster, attempt: _Attempt, is_probe: bool
     ) -> bool:
@@ -194,7 +246,7 @@ class Changes:
         if attempt.accepted_ballot == heartbeat.ballot:
             return True
         if not is_probe:
-            attempt.offered_round = heartbeat.round
+            attempt.offered_round = max(earlier_round, heartbeat.round)
         request = ProposeChange(
             heartbeat.round,
             attempt.signed,

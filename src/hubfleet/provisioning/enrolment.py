@@ -19,6 +19,7 @@ from hubfleet.provisioning.files import link_or_copy, sync_file_system
 from hubfleet.provisioning.fleet import build_configs
 from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
 from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.transport.address import parse_address
 
 RETIRED_DIRECTORY = ".retired"
 
@@ -59,12 +60,20 @@ class Enrolment:
 
     def _inherit_addresses(self, row: InventoryRow) -> InventoryRow:
         former, member = self._former_configs.get(row.name), self._ledger.roster.by_name.get(row.name)
-        if former is None or member is None or member.address != row.address:
+        if former is None or member is None:
             return row
+        # With a new address, a listen_address on the old port or interface would not be reachable.
+        listen_address = former.listen_address if member.address == row.address else None
+        is_on_old_host = (
+            parse_address(former.api_address)[0]
+            == parse_address(member.address)[0]
+            != parse_address(row.address)[0]
+        )
+        api_address = None if is_on_old_host else former.api_address
         return dataclasses.replace(
             row,
-            api_address=row.api_address or former.api_address,
-            listen_address=row.listen_address or former.listen_address,
+            api_address=row.api_address or api_address,
+            listen_address=row.listen_address or listen_address,
         )
 
     def _inherit_trainer_settings(self, config: PeerConfig) -> PeerConfig:

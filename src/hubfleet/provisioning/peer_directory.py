@@ -65,6 +65,8 @@ class PeerDirectory:
             token = self.token_path.read_text("utf-8-sig").strip()
         if not token:
             raise ConfigurationError(f"{self.token_path} is empty")
+        if not (token.isascii() and token.isprintable()):
+            raise ConfigurationError(f"{self.token_path} must be one line of printable ASCII characters")
         return token
 
     def read_keyring(self) -> CertificateKeyring:

@@ -10,7 +10,7 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import MAX_PEER_ID, MIN_QUORUM_SIZE, Member, Roster, Settings
 from hubfleet.provisioning.fleet import build_roster
-from hubfleet.provisioning.validation import RATE_COLUMNS, InventoryRow, validate_rows
+from hubfleet.provisioning.validation import RATE_COLUMNS, InventoryRow, validate_max_staleness, validate_rows
 
 SITE_COLUMNS = (*RATE_COLUMNS, "batch_bits")
 
@@ -72,6 +72,17 @@ class RosterEdit:
         self._rows[self.get_member(row.name).id] = InventoryRow(row.name, row.site, row.address)
         self._site_values.setdefault(row.site, {}).update(_get_site_values(row))
 
+    def get_row(self, name: str) -> InventoryRow:
+        """Return the site and address of a member, with the updates so far."""
+        return self._rows[self.get_member(name).id]
+
+    def update_site(self, site: str, **values: float | None) -> None:
+        """values has columns of SITE_COLUMNS, and None keeps one. An earlier update may have created site."""
+        sites = {row.site for row in self._rows.values()}
+        if site not in sites:
+            raise ConfigurationError(f"no site is named {site!r}{_suggest(site, sites)}")
+        self._site_values[site].update({key: item for key, item in values.items() if item is not None})
+
     def update_settings(self, **values: float | None) -> None:
         """None keeps a setting, and a hub_count of 0 restores the default."""
         given = {name: value for name, value in values.items() if value is not None}
@@ -89,9 +100,14 @@ class RosterEdit:
             dataclasses.replace(row, **self._site_values.get(row.site, {})) for row in self._rows.values()
         ]
         validate_rows(rows, [repr(row.name) for row in rows])
-        settings = self.settings
-        if settings.hub_count == self.roster.settings.hub_count:
-            settings = msgspec.structs.replace(settings, hub_count=None)  # A removal may leave fewer members.
+        # An unchanged value may be invalid: a removal can leave fewer members than hub_count, and earlier releases
+        # accepted more. It must not block other changes.
+        values = msgspec.structs.asdict(self.settings).items()
+        settings = Settings(
+            **{key: item for key, item in values if item != getattr(self.roster.settings, key)}
+        )
+        max_staleness = (self.settings if self.added else settings).max_staleness
+        validate_max_staleness(max_staleness, self.roster.id_count + len(self.added))
         members = [
             msgspec.structs.replace(member, id=peer_id)
             for peer_id, member in zip(self._rows, build_roster(rows, settings).members, strict=True)

@@ -8,14 +8,21 @@ from dataclasses import dataclass
 from typing import Literal
 
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.roster import MAX_PEER_ID, MIN_QUORUM_SIZE, Settings
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, MAX_PEER_ID, MIN_QUORUM_SIZE, Settings
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
+from hubfleet.transport.network import MAX_HEADER_BYTES
 
 CATCH_UP_SECONDS = 60.0
 """Promise P4."""
-MIN_HEARTBEAT_SECONDS = 0.01
+MIN_HEARTBEAT_SECONDS = 0.1
+MAX_HEARTBEAT_SECONDS = 12.5
+"""At this interval, compute_catch_up_delay reaches CATCH_UP_SECONDS."""
+MAX_ROUND_SECONDS = 540.0
+"""From this round_period or collect_timeout on, a round has no latest close, which promise P5 needs."""
 MAX_NAME_LENGTH = 63
-MAX_STALENESS = 2**20
+MAX_SETTLED_BYTES = MAX_HEADER_BYTES // 2
+"""A catch-up sends the settled keys of the staleness window in one frame, together with a record."""
+_SETTLED_ENTRY_BYTES = 8  # The base round and the length of its bitmap.
 RATE_COLUMNS = ("uplink_mbit", "downlink_mbit")
 BATCH_BITS_VALUES: tuple[Literal[8, 32], ...] = (8, 32)
 _MIN_RATE_MBIT, _MAX_RATE_MBIT = 0.001, 10_000_000
@@ -157,16 +164,31 @@ def validate_settings(settings: Settings, peer_count: int) -> None:
             f"--heartbeat-interval must be at least {MIN_HEARTBEAT_SECONDS:g}, not "
             f"{settings.heartbeat_interval:g}: a request would time out before its TLS handshake ends"
         )
-    if settings.failure_timeout >= CATCH_UP_SECONDS:
+    if settings.heartbeat_interval >= MAX_HEARTBEAT_SECONDS:
         raise ConfigurationError(
-            f"--heartbeat-interval {settings.heartbeat_interval:g} makes failure detection take "
-            f"{settings.failure_timeout:g} s, which contradicts catching up within {CATCH_UP_SECONDS:g} s"
+            f"--heartbeat-interval must be below {MAX_HEARTBEAT_SECONDS:g}: {settings.heartbeat_interval:g} "
+            f"contradicts catching up within {CATCH_UP_SECONDS:g} s"
         )
+    for option, seconds in (
+        ("--round-period", settings.round_period),
+        ("--collect-timeout", settings.collect_timeout),
+    ):
+        if seconds >= MAX_ROUND_SECONDS:
+            raise ConfigurationError(
+                f"{option} must be below {MAX_ROUND_SECONDS:g}: {seconds:g} contradicts a commit every "
+                f"{COMMIT_INTERVAL_SECONDS:g} s"
+            )
     if settings.hub_count is not None and not 1 <= settings.hub_count <= peer_count:
         raise ConfigurationError(
             f"--hub-count must be between 1 and the number of peers ({peer_count}), not {settings.hub_count}"
         )
-    if not 0 <= settings.max_staleness <= MAX_STALENESS:
+    validate_max_staleness(settings.max_staleness, peer_count)
+
+
+def validate_max_staleness(max_staleness: int, id_count: int) -> None:
+    """Raise ConfigurationError unless the settled keys of id_count peer ids fit MAX_SETTLED_BYTES."""
+    limit = MAX_SETTLED_BYTES // (math.ceil(id_count / 8) + _SETTLED_ENTRY_BYTES)
+    if not 0 <= max_staleness <= limit:
         raise ConfigurationError(
-            f"--max-staleness must be between 0 and {MAX_STALENESS}, not {settings.max_staleness}"
+            f"--max-staleness must be between 0 and {limit} for {id_count} peers, not {max_staleness}"
         )

@@ -1,0 +1,84 @@
+"""The commands that change the roster refuse unusable settings, and report no outcome that they do not know."""
+
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
+from hubfleet.cli import members
+from hubfleet.cli.changes import commit_change
+from hubfleet.errors import ConfigurationError, UnavailableError
+from hubfleet.ledger.roster import Settings
+from hubfleet.peer.views import ChangeView
+from hubfleet.provisioning.enrolment import Enrolment
+from hubfleet.provisioning.fleet import build_roster
+from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
+from hubfleet.provisioning.roster_edit import RosterEdit
+from hubfleet.provisioning.validation import InventoryRow, validate_settings
+
+ROSTER = build_roster([InventoryRow(f"p{index}", "a", f"host{index}:7000") for index in range(5)], Settings())
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("collect_timeout", 1e20),
+        ("collect_timeout", 540),
+        ("round_period", 1e20),
+        ("round_period", 540),
+        ("heartbeat_interval", 12.5),
+        ("heartbeat_interval", 0.02),
+        ("max_staleness", 17_000),
+    ],
+)
+def test_setting_that_would_stop_the_fleet_or_break_a_promise_is_refused(name, value):
+    with pytest.raises(ConfigurationError, match=name.replace("_", "-")):
+        validate_settings(Settings(**{name: value}), 4000)
+
+
+def test_stored_setting_that_is_now_invalid_blocks_no_other_change():
+    edit = RosterEdit(msgspec.structs.replace(ROSTER, settings=Settings(round_period=3600.0)))
+    edit.remove_member("p0")
+    assert edit.build_roster().settings.round_period == 3600
+
+
+@pytest.mark.parametrize("target", [{"site": "a"}, {"name": "p0"}])
+def test_update_applies_both_the_inventory_and_the_options(target, tmp_path, monkeypatch):
+    (inventory := tmp_path / "peers.csv").write_text("name,site,address\np0,a,moved:7000\n")
+    edit = RosterEdit(ROSTER)
+    monkeypatch.setattr(members.RosterOperation, "start", lambda *arguments: Mock(edit=edit))
+
+    members.update_members(tmp_path, tmp_path, inventory=inventory, uplink_mbit=20, **target)
+
+    member = edit.build_roster().by_name["p0"]
+    assert (member.address, member.uplink_mbit) == ("moved:7000", 20)
+
+
+def test_replacement_with_a_new_address_keeps_the_api_address(tmp_path, monkeypatch):
+    former = PeerConfig("p0", "a", 0, "host0:7000", "127.0.0.1:9999")
+    monkeypatch.setattr(Enrolment, "_read_former_config", lambda self, name: former)
+    rows = {5: InventoryRow("p0", "a", "moved:7001")}
+
+    (config,) = Enrolment(None, SimpleNamespace(roster=ROSTER), rows, tmp_path)._configs
+
+    assert config.api_address == former.api_address and config.listen_address.endswith(":7001")
+
+
+@pytest.mark.parametrize("token", ["secret\nsecond", "secret\u20ac"])
+def test_token_that_fits_no_header_is_refused_without_showing_it(token, tmp_path):
+    (tmp_path / "api.token").write_text(token, "utf-8")
+    with pytest.raises(ConfigurationError, match="one line") as error:
+        PeerDirectory(tmp_path).read_token()
+    assert "secret" not in str(error.value)
+
+
+def test_rejected_token_after_the_first_offer_leaves_the_outcome_unknown():
+    client = Mock()
+    client.submit_change.side_effect = [
+        ChangeView("pending", waiting_for="round 1"),
+        ConfigurationError("401"),
+    ]
+    admin = SimpleNamespace(sign=lambda purpose, data: b"")
+    with pytest.raises(UnavailableError, match="may still commit"):
+        commit_change(client, admin, SimpleNamespace(roster=ROSTER, round=0), removed=(0,))
