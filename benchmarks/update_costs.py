@@ -120,7 +120,7 @@ def measure_client(directory, model, repeat_count):
         yield
         durations[name].append(time.perf_counter() - start_time)
 
-    sites, settings = build_sites(FleetTable(3, 1)), Settings(round_period=0.0, collect_timeout=600.0)
+    sites, settings = build_sites(FleetTable(3, 1)), Settings(round_period=0.0, collect_timeout=500.0)
     with (
         closing(LoopbackNetwork(sites)) as network,
         closing(Fleet(directory, sites, network, model, settings)) as fleet,

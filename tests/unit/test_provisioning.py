@@ -227,7 +227,7 @@ def test_init_command_applies_options_and_reports_slow_sites(tmp_path, monkeypat
     )
 
 
-@pytest.mark.parametrize(("heartbeat_interval", "late_site_count"), [(2.0, 0), (10.0, 1), (15.0, 3)])
+@pytest.mark.parametrize(("heartbeat_interval", "late_site_count"), [(2.0, 0), (10.0, 1), (12.4, 3)])
 def test_heartbeat_that_endangers_the_catch_up_gets_a_warning(heartbeat_interval, late_site_count):
     rows = [
         InventoryRow(f"p{rate}", f"s{rate}", f"h:{rate}", uplink_mbit=rate, downlink_mbit=rate)
