@@ -269,7 +269,16 @@ class ModelDisseminator:
     def _has_local_copy(self, target: Target) -> bool:
         sha256 = target.manifest.sha256
         is_cached = self._cached is not None and self._cached.manifest.sha256 == sha256
-        return is_cached or self._store.has_model(self.held_round, sha256)
+        return is_cached or self._store.has_model(self._find_source_round(target), sha256)
+
+    def _find_source_round(self, target: Target) -> int:
+        """Return the stored round that may have the model of target. A recovery can reuse that of any round."""
+        store, timeline = self._store, self._context.roster.timeline
+        is_recovery = timeline is not None and timeline.first_round == target.round
+        rounds = store.recent_rounds | store.archived_rounds if is_recovery else ()
+        return next(
+            (item for item in rounds if store.has_model(item, target.manifest.sha256)), self.held_round
+        )
 
     async def _start_download(self, target: Target) -> Download:
         context, abandoned_policy = self._context, self._download.policy if self._download else None
@@ -278,7 +287,7 @@ class ModelDisseminator:
         self._store.pinned_round = target.round
         if buffer is None:
             model = (
-                await self.read_model(self.held_round, target.manifest)
+                await self.read_model(self._find_source_round(target), target.manifest)
                 if self._has_local_copy(target)
                 else None
             )

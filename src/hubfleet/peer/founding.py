@@ -113,7 +113,8 @@ class Founding:
         if is_unfounded(ledger, started, highest_round):
             return False
         voters = _select_voters(reports)
-        if ledger.roster.is_quorum(voters):
+        # The quorum's heartbeats also arrive through other peers, unlike its reports.
+        if ledger.roster.is_quorum(voters) or self._components.follower.has_quorum_contact():
             return True
         raise ConflictError(
             f"the fleet has already started, and founding it again would fork its history: {voters.bit_count()} "

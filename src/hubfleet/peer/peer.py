@@ -23,6 +23,7 @@ from hubfleet.peer.changes import Changes
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.fork_monitor import ForkMonitor
 from hubfleet.peer.founding import Founding
+from hubfleet.peer.recovery_copies import RecoveryCopies
 from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.recovery_plan import is_recovered
 from hubfleet.peer.round_driver import RoundDriver
@@ -69,6 +70,7 @@ class Peer:
         comparison = BranchComparison(components)
         self.recovery_participant = RecoveryParticipant(components, comparison)
         self._fork_monitor = ForkMonitor(components, comparison, self.recovery_participant)
+        self._recovery_copies = RecoveryCopies(components)
         self._updates = Updates(components)
         self.founding = Founding(components)
         self.acknowledgement_callbacks: list[Callable[[str, float], None]] = []
@@ -77,7 +79,10 @@ class Peer:
         self._has_quorum_read_timed_out = False
         self._skipped_round = -1
         self._changed = Signal(
-            components.catch_up.changed, components.vector_store.changed, context.ledger_changed
+            components.catch_up.changed,
+            components.vector_store.changed,
+            context.ledger_changed,
+            self._recovery_copies.changed,
         )
         components.voter.is_contributing = self._is_contributing
         components.site_wait.is_contributing = self._is_contributing_to
@@ -109,6 +114,7 @@ class Peer:
             self.driver,
             components.replica_repair,
             components.expiry_log,
+            self._recovery_copies,
             self.changes.loss_tracker,
         ):
             context.tasks.spawn(component.run())
@@ -130,11 +136,12 @@ class Peer:
         """Return the round that rules S7 and S8 let this peer report."""
         components = self.components
         is_isolated = self._has_quorum_read_timed_out and components.state.fence is None
-        return components.disseminator.held if components.catch_up.is_caught_up or is_isolated else None
+        held = self._recovery_copies.get_saved_commit()
+        return held if components.catch_up.is_caught_up or is_isolated else None
 
     def _get_published(self) -> Commit | None:
         """Return the round for the stable path. A fenced or unclaimed store may be behind the one published before."""
-        state, held = self.components.state, self.components.disseminator.held
+        state, held = self.components.state, self._recovery_copies.get_saved_commit()
         return self._get_reported() if state.fence or state.is_unclaimed else held
 
     def _has_quorum_contact(self) -> bool:
@@ -255,7 +262,9 @@ class Peer:
 
     async def _fetch_commit(self, round_number: int) -> Commit:
         await self._check_committed(round_number)
-        return await self.components.history.fetch_commit(round_number)
+        commit = await self.components.history.fetch_commit(round_number)
+        await self._recovery_copies.check_saved(commit)
+        return commit
 
     async def _check_committed(self, round_number: int) -> None:
         await self.wait_for_start()
@@ -424,7 +433,12 @@ class Peer:
             lambda ledger: key[0] < ledger.roster.id_count, f"the peer id {key[0]}"
         ):
             raise NotFoundError("no update can have this id")
-        return await self._updates.get_state(update_id)
+        view = await self._updates.get_state(update_id)
+        ledger = self._context.ledger
+        # A recovery can adopt the parent of its own round without votes too.
+        if view.round is not None and view.round >= ledger.round - 1:
+            await self._recovery_copies.check_saved(ledger.commit)
+        return view
 
     async def list_held_updates(self) -> list[str]:
         """Return the ids of the unsettled updates on this peer's disk. Raises UnavailableError."""

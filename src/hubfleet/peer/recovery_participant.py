@@ -11,12 +11,11 @@ import logging
 
 import msgspec
 
-from hubfleet.consensus.paxos import Vote
 from hubfleet.context import NO_TIMELINE_ID
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Checkpoint
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Commit, Digest, ModelManifest, RoundNumber
+from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber
 from hubfleet.ledger.roster import Timeline
 from hubfleet.peer.branch_comparison import BranchComparison
 from hubfleet.peer.components import PeerComponents
@@ -146,10 +145,10 @@ class RecoveryParticipant:
         if context.is_halted:
             raise RefusedError("an earlier recovery has removed this peer")
         own_hash = await self._comparison.fetch_own_hash(request.round)
-        ledger, held = context.ledger, self._components.disseminator.held
-        vote = await self._verify_vote()
-        is_held = held and await store.verify_model(held.round, held.record.body.model.sha256)
-        stored_rounds = store.list_complete_rounds()
+        ledger, vote, voted_record = context.ledger, state.acceptor.vote, state.acceptor.decode_voted_record()
+        has_voted_model = voted_record is not None and await self._verify_model(voted_record)
+        latest, held = await self._find_newest_records(ledger)
+        stored_rounds = [number for number in store.list_complete_rounds() if held and number <= held.round]
         report = StoreReport(
             peer_id=context.peer_id,
             round=ledger.round,
@@ -160,18 +159,29 @@ class RecoveryParticipant:
             awaited_timeline_id=context.awaited_timeline_id,
             is_on_other_branch=own_hash not in (None, request.record_hash),
             vote=vote,
-            held_round=held.round if held and is_held else None,
+            has_voted_model=has_voted_model,
+            latest_round=latest.round,
+            latest_record_hash=latest.hash,
+            held_round=held.round if held else None,
+            held_model=held.body.model if held else None,
+            neighbours=tuple(self._components.links.get_peer_ids()),
             stored_rounds=tuple(stored_rounds),
             recent_rounds=tuple(number for number in stored_rounds if number not in store.archived_rounds),
         )
         return report, b""
 
-    async def _verify_vote(self) -> Vote | None:
-        """Return the vote in the next round, if its model is intact."""
-        acceptor = self._state.acceptor
-        record, store = acceptor.decode_voted_record(), self._components.store
-        is_intact = record and await store.verify_model(record.round, record.body.model.sha256)
-        return acceptor.vote if is_intact else None
+    async def _verify_model(self, record: EncodedRecord) -> bool:
+        return await self._components.store.verify_model(record.round, record.body.model.sha256)
+
+    async def _find_newest_records(self, ledger: Ledger) -> tuple[EncodedRecord, EncodedRecord | None]:
+        """Return the newest committed record in ledger or on disk, and the newest one whose model is intact."""
+        store, latest = self._components.store, ledger.record
+        for number in sorted(store.recent_rounds | store.archived_rounds, reverse=True):
+            if commit := ledger.commit if number == ledger.round else await store.read_commit(number):
+                latest = commit.record if number > latest.round else latest
+                if await self._verify_model(commit.record):
+                    return latest, commit.record
+        return latest, None
 
     def _get_parent(self, record_hash: bytes | None) -> Ledger:
         ledger = self._context.ledger

@@ -53,16 +53,19 @@ class StoreReport(msgspec.Struct, frozen=True):
     awaited_timeline_id: bytes | None
     vote: Vote | None
     """Its vote in the round after round."""
+    has_voted_model: bool
+    latest_round: RoundNumber
+    """The highest of round and the stored records, which are ahead of it after damage to the state file."""
+    latest_record_hash: Digest
     held_round: RoundNumber | None
+    """The newest committed round whose model is intact."""
+    held_model: ModelManifest | None
+    neighbours: tuple[PeerId, ...]
+    """The peers to which it has an overlay link."""
     stored_rounds: tuple[RoundNumber, ...] = ()
     recent_rounds: tuple[RoundNumber, ...] = ()
     """Those of stored_rounds that are not archive copies."""
     is_on_other_branch: bool = False
-
-    @property
-    def latest_round(self) -> int:
-        """After damage to the state file, held_round is ahead of round."""
-        return max(self.round, self.held_round or 0)
 
 
 class ForkPlan(msgspec.Struct, frozen=True):
@@ -97,7 +100,7 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     missing_rounds: list[RoundNumber]
     """The saved rounds that no survivor holds."""
     unarchived_rounds: list[RoundNumber]
-    """The saved rounds whose only surviving copies are not archive copies, and must not be deleted."""
+    """The saved rounds with a copy outside the archive. It must stay, since no archive copy was verified."""
     fork: ForkPlan | None = None
 
 
@@ -129,14 +132,20 @@ def create_plan(
     source = max(
         latest, key=lambda report: (report.vote.ballot if report.vote else (), report.held_round or 0)
     )
+    voted_record_hash = source.vote.record_hash if source.vote else None
+    parent_round = committed_round + 1 if source.vote else committed_round
     held_rounds = [report.held_round for report in reports if report.held_round is not None]
-    stored_rounds, archived_rounds = set[int](), set[int]()
+    if any(
+        item.has_voted_model and item.vote and item.vote.record_hash == voted_record_hash for item in latest
+    ):
+        held_rounds.append(parent_round)
+    stored_rounds, recent_rounds = set(held_rounds), set[int]()
     for report in all_reports:
         is_rejoining = report.peer_id in rejoining
         rounds = {number for number in report.stored_rounds if not is_rejoining or number < common_count}
         stored_rounds |= rounds
-        archived_rounds |= rounds.difference(report.recent_rounds)
-    retained_rounds = range(roster.pruned_round_count, committed_round + 1)
+        recent_rounds |= rounds.intersection(report.recent_rounds)
+    retained_rounds = range(roster.pruned_round_count, parent_round + 1)
     return RecoveryPlan(
         survivors=sorted(report.peer_id for report in all_reports),
         intact=[report.peer_id for report in reports if report.is_intact],
@@ -148,12 +157,10 @@ def create_plan(
         ],
         committed_round=committed_round,
         source=source.peer_id,
-        voted_record_hash=source.vote.record_hash if source.vote else None,
-        model_round=committed_round + 1 if source.vote else max(held_rounds, default=None),
+        voted_record_hash=voted_record_hash,
+        model_round=max(held_rounds, default=None),
         missing_rounds=[number for number in retained_rounds if number not in stored_rounds],
-        unarchived_rounds=sorted(
-            number for number in stored_rounds - archived_rounds if number in retained_rounds
-        ),
+        unarchived_rounds=sorted(number for number in recent_rounds if number in retained_rounds),
         fork=fork,
     )
 

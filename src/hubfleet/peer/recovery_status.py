@@ -1,11 +1,13 @@
 """Collects a StoreReport from every member for `hubfleet recover`, on the peer that receives the command."""
 
+import asyncio
+from collections.abc import Iterable
 from functools import partial
 
 import msgspec
 
 from hubfleet.errors import ConflictError, UnavailableError
-from hubfleet.ledger.bitmap import decode_bitmap, has_bit, list_bits
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.fork import Branches, find_own_branch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
@@ -21,7 +23,8 @@ from hubfleet.peer.recovery_plan import (
     create_plan,
     is_compatible,
 )
-from hubfleet.runtime.tasks import collect_responses
+from hubfleet.runtime.tasks import collect_responses, get_time
+from hubfleet.runtime.text import format_list
 from hubfleet.transport.channel import Message, ResponseT
 
 MAX_CONCURRENT_REQUESTS = 256
@@ -57,12 +60,9 @@ async def collect_recovery_status(
     request = ReportStore(
         order, *((own.round, own.record_hash) if own else (ledger.round, ledger.record.hash))
     )
-
-    fetch_report = partial(context.messenger.call, request=request, response_type=StoreReport)
-    replies = await collect_responses(
-        ledger.roster.by_id, fetch_report, MAX_CONCURRENT_REQUESTS, REPORT_ATTEMPT_COUNT
-    )
-    reports = [report for report, _ in replies.values()]
+    start_time = get_time()
+    replies = await _collect_reports(components, ledger.roster.by_id, request)
+    reports = list(replies.values())
     if context.peer_id not in replies:
         raise ConflictError("this peer is not enrolled, or cannot save its state; ask another survivor")
     rejoining = [report for report in reports if _is_on_other_branch(report, ledger, branches)]
@@ -79,6 +79,8 @@ async def collect_recovery_status(
             f"peer {ledger.roster.get_name(newest.peer_id)} has a newer roster than this peer; ask it instead"
         )
     plan = create_plan(reports, ledger.roster, order.timeline_id if order else None, fork)
+    if not ledger.roster.is_quorum(make_bitmap(plan.survivors if fork else plan.intact)):
+        await _check_absent_peers(components, replies, request, start_time)
     if plan.model_round is None:
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     received = await _call_survivor(
@@ -88,13 +90,62 @@ async def collect_recovery_status(
         parent = ledger.skip_to(received.snapshot, received.changes[ledger.roster.version :])
     except ValueError as error:
         raise UnavailableError(f"peer {ledger.roster.get_name(plan.source)}: {error}") from None
-    commit = parent.commit
-    if plan.model_round < commit.round:
-        holders = [report.peer_id for report in on_branch if report.held_round == plan.model_round]
-        commit = await components.history.fetch_commit(plan.model_round, holders)
-    return RecoveryStatus(
-        plan, msgspec.structs.replace(genesis, checkpoint=parent.to_checkpoint()), commit.record.body.model
-    )
+    if fork or len(plan.intact) < plan.quorum_size:
+        _check_stored_records(on_branch, parent)
+    models = {report.held_round: report.held_model for report in on_branch}
+    model = models.get(plan.model_round) or parent.record.body.model
+    return RecoveryStatus(plan, msgspec.structs.replace(genesis, checkpoint=parent.to_checkpoint()), model)
+
+
+async def _collect_reports(
+    components: PeerComponents, peer_ids: Iterable[int], request: ReportStore
+) -> dict[int, StoreReport]:
+    fetch_report = partial(components.context.messenger.call, request=request, response_type=StoreReport)
+    replies = await collect_responses(peer_ids, fetch_report, MAX_CONCURRENT_REQUESTS, REPORT_ATTEMPT_COUNT)
+    return {peer_id: report for peer_id, (report, _) in replies.items()}
+
+
+async def _check_absent_peers(
+    components: PeerComponents, reports: dict[int, StoreReport], request: ReportStore, start_time: float
+) -> None:
+    """Raise ConflictError if a member without a report is running, since the recovery would remove it."""
+    if _describe_running_peers(components, reports):
+        # By then, the links and the promises of a peer that stopped before start_time have timed out.
+        expiry_time = start_time + 3 * components.context.settings.failure_timeout
+        await asyncio.sleep(max(0.0, expiry_time - get_time()))
+        reports = reports | await _collect_reports(components, reports, request)
+        if evidence := _describe_running_peers(components, reports):
+            raise ConflictError(
+                f"{evidence}, so a recovery would lock out running peers; "
+                "run the command through a peer that can dial all of them"
+            )
+
+
+def _describe_running_peers(components: PeerComponents, reports: dict[int, StoreReport]) -> str | None:
+    """Return the evidence, if any, that members without a report are running."""
+    roster = components.context.roster
+    if components.follower.has_quorum_contact() and not roster.is_quorum(make_bitmap(reports)):
+        return f"this peer hears a quorum through other peers, but only {len(reports)} members answered it"
+    neighbours = {peer_id for report in reports.values() for peer_id in report.neighbours}
+    names = sorted(roster.list_names(neighbours.intersection(roster.by_id).difference(reports)))
+    return f"survivors have links to {format_list(names)}, which did not answer this peer" if names else None
+
+
+def _check_stored_records(reports: list[StoreReport], parent: Ledger) -> None:
+    """Raise ConflictError unless parent contains every committed record in reports.
+
+    A record alone is no ledger: the settled keys, the ancestry and the roster changes are in the state file.
+    """
+    for report in sorted(reports, key=lambda item: -item.latest_round):
+        number, name = report.latest_round, parent.roster.get_name(report.peer_id)
+        if number > parent.round or parent.is_conflicting(number, report.latest_record_hash):
+            raise ConflictError(
+                f"peer {name} has stored round {number}, which no survivor's state file includes, so a recovery "
+                f"after round {parent.round} would fork the history; start a peer whose state file has that "
+                f"round, or abandon it: save its model with `hubfleet export --round {number}` through {name}, "
+                f"stop {name}, and move its state file and its files of the rounds after "
+                f"{min(parent.round, number - 1)} out of data/"
+            )
 
 
 def _is_on_other_branch(report: StoreReport, ledger: Ledger, branches: Branches) -> bool:

@@ -4,7 +4,7 @@ from typing import Protocol
 
 from hubfleet.runtime.buffers import Buffer
 
-WIRE_VERSION = 3
+WIRE_VERSION = 4
 MAX_HEADER_BYTES = 8 * 2**20
 MAX_PAYLOAD_BYTES = 4 * 2**20
 
