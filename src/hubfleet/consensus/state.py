@@ -90,6 +90,8 @@ def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
     state, version = decode_with_checksum(data, State), data[DIGEST_SIZE]
     if version < FIRST_MARKING_STORE_VERSION and state.identity is not None:
         is_replaced = is_replaced or disk.is_relinked(STATE_PATH)
+    if state.identity is None and not state.is_unused:  # Store versions 1 and 2 lack is_moved.
+        state = msgspec.structs.replace(state, is_moved=True)
     return (
         state,
         version,
