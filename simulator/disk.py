@@ -171,6 +171,10 @@ class VirtualDisk:
             return flip_random_bit(data, self._rng)
         return data
 
+    def evict_cache(self, path: str) -> None:
+        self._begin_read()
+        self.files.get_file(path).evict_clean_pages()
+
     def sync_file(self, path: str) -> None:
         self._begin_change()
         inode = self.files.get_file(path)

@@ -12,6 +12,7 @@ import enum
 import logging
 import math
 from collections.abc import Callable, Coroutine, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, Self
 
@@ -132,6 +133,8 @@ class VectorStore:
         self.changed = Signal()
         self._dropped_keys: set[UpdateKey] = set()
         """The open keys of the durable updates that were found damaged."""
+        self._unloaded_names: dict[str, None] = {}
+        """The files in updates/ that could not be read yet."""
         self._previous_ledger = context.ledger
         self._context = context
         self.layout = layout
@@ -200,7 +203,31 @@ class VectorStore:
 
         self._previous_ledger = self._context.ledger
         for name in await disk.run(prepare_directories):
-            await self._load_update(f"{UPDATE_DIRECTORY}/{name}")
+            await self._try_load_update(name)
+
+    async def _try_load_update(self, name: str) -> None:
+        """An unreadable file stays for a further attempt, for as long as its update is open."""
+        disk, path, key = self._context.disk, f"{UPDATE_DIRECTORY}/{name}", parse_update_key(name)
+        try:
+            await self._load_update(path)
+        except OSError as error:
+            if name not in self._unloaded_names:
+                logger.warning("cannot load the update file %s: %s", path, error)
+            if key and self._context.ledger.settled.is_open(key):
+                self._dropped_keys.add(key)
+                self._unloaded_names[name] = None
+                return
+            with suppress(OSError):
+                await disk.run(lambda: disk.remove(path))
+        self._unloaded_names.pop(name, None)
+
+    async def _load_unreadable_updates(self) -> None:
+        while self._unloaded_names:
+            await asyncio.sleep(self._context.heartbeat_interval)
+            for name in list(self._unloaded_names):
+                await self._try_load_update(name)
+                self._remove_settled()
+                self.changed.notify()
 
     async def _load_update(self, path: str) -> None:
         disk, geometry = self._context.disk, self.geometry
@@ -240,7 +267,7 @@ class VectorStore:
                 stored[0], VectorKind.UPDATE, path, dict(enumerate(stored[1])), set(geometry.chunks)
             )
             entry.is_complete = entry.is_durable = entry.is_created = True
-            self.entries[entry.key] = entry
+            self.entries.setdefault(entry.key, entry)
 
     def _measure_update(self, manifest: Manifest, vector: Buffer) -> Manifest:
         """Store versions 1 and 2 have no checksums, and other norms or none."""
@@ -375,6 +402,13 @@ class VectorStore:
                 pass
         return entry.is_complete and entry.is_durable and self.contains(entry)
 
+    def _handle_read_error(self, entry: Entry, error: OSError) -> None:
+        if self.contains(entry):
+            entry.is_unreadable = True
+            self._context.faults.report_own_fault(f"it cannot read a vector: {error}")
+            if is_damage(error):
+                self.remove([entry])
+
     def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
         geometry = self.geometry
         offset = geometry.get_offset(blocks)
@@ -436,11 +470,8 @@ class VectorStore:
             self._context.faults.report_own_fault(error)
             raise
         except OSError as error:
-            if current and self.contains(current[0]):
-                current[0].is_unreadable = True
-                self._context.faults.report_own_fault(f"it cannot read a vector: {error}")
-                if is_damage(error):
-                    self.remove(current)
+            if current:
+                self._handle_read_error(current[0], error)
             raise
 
     def remove(self, entries: Sequence[Entry]) -> None:
@@ -485,6 +516,7 @@ class VectorStore:
         context = self._context
         context.ledger_changed.subscribe(self._on_ledger_changed)
         self._on_ledger_changed()
+        context.tasks.spawn(self._load_unreadable_updates())
         while True:
             await asyncio.sleep(GARBAGE_COLLECTION_HEARTBEATS * context.heartbeat_interval)
             settings = context.settings
@@ -501,6 +533,9 @@ class VectorStore:
 
     def _on_ledger_changed(self) -> None:
         self._commit_time = get_time()
+        self._remove_settled()
+
+    def _remove_settled(self) -> None:
         previous, ledger = self._previous_ledger, self._context.ledger
         self._previous_ledger = ledger
         self._dropped_keys = set(filter(ledger.settled.is_open, self._dropped_keys))

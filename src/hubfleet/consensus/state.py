@@ -14,7 +14,12 @@ import msgspec
 from hubfleet.consensus.paxos import Acceptor
 from hubfleet.consensus.registry import Registry
 from hubfleet.context import PeerContext
-from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY, RoundStore
+from hubfleet.distribution.round_store import (
+    ARCHIVE_DIRECTORY,
+    RECENT_DIRECTORY,
+    RoundStore,
+    compute_disk_timeout,
+)
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.change import CommittedChange
 from hubfleet.ledger.fork import Branches
@@ -48,8 +53,6 @@ ANCESTRY_PATH = "ancestry"
 FIRST_MARKING_STORE_VERSION = 3
 """Earlier versions did not mark a replaced state file, so only its directory exposes a hard-link backup."""
 MAX_UNSAVED_COMMIT_COUNT = 4
-MIN_WRITE_TIMEOUT_SECONDS = 30.0  # Linux gives a disk as long for one request.
-WRITE_TIMEOUT_FACTOR = 5  # In failure timeouts.
 
 
 class Fence(msgspec.Struct, frozen=True):
@@ -304,7 +307,7 @@ class DurableState:
             if self.storage_error:
                 await asyncio.sleep(self._context.heartbeat_interval)
             # A hung disk raises no error, so without this timeout the peer would stay eligible as hub and relay.
-            timeout = max(MIN_WRITE_TIMEOUT_SECONDS, WRITE_TIMEOUT_FACTOR * context.settings.failure_timeout)
+            timeout = compute_disk_timeout(context.settings)
             timeout_error = TimeoutError(f"a write has not finished in {timeout:.0f} s")
             timer = asyncio.get_running_loop().call_later(timeout, self.report_error, timeout_error)
             try:

@@ -105,12 +105,14 @@ class Archive:
         self._history.check_branch(request.branch)
         if request.is_leaving:
             self._copies.stop_confirming()
+        self._store.check_responsive()
+        # A staying peer's list counts as copies. A leaving peer's list names the rounds to secure.
+        has_round = self._copies.has_files if request.is_leaving else self._copies.has_trusted_files
         stop_round = min(request.first_round + PAGE_ROUND_COUNT, self._context.ledger.round + 1)
         return [
             number
             for number in range(request.first_round, stop_round)
-            if self._copies.has_files(number)
-            and (number <= request.branch.round or number in self._store.archived_rounds)
+            if has_round(number) and (number <= request.branch.round or number in self._store.archived_rounds)
         ], b""
 
     def _discard_confirmations(self) -> None:
@@ -183,9 +185,14 @@ class Archive:
         return not is_recent and is_archived(self._context.ledger.record.body, round_number)
 
     def _is_obsolete(self, round_number: int) -> bool:
-        """Return whether a copy in rounds/ can be deleted."""
+        """Return whether a copy in rounds/ can be deleted.
+
+        Without quorum contact, or during a recovery, the holders that confirmed the round may all be lost.
+        """
         return (
             self._is_left_to_holders(round_number)
+            and self._holders.has_quorum_contact()
+            and self._context.awaited_timeline_id is None
             and round_number not in self._store.archived_rounds
             and not self._disseminator.server.is_being_served(round_number)
         )
@@ -224,7 +231,7 @@ class Archive:
                 rounds, self._select_lasting_holders, skips_failing=True
             )
             for number, states in results.items():
-                own_copies = [self._context.peer_id] if self._copies.has_files(number) else []
+                own_copies = [self._context.peer_id] if self._copies.has_trusted_files(number) else []
                 if len({*list_confirmed_holders(states), *own_copies}) < MIN_COPY_COUNT:
                     underreplicated_rounds.append(number)
                 elif self._is_surplus(number, states):

@@ -1,5 +1,6 @@
 """This peer's archive copies: it confirms them to others, verifies them, fetches missing ones, and deletes them."""
 
+import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Collection
@@ -7,7 +8,7 @@ from collections.abc import Awaitable, Callable, Collection
 from hubfleet.context import PeerContext
 from hubfleet.distribution.archive_holders import CopyState, KeepRounds
 from hubfleet.distribution.archive_pruning import Pruner
-from hubfleet.distribution.archive_queue import Job, PacedQueue
+from hubfleet.distribution.archive_queue import PAUSE_FACTOR, Job, PacedQueue
 from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import History
@@ -59,7 +60,18 @@ class ArchiveCopies:
         context.roster_changed.subscribe(self._on_roster_changed)
 
     async def run(self) -> None:
-        await run_concurrently([self._checks.run(self._changed), self._fetches.run(self._changed)])
+        await run_concurrently(
+            [self._checks.run(self._changed), self._fetches.run(self._changed), self._verify_suspect_rounds()]
+        )
+
+    async def _verify_suspect_rounds(self) -> None:
+        history = self._history
+        while True:
+            await asyncio.sleep(interval := self._context.settings.failure_timeout)
+            for number in sorted(self._store.suspect_rounds, reverse=True):
+                start_time = get_time()
+                await history.verify_round(number, -math.inf, needs_model=not history.is_pruned(number))
+                await asyncio.sleep(min(PAUSE_FACTOR * (get_time() - start_time), interval))
 
     def _on_roster_changed(self) -> None:
         self._drain_end_time = -math.inf
@@ -77,8 +89,11 @@ class ArchiveCopies:
         has_model = self._history.is_pruned(round_number) or bool(self._store.list_models(round_number))
         return has_model and self._store.has_record(round_number)
 
+    def has_trusted_files(self, round_number: int) -> bool:
+        return self.has_files(round_number) and round_number not in self._store.suspect_rounds
+
     def has_copy(self, round_number: int) -> bool:
-        return self._store.is_archived(round_number) and self.has_files(round_number)
+        return self._store.is_archived(round_number) and self.has_trusted_files(round_number)
 
     def scrub_round(self, round_number: int) -> None:
         """Queue a verification of the copy, and a fetch if it is damaged."""
@@ -99,6 +114,7 @@ class ArchiveCopies:
             await self._pruner.remove_round(round_number, lambda number: number in self._released)
 
     async def _serve_keep_rounds(self, sender: int, request: KeepRounds, payload: Buffer) -> Reply:
+        self._store.check_responsive()
         context, start_time = self._context, get_time()
         deadline = start_time + (0.0 if request.max_age is None else context.heartbeat_interval)
         if not await context.ledger_changed.wait_until(
@@ -139,10 +155,14 @@ class ArchiveCopies:
         # Such a round only moves from rounds/ to archive/, so a full disk does not prevent a removal.
         is_stored_for_change = request.is_pinned and self.has_files(round_number)
         retry_seconds = WRITE_RETRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
+        # Without this, each periodic check would find the failure expired, and wait for a fetch that fails again.
+        check_seconds = self._context.settings.round_period if request.max_age is None else 0.0
+        failure_age = now - max(self._write_failure_time, self._store.write_error_time)
         if (
             (is_leaving and (is_new or request.max_age is not None))
             or (is_new and self._space.is_full and not is_stored_for_change)
-            or (now - self._write_failure_time < retry_seconds and not self.has_copy(round_number))
+            or (failure_age < retry_seconds + check_seconds and not self.has_copy(round_number))
+            or round_number in self._store.unreadable_rounds
             or (now - self._store.read_error_time < retry_seconds and request.is_pinned)
         ):
             return CopyState.REFUSED
@@ -185,7 +205,7 @@ class ArchiveCopies:
                     await store.move_to_archive(commit)
                 except OSError as error:
                     self._report_write_failure(round_number, error)
-        if commit is None:
+        if commit is None and round_number not in store.unreadable_rounds:
             self._fetches.add_job(round_number, job)
 
     async def _fetch_round(self, round_number: int, job: Job) -> None:

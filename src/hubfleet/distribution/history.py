@@ -34,8 +34,6 @@ ResultT = TypeVar("ResultT")
 SEARCH_TIMEOUT_FACTOR = 4  # A search ends after this many request timeouts.
 SEARCH_WIDTH = 8
 VERIFY_SLOT_COUNT = 16
-MIN_HASH_BYTES_PER_SECOND = 10e6
-"""The read rate of a disk that has several verifications queued."""
 REPAIR_BACKOFF_FACTOR = 3
 """A repair pauses, on average, for this multiple of the time that its chunk spent behind other traffic."""
 CACHE_BYTES = 2**20
@@ -260,8 +258,7 @@ class History:
 
         async def ask_to_verify(peer_id: int) -> int | None:
             # No other peer can answer for a holder whose reply is retransmitted on a congested link.
-            hash_seconds = self._context.ledger.record.body.model.size / MIN_HASH_BYTES_PER_SECOND
-            extra_timeout = self._context.settings.request_timeout + hash_seconds
+            extra_timeout = self._context.settings.request_timeout + self._store.estimate_hash_seconds()
             is_verified, _ = await self.call(
                 peer_id, ConfirmRound(self.get_branch(round_number)), bool, extra_timeout
             )
@@ -292,7 +289,7 @@ class History:
             if not self.is_verified(round_number, verified_since):
                 if needs_model and not await store.verify_model(round_number, sha256):
                     return None
-                store.verification_times[round_number] = start_time
+                store.mark_verified(round_number, start_time)
             return commit if not needs_model or store.has_model(round_number, sha256) else None
 
     def _select_live_holders(self, round_number: int) -> list[int]:

@@ -41,12 +41,19 @@ def assign_holders(sites: Sequence[str]) -> list[list[int]]:
     max_entry_count = size if size <= MAX_LOAD_FACTOR * ARCHIVE_COPY_COUNT else MAX_ENTRY_COUNT
     table, entry_counts = [[entry] for entry in range(size)], [1] * size
     open_counts = Counter(sites)  # Peers below max_entry_count, for each site that has any.
+    ((largest_site, largest_count),) = open_counts.most_common(1)
+    # The entries of the largest site may need all that the other peers can serve, so those do not serve each other.
+    is_tight = largest_count > (MAX_ENTRY_COUNT - 2) * (size - largest_count)
+    reserved_sites = set(sites) - {largest_site} if is_tight else set()
     for needs_new_site, _ in product((True, False), range(1, ARCHIVE_COPY_COUNT)):
         waiting = {
             entry: {sites[index] for index in holders} if needs_new_site else set()
             for entry, holders in enumerate(table)
             if len(holders) < min(ARCHIVE_COPY_COUNT, size)
         }  # The sites that each entry cannot use.
+        for entry, excluded_sites in waiting.items():
+            if len(table[entry]) == 1 and sites[entry] in reserved_sites:
+                excluded_sites.update(reserved_sites)
         for distance in range(1, size):
             for entry, excluded_sites in list(waiting.items()):
                 index = (entry + distance) % size

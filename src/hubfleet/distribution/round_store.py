@@ -2,9 +2,13 @@
 
 rounds/ holds recent rounds and candidates. A round moves to archive/ before this peer confirms it as
 an archive copy, so that the retention obligation survives a restart.
+
+The index says what was written, not what the disk still holds. So a failed read or write makes every round a suspect,
+which counts as no copy until it is verified again.
 """
 
 import asyncio
+import errno
 import hashlib
 import itertools
 import logging
@@ -16,6 +20,7 @@ from contextlib import contextmanager, suppress
 from hubfleet.context import PeerContext
 from hubfleet.ledger.ledger import StoredCommit
 from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
+from hubfleet.ledger.roster import Settings
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.disk import ResultT
@@ -36,7 +41,16 @@ RECENT_DIRECTORY = "rounds"
 ARCHIVE_DIRECTORY = "archive"
 CACHED_COMMIT_COUNT = 8
 READ_RETRY_SECONDS = 1.0
+MIN_DISK_TIMEOUT_SECONDS = 30.0  # Linux gives a disk as long for one request.
+DISK_TIMEOUT_FACTOR = 5  # In failure timeouts.
+MIN_HASH_BYTES_PER_SECOND = 10e6
+"""The read rate of a disk that has several verifications queued."""
 _NAME_PATTERN = re.compile(r"(\d{10,15})(?:\.record|-([0-9a-f]{64})\.safetensors)")
+
+
+def compute_disk_timeout(settings: Settings) -> float:
+    """Return the seconds after which an unfinished operation shows a hung disk."""
+    return max(MIN_DISK_TIMEOUT_SECONDS, DISK_TIMEOUT_FACTOR * settings.failure_timeout)
 
 
 def _format_record_name(round_number: int) -> str:
@@ -47,6 +61,10 @@ def _format_model_name(round_number: int, sha256: bytes) -> str:
     return f"{round_number:010d}-{sha256.hex()}.safetensors"
 
 
+def _is_transient(error: Exception) -> bool:
+    return isinstance(error, OSError) and not is_damage(error)
+
+
 class RoundStore:
     def __init__(self, context: PeerContext, report_error: Callable[[OSError], None]) -> None:
         self.changed = Signal()
@@ -54,9 +72,16 @@ class RoundStore:
         """The rounds with any file in rounds/, or with a failed write that may have left one."""
         self.archived_rounds: dict[int, None] = {}
         self.verification_times: dict[int, float] = {}
-        """For each round, when the latest verification that found it intact began. A loss ends it."""
+        """For each round, when the latest verification that found it intact began. A failure ends it."""
+        self.suspect_rounds: set[int] = set()
+        """The rounds that were stored before the latest failure of the disk, and are not verified since."""
+        self.unreadable_rounds: set[int] = set()
+        """The suspect rounds of which a read has failed without showing damage. Their files stay."""
         self.read_error_time = -math.inf
-        """The time of the latest read error that is not damage, and is therefore retried."""
+        """The time of the latest read error that is retried."""
+        self.write_error_time = -math.inf
+        """The time of the latest write error other than a lack of space."""
+        self.get_held_round: Callable[[], int] = lambda: -1
         self.pinned_round: int | None = None
         """The round whose commit stays in the cache, however many rounds commit during its download."""
         self.model_lost_callbacks: list[Callable[[int, bytes], None]] = []
@@ -70,6 +95,8 @@ class RoundStore:
         self._unusable_models: dict[int, dict[bytes, None]] = {}
         """Damaged files, and those that a failed write may have left. They are deleted with their round."""
         self._commits: dict[int, Commit] = {}
+        self._failure_time = -math.inf
+        self._operation_start_times: list[float] = []
         self._record_lock = asyncio.Lock()
         self._model_lock = asyncio.Lock()
 
@@ -140,32 +167,80 @@ class RoundStore:
     def find_cached_commit(self, round_number: int) -> Commit | None:
         return self._commits.get(round_number)
 
-    def _read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
-        try:
-            return self._disk.read(f"{RECENT_DIRECTORY}/{name}", offset, size)
-        except FileNotFoundError:
-            return self._disk.read(f"{ARCHIVE_DIRECTORY}/{name}", offset, size)
+    def estimate_hash_seconds(self) -> float:
+        return self._context.ledger.record.body.model.size / MIN_HASH_BYTES_PER_SECOND
 
-    async def _retry_read(self, read: Callable[[], ResultT]) -> ResultT:
-        """Retry read until it succeeds or is_damage holds. A transient error must not discard a copy or set a fence."""
+    def check_responsive(self) -> None:
+        """Raise TimeoutError while the disk hangs, which it reports with no error."""
+        timeout = compute_disk_timeout(self._context.settings) + self.estimate_hash_seconds()
+        if get_time() - min(self._operation_start_times, default=math.inf) > timeout:
+            raise TimeoutError(f"a disk operation has not finished in {timeout:.0f} s")
+
+    def mark_verified(self, round_number: int, start_time: float) -> None:
+        """Record that a verification which began at start_time has found the round intact."""
+        self.unreadable_rounds.discard(round_number)
+        if start_time >= self._failure_time:
+            self.verification_times[round_number] = start_time
+            self.suspect_rounds.discard(round_number)
+
+    def _suspect_all_rounds(self) -> None:
+        self._failure_time = get_time()
+        self.verification_times.clear()
+        self.suspect_rounds = {*self.recent_rounds, *self.archived_rounds}
+
+    def _record_read_error(self, round_number: int, error: Exception) -> None:
+        if (
+            round_number not in self.suspect_rounds
+        ):  # One bad file must not restart the verification for ever.
+            self._suspect_all_rounds()
+        if not _is_transient(error):
+            self.unreadable_rounds.discard(round_number)
+        elif round_number not in self.unreadable_rounds:
+            logger.warning("cannot read round %d: %s", round_number, error)
+            self.unreadable_rounds.add(round_number)
+
+    async def _run_on_disk(self, function: Callable[[], ResultT]) -> ResultT:
+        self._operation_start_times.append(start_time := get_time())
+        try:
+            return await self._disk.run(function)
+        finally:
+            self._operation_start_times.remove(start_time)
+
+    def _read(self, name: str, offset: int = 0, size: int | None = None, use_cache: bool = True) -> bytes:
+        def read_path(path: str) -> bytes:
+            if not use_cache:
+                self._disk.evict_cache(path)
+            return self._disk.read(path, offset, size)
+
+        try:
+            return read_path(f"{RECENT_DIRECTORY}/{name}")
+        except FileNotFoundError:
+            return read_path(f"{ARCHIVE_DIRECTORY}/{name}")
+
+    async def _retry_read(self, read: Callable[[], ResultT], round_number: float = math.inf) -> ResultT:
+        """Retry read until it succeeds or is_damage holds, since a transient error must not set a fence.
+
+        No vote depends on a round below the held one, so any error of such a round_number is raised.
+        """
         while True:
             try:
-                return await self._disk.run(read)
+                return await self._run_on_disk(read)
             except OSError as error:
-                if is_damage(error):
+                if is_damage(error) or round_number < max([self.get_held_round(), *self.archived_rounds]):
                     raise
                 self.read_error_time = get_time()
                 self._report_error(error)
             await asyncio.sleep(READ_RETRY_SECONDS)
 
     async def read_commit(self, round_number: int, *, use_cache: bool = True) -> Commit | None:
-        """Return the stored commit. A damaged one is removed from the index, so that it is fetched again."""
+        """Return the stored commit if it is readable. A damaged one leaves the index, so that it is fetched again."""
         if use_cache and round_number in self._commits:
             return self._commits[round_number]
         if round_number not in self._records:
             return None
+        name = _format_record_name(round_number)
         try:
-            data = await self._retry_read(lambda: self._read(_format_record_name(round_number)))
+            data = await self._retry_read(lambda: self._read(name, use_cache=use_cache), round_number)
             commit = decode_with_checksum(data, StoredCommit).to_commit()
             if commit.round != round_number:
                 raise CorruptionError(f"the file holds round {commit.round}")
@@ -173,23 +248,29 @@ class RoundStore:
                 raise CorruptionError("the record belongs to another branch of the history")
         except (OSError, ValueError) as error:
             if round_number in self._records:
-                logger.warning("the record of round %d is damaged: %s", round_number, error)
-                self._records.discard(round_number)
-                self.verification_times.pop(round_number, None)
+                self._record_read_error(round_number, error)
+                if not _is_transient(error):
+                    logger.warning("the record of round %d is damaged: %s", round_number, error)
+                    self._records.discard(round_number)
             return None
         return commit
 
     async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> bytes:
         """Return bytes that the caller must verify. Raises OSError."""
         name = _format_model_name(round_number, sha256)
-        return await self._disk.run(lambda: self._read(name, offset, size))
+        try:
+            return await self._run_on_disk(lambda: self._read(name, offset, size))
+        except OSError as error:
+            if self.has_model(round_number, sha256):
+                self._record_read_error(round_number, error)
+            raise
 
     async def verify_model(self, round_number: int, sha256: bytes) -> bool:
-        """Check a model against the hash in its name, in constant memory."""
+        """Check a model on the device against the hash in its name, in constant memory."""
 
         def check_file() -> bool:
-            hasher, offset = hashlib.sha256(), 0
-            while data := self._read(_format_model_name(round_number, sha256), offset, MAX_CHUNK_BYTES):
+            name, hasher, offset = _format_model_name(round_number, sha256), hashlib.sha256(), 0
+            while data := self._read(name, offset, MAX_CHUNK_BYTES, use_cache=offset > 0):
                 hasher.update(data)
                 offset += len(data)
             if hasher.digest() != sha256:
@@ -212,16 +293,18 @@ class RoundStore:
     async def _run_check(
         self, round_number: int, sha256: bytes, read: Callable[[], ResultT]
     ) -> ResultT | None:
-        """If read fails, remove the model from the index, call model_lost_callbacks and return None."""
+        """Return None if read fails. If it shows damage, remove the model from the index and report its loss."""
         if not self.has_model(round_number, sha256):
             return None
         try:
-            return await self._retry_read(read)
+            return await self._retry_read(read, round_number)
         except OSError as error:
-            if self.has_model(round_number, sha256):
+            if not self.has_model(round_number, sha256):
+                return None
+            self._record_read_error(round_number, error)
+            if is_damage(error):
                 logger.warning("the model of round %d is damaged: %s", round_number, error)
                 self._models[round_number].remove(sha256)
-                self.verification_times.pop(round_number, None)
                 self._unusable_models.setdefault(round_number, {})[sha256] = None
                 for callback in self.model_lost_callbacks:
                     callback(round_number, sha256)
@@ -233,7 +316,13 @@ class RoundStore:
     ) -> None:
         """Run one change. The callers are long-lived tasks, so none is cancelled while function runs."""
         async with lock:
-            await self._disk.run(function)
+            try:
+                await self._run_on_disk(function)
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    self.write_error_time = get_time()
+                    self._suspect_all_rounds()
+                raise
             on_success()
         self.changed.notify()
 
@@ -321,6 +410,8 @@ class RoundStore:
             self._records.discard(round_number)
             self.recent_rounds.pop(round_number, None)
             self.archived_rounds.pop(round_number, None)
+            self.suspect_rounds.discard(round_number)
+            self.unreadable_rounds.discard(round_number)
 
         def remove_files() -> None:
             # A move whose fsync failed leaves files in archive/ that the index has under rounds/.

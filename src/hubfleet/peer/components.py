@@ -36,6 +36,7 @@ class PeerComponents:
         self.layout = layout
         self.store = store = RoundStore(context, lambda error: state.report_error(error))
         self.state = state = DurableState(context, store, fleet_id)
+        store.get_held_round = lambda: state.held_round
         self.links = links = Links(context, self._has_quorum_contact)
         self.current_plan = current_plan = CurrentPlan()
 

@@ -54,6 +54,9 @@ class Disk(Protocol):
     def read(self, path: str, offset: int = 0, size: int | None = None) -> bytes:
         """Return size bytes from offset, or fewer at the end of the file. None reads to the end."""
 
+    def evict_cache(self, path: str) -> None:
+        """Drop the clean cached pages of a file, so that the next read shows what the device holds."""
+
     def sync_file(self, path: str) -> None:
         """Make the content of a file durable."""
 

@@ -136,6 +136,10 @@ class LocalDisk:
                 remaining -= len(part)
             return b"".join(parts)  # No copy for a single part.
 
+    def evict_cache(self, path: str) -> None:
+        with self._open_file(path, os.O_RDONLY) as descriptor:
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
     def sync_file(self, path: str) -> None:
         with self._open_file(path, os.O_RDONLY) as descriptor:
             os.fdatasync(descriptor)  # Covers the size and the blocks, and omits only timestamps.

@@ -6,7 +6,7 @@ from itertools import islice
 
 import pytest
 
-from hubfleet.distribution.placement import ARCHIVE_COPY_COUNT, Placement
+from hubfleet.distribution.placement import ARCHIVE_COPY_COUNT, Placement, assign_holders
 from tests.unit.core.builders import create_roster
 from tests.unit.core.test_placement import change_roster, list_holder_sets
 
@@ -59,6 +59,20 @@ def test_load_stays_bounded_for_random_sites_and_removals(seed):
         roster, rng.randrange(3), rng.sample(sorted(roster.by_id), len(roster.members) // 3)
     )
     assert compute_load_factor(roster, list_holder_sets(roster, ROUND_COUNT)) <= 3
+
+
+@pytest.mark.parametrize("outside_count", [2, 3, 4, 5, 20])
+def test_every_round_spans_two_sites_if_a_twelfth_is_outside_the_largest(outside_count):
+    rng = random.Random(outside_count)
+    for _ in range(100):
+        sites = ["largest"] * rng.choice((11 * outside_count, rng.randint(outside_count, 11 * outside_count)))
+        sites += [f"site-{rng.randrange(outside_count)}" for _ in range(outside_count)]
+        rng.shuffle(sites)
+        table = assign_holders(sites)
+        assert all(len({sites[index] for index in holders}) >= 2 for holders in table)
+        assert (
+            max(Counter(index for holders in table for index in holders).values()) <= 3 * ARCHIVE_COPY_COUNT
+        )
 
 
 def test_added_peer_moves_few_copies_in_a_fleet_at_the_load_limit():
