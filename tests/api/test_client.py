@@ -101,7 +101,7 @@ def test_submission_is_retried_across_a_restart_and_listed_while_deferred():
 
 
 def test_round_does_not_wait_for_peers_that_skip_it():
-    with run_fleet(round_period=0, collect_timeout=10 * TIMEOUT_SECONDS) as fleet:
+    with run_fleet(round_period=0, collect_timeout=4 * TIMEOUT_SECONDS) as fleet:
         client, *others = fleet.clients
         for base_round in range(2):
             client.wait_for_round(base_round, TIMEOUT_SECONDS)

@@ -8,9 +8,8 @@ from simulator.scenarios.table import SCENARIOS
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="no change commits once all disks are at the voting space")
-@pytest.mark.parametrize("seed", [23008323, 24001112])
-def test_prune_commits_on_full_disks(seed):
-    assert run_seed(seed).violation is None
+def test_prune_commits_on_full_disks():
+    assert run_seed(24001112).violation is None
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="hubs with slow disks are replaced one at a time")

@@ -84,7 +84,7 @@ def plant_deletion_to_free_space(monkeypatch):
 
 
 def plant_removal_without_drain(monkeypatch):
-    monkeypatch.setattr(MemberDrain, "is_needed", lambda drain: False)
+    monkeypatch.setattr(MemberDrain, "is_needed", lambda drain, round_number: False)
 
 
 @pytest.mark.parametrize(
