@@ -128,7 +128,6 @@ def test_voted_round_is_kept_if_its_model_is_damaged():
         verify_history(simulation, survivors, draft)
 
 
-@pytest.mark.xfail(reason="the copy is deleted")
 def test_last_copy_of_a_round_survives_the_adoption_of_a_voted_round():
     with open_simulation(*[1] * 11) as simulation:
         old_round = simulation.history.latest_round
@@ -148,7 +147,6 @@ def test_last_copy_of_a_round_survives_the_adoption_of_a_voted_round():
         assert old_round in verify_history(simulation, survivors, draft)
 
 
-@pytest.mark.xfail(reason="the copy is deleted")
 def test_stale_survivor_keeps_its_rounds_when_it_catches_up_without_a_quorum():
     with open_simulation(*[1] * 11) as simulation:
         old_round = simulation.history.latest_round
