@@ -2,10 +2,12 @@
 
 import pytest
 
+from hubfleet.distribution import placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import store
 from simulator.history import Submission
+from tests.simulation import test_removal_checks
 from tests.simulation.test_absent_holders import submit_update
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds, submit_change
 from tests.simulation.test_removal_checks import get_refusal, run_idle_fleet
@@ -191,3 +193,27 @@ def test_store_that_no_quorum_has_registered_takes_no_copy():
 
         with pytest.raises(UnavailableError, match="no second peer"):
             acknowledge_update(simulation, owner)
+
+
+@pytest.mark.xfail(reason="no copy of an update is forwarded, so the drain waits for a round")
+def test_removal_finishes_if_a_holder_reaches_the_staying_peers_only_through_two_leaving_ones():
+    with run_idle_fleet(2, 1, 3, 3) as simulation:
+        holder, owner, bridge, *others = simulation.hosts
+        simulation.partition([holder], [bridge, *others])
+        simulation.partition([owner], others)
+        simulation.run_for(30.0)
+        acknowledge_update(simulation, owner)
+
+        commit_change(simulation, others[0], removed=[owner, bridge])
+
+
+@pytest.mark.xfail(reason="only rounds within MAX_CANDIDATE_COUNT ring entries are verified")
+def test_last_intact_copy_far_from_its_ring_entry_is_not_removed(monkeypatch):
+    """A shorter reach at the removal stands in for a ring that has grown past MAX_CANDIDATE_COUNT peers."""
+
+    def get_refusal_with_short_reach(*arguments, **fields):
+        monkeypatch.setattr(placement, "MAX_CANDIDATE_COUNT", placement.ARCHIVE_COPY_COUNT)
+        return get_refusal(*arguments, **fields)
+
+    monkeypatch.setattr(test_removal_checks, "get_refusal", get_refusal_with_short_reach)
+    test_removal_checks.test_stopped_substitute_with_the_last_intact_copy_is_not_removed()
