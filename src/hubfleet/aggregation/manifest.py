@@ -4,7 +4,7 @@ import math
 import statistics
 import sys
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import groupby
@@ -25,6 +25,8 @@ MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
 USUAL_CHUNK_COUNT = 128
 MAX_METRIC_COUNT = 64
+"""Of an update, and of a round."""
+MAX_BATCH_METRIC_COUNT = 1024
 MAX_METRIC_RATIO = 1e4
 """A metric above this multiple of the median magnitude, and of 1, comes from a faulty peer."""
 
@@ -74,7 +76,8 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
         checksum = combine_checksums(
             [(item.sample_count / sample_count, item.get_checksum()) for item in manifests]
         )
-        return cls(Batch(updates, batches), merge_metrics(manifests), norms, signatures, checksum)
+        metrics = merge_metrics(manifests, max_count=MAX_BATCH_METRIC_COUNT)
+        return cls(Batch(updates, batches), metrics, norms, signatures, checksum)
 
     def get_checksum(self) -> Checksum:
         assert self.checksum is not None
@@ -114,9 +117,11 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
 
 def merge_metrics(
-    manifests: Sequence[Manifest], capped_counts: Sequence[int] | None = None
+    manifests: Sequence[Manifest],
+    capped_counts: Sequence[int] | None = None,
+    max_count: int = MAX_METRIC_COUNT,
 ) -> dict[str, tuple[float, int]]:
-    """Return the sample-weighted mean of each metric. Of too many names, the most widely reported are kept.
+    """Return the sample-weighted means of the max_count most widely reported metrics, in that order.
 
     capped_counts replaces the sample_count of each manifest.
     """
@@ -132,20 +137,31 @@ def merge_metrics(
             if abs(value) <= limits[name] and math.isfinite(mean := mean * (1 - share) + value * share):
                 merged[name] = mean, known_count + sample_count
                 update_counts[name] += len(manifest.updates)
-    kept_names = dict(update_counts.most_common(MAX_METRIC_COUNT))
-    return {name: item for name, item in merged.items() if name in kept_names}
+    # A name that is among the first of a union is among the first of each subset, so no relay has dropped it.
+    complete_names = set(sorted(merged, key=lambda name: (len(name), name))[:MAX_BATCH_METRIC_COUNT])
+    names = [name for name, _ in update_counts.most_common() if name in complete_names]
+    return {name: merged[name] for name in names[:max_count]}
 
 
-def _compute_metric_limits(manifests: Sequence[Manifest]) -> dict[str, float]:
-    """Of two values neither is the exception, so those are compared at the next level of the sum."""
+def find_disputed_metrics(manifests: Sequence[Manifest]) -> list[bool]:
+    """Return for each manifest whether it has a metric that is faulty by the lower median but not the upper."""
+    lower, upper = _compute_metric_limits(manifests, statistics.median_low), _compute_metric_limits(manifests)
+    return [
+        any(lower[name] < abs(value) <= upper[name] for name, (value, _) in manifest.metrics.items())
+        for manifest in manifests
+    ]
+
+
+def _compute_metric_limits(
+    manifests: Sequence[Manifest], compute_median: Callable[[list[float]], float] = statistics.median_high
+) -> dict[str, float]:
+    """The mean of a batch counts once for each of its updates."""
     magnitudes: dict[str, list[float]] = {}
     for manifest in manifests:
         for name, (value, _) in manifest.metrics.items():
-            magnitudes.setdefault(name, []).append(abs(value) if math.isfinite(value) else math.inf)
-    return {
-        name: MAX_METRIC_RATIO * max(1.0, statistics.median_high(values))
-        for name, values in magnitudes.items()
-    }
+            magnitude = abs(value) if math.isfinite(value) else math.inf
+            magnitudes.setdefault(name, []).extend([magnitude] * len(manifest.updates))
+    return {name: MAX_METRIC_RATIO * max(1.0, compute_median(values)) for name, values in magnitudes.items()}
 
 
 def compute_update_digest(block_digests: Sequence[bytes], sample_count: int) -> bytes:

@@ -1,0 +1,40 @@
+"""The metrics of a round do not depend on how relays batch its updates."""
+
+import numpy as np
+import pytest
+
+from hubfleet.aggregation.batching import group_inputs
+from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, merge_metrics
+from tests.unit.core.test_limits import LAYOUT, Fleet
+
+
+def compute_round_metrics(sites):
+    fleet, batches = Fleet(100), []
+    peer_ids = iter(range(100))
+    for site in sites:
+        manifests = [fleet.create_manifest(next(peer_ids), 1, metrics=metrics) for metrics in site]
+        for group in group_inputs(fleet.ledger, manifests, LAYOUT, [False] * len(site)):
+            batches.append(Manifest.combine([manifests[index] for index in group]))
+    return {name: mean for name, (mean, _) in merge_metrics(batches).items()}
+
+
+@pytest.mark.parametrize(("name_count", "site_size"), [(100, 4), (3000, 30)])
+def test_each_recorded_mean_covers_every_update_that_reports_it(name_count, site_size):
+    generator = np.random.default_rng(0)
+    sites = [
+        [
+            {f"recall_{index}": value for index in generator.choice(name_count, 60)} | {"loss": value}
+            for _ in range(site_size)
+        ]
+        for value in (0.9, 0.4, 0.1)
+    ]
+    means = compute_round_metrics(sites)
+    assert len(means) == MAX_METRIC_COUNT and "loss" in means
+    for name, mean in means.items():
+        assert mean == pytest.approx(np.mean([item[name] for site in sites for item in site if name in item]))
+
+
+@pytest.mark.parametrize("losses", [[[1e30, 1], [1, 1]], [[1e30, 1], [1]], [[1e30], [1, 1, 1]]])
+def test_faulty_metric_is_left_out_of_small_batches(losses):
+    means = compute_round_metrics([[{"loss": loss} for loss in site] for site in losses])
+    assert means == {"loss": pytest.approx(1)}
