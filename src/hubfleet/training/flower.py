@@ -6,9 +6,8 @@ from typing import Any, Protocol
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.header import Array
+from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names
 from hubfleet.training.trainer import FitContext, FitResult, Weights
-
-_TRAINING_PREFIX = "train_"
 
 
 class NumPyClient(Protocol):
@@ -43,6 +42,15 @@ class FlowerTrainer:
         for a client without get_parameters.
         """
         self._client: NumPyClient = getattr(client, "numpy_client", client)
+        # flwr.client.Client has the same method names, but takes messages instead of arrays.
+        is_message_client = any(
+            base.__name__ == "Client" and base.__module__.startswith("flwr.")
+            for base in type(self._client).__mro__
+        )
+        if is_message_client or not hasattr(self._client, "fit"):
+            raise ConfigurationError(
+                f"client is a {type(client).__name__}, expected a NumPyClient or the result of its to_client()"
+            )
         self._config = dict(config or {})
         self._names = None if names is None else list(names)
         self._initial_parameters = initial_parameters
@@ -67,13 +75,18 @@ class FlowerTrainer:
             [array.copy() for array in parameters], dict(config)
         )
         metrics = {**evaluation_metrics, "loss": loss} if evaluated_count else {}
+        if evaluated_count and evaluation_metrics.get("loss", loss) != loss:
+            unique_name = assign_unique_names({"loss": "loss"}, metrics, "evaluate_")["loss"]
+            metrics[unique_name] = evaluation_metrics["loss"]
         metric_sample_counts = dict.fromkeys(metrics, evaluated_count)
         trained, sample_count, training_metrics = self._client.fit(parameters, config)
         if sample_count == 0:
             return None
-        for name, value in training_metrics.items():
-            prefixed_name = _TRAINING_PREFIX + name.removeprefix(_TRAINING_PREFIX)
-            metrics[prefixed_name], metric_sample_counts[prefixed_name] = value, sample_count
+        preferred_names = {
+            name: TRAINING_PREFIX + name.removeprefix(TRAINING_PREFIX) for name in training_metrics
+        }
+        for name, unique_name in assign_unique_names(preferred_names, metrics).items():
+            metrics[unique_name], metric_sample_counts[unique_name] = training_metrics[name], sample_count
         numeric_metrics = {
             name: float(value) for name, value in metrics.items() if isinstance(value, numbers.Real)
         }

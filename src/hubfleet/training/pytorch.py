@@ -1,6 +1,7 @@
 """Adapts a PyTorch module to the Trainer protocol. Needs the `torch` extra; nothing else imports this."""
 
 import warnings
+from collections import OrderedDict
 from collections.abc import Callable, Mapping
 from typing import TypeAlias
 
@@ -9,6 +10,7 @@ import torch  # type: ignore[import-not-found, unused-ignore]
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.header import Array, get_dtype, is_bfloat16
+from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 
 TrainFunction: TypeAlias = Callable[[torch.nn.Module, FitContext], tuple[int, Mapping[str, float]] | None]
@@ -42,7 +44,9 @@ def load_weights(module: torch.nn.Module, weights: Weights) -> None:
     with warnings.catch_warnings():
         # The tensors are only read, so a read-only array needs no copy.
         warnings.filterwarnings("ignore", "The given NumPy array is not writable")
-        state_dict = {name: _convert_array(values) for name, values in weights.items()}
+        state_dict = OrderedDict((name, _convert_array(values)) for name, values in weights.items())
+    # Without the versions in _metadata, each submodule migrates its tensors as if from its oldest format.
+    vars(state_dict)["_metadata"] = getattr(module.state_dict(), "_metadata", None)
     module.load_state_dict(state_dict, strict=True)
 
 
@@ -82,6 +86,9 @@ class TorchTrainer:
             return None
         sample_count, training_metrics = result
         metrics = dict(evaluation_metrics)
-        for name, value in training_metrics.items():
-            metrics[f"train_{name}" if name in evaluation_metrics else name] = value
+        preferred_names = {
+            name: f"{TRAINING_PREFIX}{name}" if name in metrics else name for name in training_metrics
+        }
+        for name, unique_name in assign_unique_names(preferred_names, metrics).items():
+            metrics[unique_name] = training_metrics[name]
         return FitResult(export_weights(self._module), sample_count, metrics)

@@ -1,0 +1,61 @@
+"""The adapters lose no tensor and no metric, and name an unsupported client."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.training.flower import FlowerTrainer
+from hubfleet.training.trainer import FitContext
+
+CONTEXT = FitContext(0, "peer0", "yard000")
+
+
+@pytest.fixture
+def torch():
+    return pytest.importorskip("torch")
+
+
+@pytest.fixture
+def adapter(torch):
+    return pytest.importorskip("hubfleet.training.pytorch")
+
+
+def test_versioned_module_keeps_its_tensors(torch, adapter):
+    observer = torch.ao.quantization.MinMaxObserver(eps=2**-12)
+    observer(torch.arange(4.0))
+    weights = {name: array.copy() for name, array in adapter.export_weights(observer).items()}
+    adapter.load_weights(observer, weights)
+    assert observer.eps.item() == 2**-12
+
+
+def test_torch_metrics_with_colliding_names_are_all_kept(torch, adapter):
+    trainer = adapter.TorchTrainer(
+        torch.nn.Linear(1, 1), lambda *_: (1, {"loss": 1, "train_loss": 2}), lambda *_: {"loss": 3}
+    )
+    metrics = trainer.fit(trainer.get_initial_weights(), CONTEXT).metrics
+    assert metrics == {"train_train_loss": 1, "train_loss": 2, "loss": 3}
+
+
+def test_flower_metrics_with_colliding_names_are_all_kept():
+    client = SimpleNamespace(
+        fit=lambda parameters, _: (parameters, 100, {"loss": 1, "train_loss": 2, "accuracy": 3}),
+        evaluate=lambda *_: (5, 10, {"train_accuracy": 4, "loss": 6}),
+    )
+    result = FlowerTrainer(client).fit({"parameter_0": np.zeros(1)}, CONTEXT)
+    assert {name: (value, result.metric_sample_counts[name]) for name, value in result.metrics.items()} == {
+        "train_train_loss": (1, 100),
+        "train_loss": (2, 100),
+        "train_train_accuracy": (3, 100),
+        "train_accuracy": (4, 10),
+        "loss": (5, 10),
+        "evaluate_loss": (6, 10),
+    }
+
+
+@pytest.mark.parametrize("class_name", ["Client", "ClientApp"])
+def test_unsupported_flower_client_is_named(class_name):
+    client = getattr(pytest.importorskip("flwr.client"), class_name)()
+    with pytest.raises(ConfigurationError, match=f"is a {class_name}, expected a NumPyClient"):
+        FlowerTrainer(client)
