@@ -9,7 +9,6 @@ from hubfleet.model.header import Array, is_float_dtype
 from hubfleet.model.layout import Layout
 from hubfleet.model.recycling import BufferRecycler
 
-_MAX_INTEGER_DELTA = float(np.nextafter(2.0**63, 0))
 _delta_buffers = BufferRecycler()
 
 
@@ -22,6 +21,6 @@ def compute_delta(weights: Mapping[str, Array], base_weights: Mapping[str, Array
     output = _delta_buffers.allocate(layout.vector_size)
     delta = layout.decode_vector(layout.subtract_tensors(weights, base_weights, output))
     for name, base in base_weights.items():
-        if not is_float_dtype(base.dtype):
-            delta[name] = np.asarray(delta[name].clip(-_MAX_INTEGER_DELTA, _MAX_INTEGER_DELTA), np.int64)
+        if not is_float_dtype(base.dtype) and np.abs(delta[name]).max(initial=0) < 2.0**63:
+            delta[name] = np.asarray(delta[name], np.int64)
     return delta

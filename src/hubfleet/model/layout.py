@@ -121,7 +121,8 @@ class Layout:
             raise InvalidUpdateError(f"the update is not a valid safetensors file: {error}") from None
         self._check_names(tensors)
         for name, segment in self._segments.items():
-            _check_tensor(segment, tensors[name].shape, tensors[name].dtype)
+            is_wide = _is_wide_integer_delta(segment, tensors[name], data)
+            _check_tensor(segment, tensors[name].shape, (segment.tensor if is_wide else tensors[name]).dtype)
             if segment.is_float and tensors[name].dtype.itemsize > segment.vector_dtype.itemsize:
                 raise _create_dtype_error(segment, tensors[name].dtype)
         start = len(data) - self.vector_size
@@ -347,6 +348,15 @@ def _merge_segments(segments: Iterable[_Segment]) -> list[_Segment]:
         else:
             merged.append(segment)
     return merged
+
+
+def _is_wide_integer_delta(segment: _Segment, tensor: Tensor, data: Buffer) -> bool:
+    """The difference of two 64-bit integers may fit no integer dtype, so it may be integral float64 values."""
+    if segment.is_float or segment.tensor.dtype.itemsize != 8 or tensor.dtype != _WIDE:
+        return False
+    values = tensor.get_values(data)
+    exceeds_int64 = arithmetic.is_finite(values) and float(np.abs(values).max(initial=0)) >= 2.0**63
+    return exceeds_int64 and np.array_equal(values, np.rint(values))
 
 
 def _check_tensor(segment: _Segment, shape: tuple[int, ...], dtype: DType) -> None:

@@ -44,6 +44,11 @@ def find_statistics(header: bytes, model: Buffer | None = None) -> tuple[str, ..
     for tensor in unclassified.values():
         content = _identify_content(tensor, model)
         is_statistic[tensor.name] = tied_kinds.get(content, content in contents)
+    # A possible variance stays a statistic, so an equal constant parameter, which may be its alias, becomes one.
+    for tensor in tensors:
+        if is_statistic.get(tensor.name) is False and model is not None and tensor.element_count in sizes:
+            content = _identify_content(tensor, model)
+            is_statistic[tensor.name] = content in contents and content not in tied_kinds
     return tuple(tensor.name for tensor in tensors if is_statistic.get(tensor.name))
 
 

@@ -71,7 +71,7 @@ def test_variance_in_the_position_of_a_bias_is_a_statistic():
 
 def test_nameless_copy_of_a_named_tensor_has_its_kind_unless_it_is_constant():
     tensors = {"a": POSITIVE, "b.weight": POSITIVE, "c": SIGNED, "d.mean": SIGNED, "e": ONES, "f.gamma": ONES}
-    assert classify_tensors(tensors) == {"c", "d.mean", "e"}
+    assert classify_tensors(tensors) == {"c", "d.mean", "e", "f.gamma"}
 
 
 def test_variance_of_another_shape_needs_a_mean():
