@@ -33,7 +33,7 @@ class Executor(Protocol):
     """Runs a trainer outside the event loop."""
 
     async def start(self) -> None:
-        """Create the trainer, unless it exists. Raises TrainerError."""
+        """Create the trainer, unless it exists. Raises TrainerError, also if it has ended since the last call."""
 
     async def fit(self, model: Buffer, context: FitContext) -> LocalUpdate | None:
         """Return None if the trainer has no new data. Raises TrainerError."""

@@ -3,10 +3,12 @@
 A user's module is imported only in child processes, never in a peer or in the launcher that forks peers.
 """
 
+import contextlib
 import importlib
 import importlib.machinery
 import importlib.util
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -21,6 +23,7 @@ from hubfleet.training.synthetic import SyntheticTrainer, create_initial_weights
 from hubfleet.training.trainer import Trainer, TrainerFactory
 
 BUILT_IN_FACTORIES: dict[str, TrainerFactory] = {"synthetic": SyntheticTrainer, "noop": NoopTrainer}
+START_TIMEOUT_SECONDS = 300
 INITIAL_MODEL_FILE = "model"
 INITIAL_ERROR_FILE = "error"
 
@@ -85,13 +88,24 @@ def create_initial_model(
     return encode_weights(create_initial_weights(parameter_count, seed))
 
 
-def _read_custom_model(spec: str, name: str, site: str) -> bytes | None:
+def _read_custom_model(spec: str, name: str, site: str) -> bytes:
     with tempfile.TemporaryDirectory(prefix="hubfleet-") as directory:
-        command = build_child_command("hubfleet.training.initial_weights", spec, name, site, directory)
+        command = build_child_command(
+            "hubfleet.training.initial_weights", os.getpid(), spec, name, site, directory
+        )
         # The user's prints go to stderr, since stdout may carry JSON.
-        exit_code = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=2, check=False).returncode
+        with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=2, start_new_session=True) as process:
+            try:
+                exit_code = process.wait(START_TIMEOUT_SECONDS)
+            except subprocess.TimeoutExpired:
+                raise ConfigurationError(
+                    f"trainer {spec!r} cannot be created within {START_TIMEOUT_SECONDS} s"
+                ) from None
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
         model_path, error_path = Path(directory, INITIAL_MODEL_FILE), Path(directory, INITIAL_ERROR_FILE)
-        if exit_code:
+        if exit_code or not model_path.exists():
             cause = error_path.read_text("utf-8") if error_path.exists() else f"exit code {exit_code}"
             raise ConfigurationError(f"trainer {spec!r} cannot be created: {cause}")
-        return model_path.read_bytes() if model_path.exists() else None
+        return model_path.read_bytes()

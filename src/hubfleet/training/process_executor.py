@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import os
+import re
 import signal
 import socket
 import subprocess
 import weakref
 from collections.abc import AsyncIterator, Mapping
+from pathlib import Path
 from typing import Annotated, Any, Self
 
 import msgspec
@@ -20,7 +22,7 @@ from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.training import worker_messages as messages
 from hubfleet.training.fitting import LocalUpdate, TrainerError
-from hubfleet.training.loader import build_child_command
+from hubfleet.training.loader import START_TIMEOUT_SECONDS, build_child_command
 from hubfleet.training.trainer import FitContext
 
 MONITOR_INTERVAL_SECONDS = 0.25
@@ -32,7 +34,7 @@ _reply_decoder: msgspec.msgpack.Decoder[messages.Reply] = msgspec.msgpack.Decode
 class TrainerLimits(msgspec.Struct, frozen=True):
     """The keys of the [trainer] table that the peer itself reads. Timeouts are in seconds."""
 
-    start_timeout: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 300
+    start_timeout: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = START_TIMEOUT_SECONDS
     fit_timeout: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 900
     memory_limit_mb: Annotated[float, msgspec.Meta(gt=0)] = msgspec.field(
         default_factory=lambda: psutil.virtual_memory().total // 2 // 10**6
@@ -94,6 +96,10 @@ class _Worker:
         self._kill_reason: str | None = None
         self._monitor = asyncio.create_task(self._monitor_process(limits.memory_limit_mb))
 
+    @property
+    def has_ended(self) -> bool:
+        return self._monitor.done()
+
     async def request(self, message: messages.Start | messages.Fit) -> messages.Reply:
         """Raises ConnectionError if the process has ended."""
         await asyncio.get_running_loop().sock_sendall(self._connection, messages.encode_message(message))
@@ -109,6 +115,7 @@ class _Worker:
         self._monitor.cancel()
         self._kill_group()
         self._connection.close()
+        del self.model_file, self.vector_file  # The traceback of a failure keeps this object alive.
         with contextlib.suppress(subprocess.TimeoutExpired):
             await asyncio.to_thread(self._process.wait, _REAP_TIMEOUT_SECONDS)
         code = self._process.returncode
@@ -126,10 +133,9 @@ class _Worker:
         return data
 
     async def _monitor_process(self, memory_limit_mb: float) -> None:
-        process = psutil.Process(self._process.pid)
         # WNOWAIT leaves the zombie, so the process group id cannot be reused before stop() signals it.
-        while not os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-            resident_mb = process.memory_info().rss / 10**6
+        while not os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            resident_mb = _measure_resident_bytes(self._process.pid) / 10**6
             if resident_mb > memory_limit_mb:
                 self._kill_reason = (
                     f"the process used {resident_mb:.0f} MB, over memory_limit_mb={memory_limit_mb:g}"
@@ -156,7 +162,10 @@ class ProcessExecutor:
         self._worker: _Worker | None = None
 
     async def start(self) -> None:
-        await self._get_worker()
+        worker = await self._get_worker()
+        if worker.has_ended:
+            self._worker = None
+            raise TrainerError(await worker.stop())
 
     async def fit(self, model: Buffer, context: FitContext) -> LocalUpdate | None:
         worker = await self._get_worker()
@@ -214,6 +223,12 @@ class ProcessExecutor:
         self._worker = None
         exit_reason = await worker.stop()
         raise TrainerError(cause or exit_reason)
+
+
+def _measure_resident_bytes(pid: int) -> int:
+    """Omit the pages of mapped files, such as a data set, which the kernel can reclaim."""
+    status = Path(f"/proc/{pid}/status").read_bytes()
+    return 1024 * sum(map(int, re.findall(rb"^Rss(?:Anon|Shmem):\s*([0-9]+) kB", status, re.MULTILINE)))
 
 
 def _create_reply_error(reply: messages.Reply) -> TrainerError:

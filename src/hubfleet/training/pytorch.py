@@ -40,13 +40,18 @@ def export_weights(module: torch.nn.Module) -> dict[str, Array]:
 
 
 def load_weights(module: torch.nn.Module, weights: Weights) -> None:
-    """Copy weights into module, with load_state_dict(strict=True)."""
+    """Copy weights into module, with load_state_dict(strict=True). A tied tensor needs only one of its names."""
     with warnings.catch_warnings():
         # The tensors are only read, so a read-only array needs no copy.
         warnings.filterwarnings("ignore", "The given NumPy array is not writable")
         state_dict = OrderedDict((name, _convert_array(values)) for name, values in weights.items())
+    tensors = module.state_dict(keep_vars=True)
+    values_by_id = {id(tensor): state_dict[name] for name, tensor in tensors.items() if name in state_dict}
+    for name, tensor in tensors.items():
+        if id(tensor) in values_by_id:
+            state_dict.setdefault(name, values_by_id[id(tensor)])
     # Without the versions in _metadata, each submodule migrates its tensors as if from its oldest format.
-    vars(state_dict)["_metadata"] = getattr(module.state_dict(), "_metadata", None)
+    vars(state_dict)["_metadata"] = getattr(tensors, "_metadata", None)
     module.load_state_dict(state_dict, strict=True)
 
 
@@ -75,6 +80,7 @@ class TorchTrainer:
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
         load_weights(self._module, weights)
+        aliases = self._module.state_dict().keys() - weights.keys()
         evaluation_metrics: Mapping[str, float] = {}
         if self._evaluate:
             self._module.eval()
@@ -91,4 +97,5 @@ class TorchTrainer:
         }
         for name, unique_name in assign_unique_names(preferred_names, metrics).items():
             metrics[unique_name] = training_metrics[name]
-        return FitResult(export_weights(self._module), sample_count, metrics)
+        trained = {name: array for name, array in export_weights(self._module).items() if name not in aliases}
+        return FitResult(trained, sample_count, metrics)

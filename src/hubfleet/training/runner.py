@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.peer.peer import Peer
+from hubfleet.runtime.tasks import get_time, run_until_first
 from hubfleet.training.fitting import Executor, TrainerError
 from hubfleet.training.loader import BUILT_IN_FACTORIES, load_trainer, validate_trainer_spec
 from hubfleet.training.process_executor import ProcessExecutor
@@ -16,6 +17,7 @@ from hubfleet.training.trainer import FitContext
 
 MIN_RESTART_DELAY_SECONDS = 1.0
 MAX_RESTART_DELAY_SECONDS = 60.0
+SUPERVISION_INTERVAL_SECONDS = 1.0
 MIN_RETRY_DELAY_SECONDS = 0.1
 MAX_RETRY_DELAY_SECONDS = 5.0
 
@@ -48,6 +50,7 @@ class TrainingRunner:
         self._on_submit = on_submit
         self._restart_delay = MIN_RESTART_DELAY_SECONDS
         self._restart_time = float("-inf")
+        self._executor_lock = asyncio.Lock()
         self._executor: Executor
         if trainer_spec in BUILT_IN_FACTORIES:
             create_trainer = functools.partial(load_trainer, trainer_spec, name, site, settings)
@@ -58,27 +61,40 @@ class TrainingRunner:
     async def run(self) -> None:
         """Run until cancelled."""
         try:
-            try:
-                await self._executor.start()
-            except TrainerError as error:
-                self._delay_restart(error)
-            base_round = -1
-            while True:
-                base_round = await self._peer.wait_for_training(base_round)
-                if not await self._contribute_update(base_round):
-                    self._peer.skip_round(base_round)
+            await run_until_first(self._supervise_trainer(), self._train_rounds())
         finally:
             await self._executor.stop()
 
+    async def _supervise_trainer(self) -> None:
+        """Start the trainer, and restart it between rounds, so that a failure while idle costs no round."""
+        while True:
+            async with self._executor_lock:
+                try:
+                    if get_time() >= self._restart_time:
+                        await self._executor.start()
+                except TrainerError as error:
+                    self._delay_restart(error)
+            await asyncio.sleep(SUPERVISION_INTERVAL_SECONDS)
+
+    async def _train_rounds(self) -> None:
+        base_round = -1
+        while True:
+            async with self._executor_lock:
+                pass  # A start can take several rounds, so base_round is chosen after it.
+            base_round = await self._peer.wait_for_training(base_round)
+            if not await self._contribute_update(base_round):
+                self._peer.skip_round(base_round)
+
     async def _contribute_update(self, base_round: int) -> bool:
         """Return whether an update for base_round was acknowledged."""
-        if asyncio.get_running_loop().time() < self._restart_time:
-            return False
         try:
-            # No variable holds the model, so that the executor can release it before the trainer runs.
-            update = await self._executor.fit(
-                await self._peer.get_model(base_round), FitContext(base_round, self._name, self._site)
-            )
+            async with self._executor_lock:
+                if get_time() < self._restart_time:
+                    return False
+                # No variable holds the model, so that the executor can release it before the trainer runs.
+                update = await self._executor.fit(
+                    await self._peer.get_model(base_round), FitContext(base_round, self._name, self._site)
+                )
             self._restart_delay = MIN_RESTART_DELAY_SECONDS
             if update:
                 if self._on_submit:

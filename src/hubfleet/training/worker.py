@@ -33,7 +33,8 @@ def run_worker(parent_pid: int, socket_fd: int, model_fd: int, vector_fd: int) -
         _serve_requests(connection, model_fd, vector_fd)
     except BaseException as error:
         if not _has_peer_ended(connection):
-            traceback.print_exc()
+            with contextlib.suppress(OSError, ValueError):  # The trainer may have closed sys.stderr.
+                traceback.print_exc()
             connection.sendall(encode_message(Failed(describe_error(error))))
 
 
@@ -61,10 +62,13 @@ def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) ->
         private_model = model if getattr(trainer, "accepts_shared_weights", False) else copy_model(model)
         update = compute_update(trainer, layout, context, model, private_model, vector)
         del private_model
+        if update:  # A NaN must end this process, since it may persist in the state of an optimizer.
+            layout.measure_norms(vector)
         connection.sendall(
             encode_message(Fitted(update.sample_count, update.metrics) if update else Fitted())
         )
 
 
 if __name__ == "__main__":
-    run_worker(*map(int, sys.argv[1:]))
+    arguments, sys.argv[1:] = sys.argv[1:], []  # The trainer may parse sys.argv.
+    run_worker(*map(int, arguments))

@@ -59,3 +59,11 @@ def test_unsupported_flower_client_is_named(class_name):
     client = getattr(pytest.importorskip("flwr.client"), class_name)()
     with pytest.raises(ConfigurationError, match=f"is a {class_name}, expected a NumPyClient"):
         FlowerTrainer(client)
+
+
+@pytest.mark.parametrize("stored_name", ["0.weight", "1.weight"])
+def test_model_may_store_a_tied_tensor_under_one_name(torch, adapter, stored_name):
+    module = torch.nn.Sequential(*(torch.nn.Linear(1, 1, bias=False) for _ in range(2)))
+    module[1].weight = module[0].weight
+    result = adapter.TorchTrainer(module, lambda *_: (1, {})).fit({stored_name: np.float32([[7]])}, CONTEXT)
+    assert {name: array.item() for name, array in result.weights.items()} == {stored_name: 7}

@@ -147,10 +147,10 @@ def test_trainer_killed_between_rounds_is_restarted():
         async with start_runner(peer) as runner:
             pid = int((await peer.run_round(0))[2]["pid"])
             psutil.Process(pid).kill()
-            await wait_until(lambda: not is_running(pid))
-            assert await peer.run_round(1) == "skipped"
+            await wait_until(lambda: runner.error)
             assert "signal 9" in runner.error
-            assert (await peer.run_round(2))[1] == ONES
+            assert (await peer.run_round(1))[1] == ONES
+            assert runner.error is None
 
     uvloop.run(run_scenario())
 

@@ -1,0 +1,111 @@
+"""A box returns to training by itself, and ordinary trainer modules start."""
+
+import gc
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.training import runner as runner_module
+from hubfleet.training.loader import create_initial_model
+from tests.unit.training.test_runner import MODEL, ONES, FakePeer, is_running, start_runner, wait_until
+
+SPEC = "lifecycle_trainer:Trainer"
+TEMPLATE = """
+import argparse, os, subprocess, sys, threading, time
+import numpy as np
+from hubfleet import FitResult
+
+class Trainer:
+    def __init__(self, name, site, settings):
+        self.step = 1
+        {start}
+
+    def get_initial_weights(self):
+        return dict(a=np.zeros(4, np.float32))
+
+    def fit(self, weights, context):
+        {fit}
+        return FitResult(dict(a=weights["a"] + self.step), 1, dict(pid=os.getpid()))
+"""
+
+
+@pytest.fixture(autouse=True)
+def configure_runner(monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
+    monkeypatch.setattr(runner_module, "MIN_RESTART_DELAY_SECONDS", 0)
+
+
+def write_trainer(start="pass", fit="pass"):
+    Path("lifecycle_trainer.py").write_text(TEMPLATE.format(start=start, fit=fit))
+
+
+def run_rounds(round_count, **settings):
+    """Return the outcome of the last round, and the runner's error."""
+
+    async def run_scenario():
+        peer = FakePeer()
+        async with start_runner(peer, SPEC, **settings) as runner:
+            return [await peer.run_round(number) for number in range(round_count)][-1], runner.error
+
+    return uvloop.run(run_scenario())
+
+
+def test_nan_in_the_state_of_a_trainer_costs_one_round():
+    write_trainer(fit="self.step *= np.nan if context.base_round == 0 else 1")
+    outcome, error = run_rounds(2)
+    assert (outcome[1], error) == (ONES, None)
+
+
+def test_trainer_may_parse_its_arguments():
+    write_trainer(start="argparse.ArgumentParser().parse_args()")
+    assert run_rounds(1)[1] is None
+    assert create_initial_model(SPEC, 1) == MODEL
+
+
+def test_mapped_data_set_does_not_count_for_the_memory_limit():
+    with open("data", "wb") as file:
+        file.truncate(300 * 10**6)
+    write_trainer("self.data = np.memmap('data', mode='r')", "self.data[::4096].sum(); time.sleep(1)")
+    assert run_rounds(1, memory_limit_mb=250)[1] is None
+
+
+def test_error_is_reported_after_the_trainer_has_closed_its_streams():
+    write_trainer(fit="sys.stdout.close(); sys.stderr.close(); 1 / 0")
+    assert "ZeroDivisionError" in run_rounds(1)[1]
+
+
+def test_failed_trainer_releases_its_shared_files_without_the_garbage_collector():
+    def count_shared_files():
+        return sum("memfd:hubfleet" in os.path.realpath(path) for path in Path("/proc/self/fd").iterdir())
+
+    write_trainer(fit="1 / 0")
+    gc.disable()
+    try:
+        initial_count = count_shared_files()
+        run_rounds(3)
+        assert count_shared_files() <= initial_count
+    finally:
+        gc.enable()
+
+
+def test_initial_model_does_not_wait_for_the_threads_and_children_of_the_factory():
+    write_trainer(
+        "threading.Thread(target=time.sleep, args=(90,)).start(); "
+        "open('pid', 'w').write(str(subprocess.Popen(['sleep', '90']).pid))"
+    )
+    script = f"from hubfleet.training.loader import create_initial_model; create_initial_model({SPEC!r}, 1)"
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=30)
+    uvloop.run(wait_until(lambda: not is_running(int(Path("pid").read_text()))))
+
+
+@pytest.mark.parametrize("statement", ["sys.exit(0)", "os._exit(0)"])
+def test_factory_that_exits_with_code_0_is_an_error(statement):
+    write_trainer(statement)
+    with pytest.raises(ConfigurationError, match="cannot be created"):
+        create_initial_model(SPEC, 1000)
