@@ -2,10 +2,12 @@
 
 import re
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from hubfleet import Client
+from hubfleet.errors import InvalidUpdateError, PrunedError, UnavailableError
 from tests.launcher.support import run_fleet
 
 GUIDE_PATH = Path(__file__).parents[2] / "docs" / "training.md"
@@ -41,3 +43,16 @@ def test_loop_survives_its_own_restart_within_a_round(monkeypatch):
         run_first_iteration(fleet.paths[0], 0.2, monkeypatch)
 
         assert fleet.clients[0].list_held_updates() == [update_id]
+
+
+def test_loop_survives_a_refused_update_and_an_unknown_state(monkeypatch):
+    with run_fleet(collect_timeout=500.0) as fleet:
+        for method_name, error_type in (
+            ("submit_update", InvalidUpdateError),
+            ("submit_update", PrunedError),
+            ("get_update_status", UnavailableError),
+        ):
+            with monkeypatch.context() as patch:
+                patch.setattr(Client, method_name, method := Mock(side_effect=error_type))
+                run_first_iteration(fleet.paths[0], 0.1, monkeypatch)
+                method.assert_called_once()

@@ -28,6 +28,9 @@ from hubfleet.runtime.buffers import Buffer
 
 REQUEST_TIMEOUT_SECONDS = 120.0
 _LONG_POLL_SECONDS = 30.0
+_DEADLINE_MARGIN_SECONDS = 5.0
+"""How long after the timeout of a call its last attempt may wait for the peer."""
+_RETRIED_STATUSES = frozenset({408, 429, 503})
 _MIN_RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 2.0
 
@@ -73,17 +76,21 @@ class Client:
             status = self._wait_for_round(min_round, deadline, timeout)
             assert status.round is not None and status.model_hash is not None
             try:
-                model_file = self._download_model(status.round, status.model_hash)
+                model_file = self._download_model(status.round, status.model_hash, deadline)
             except (NotFoundError, PrunedError) as error:
                 # The peer has restarted since the status, or is catching up from a pruned round.
                 raise UnavailableError(str(error)) from None
             return Model(status.round, status.model_hash, decode_file(model_file))
 
-        return _retry_until(deadline, fetch_latest_model)
+        try:
+            return _retry_until(deadline, fetch_latest_model)
+        except UnavailableError as error:
+            raise TimeoutError(f"the model did not arrive within {timeout} s: {error}") from None
 
-    def _download_model(self, round_number: int, model_hash: str) -> Buffer:
+    def _download_model(self, round_number: int, model_hash: str, deadline: float) -> Buffer:
         """The peer verifies what it sends. SHA-256 costs several copies, so only a remote peer's is checked."""
-        with self._open_response("GET", f"/v1/rounds/{round_number}/model") as (response, is_local):
+        target = f"/v1/rounds/{round_number}/model"
+        with self._open_response("GET", target, deadline=deadline) as (response, is_local):
             model_file = self._model_buffers.allocate(response.length or 0)
             if response.readinto(model_file) != len(model_file):
                 raise ConnectionError("the model is truncated")
@@ -101,7 +108,7 @@ class Client:
     def _wait_for_round(self, min_round: int, deadline: float, timeout: float | None) -> Status:
         def poll_status() -> Status:
             wait = min(_LONG_POLL_SECONDS, self._request_timeout / 2, max(0, deadline - time.monotonic()))
-            status = self._get_json(f"/v1/status?min_round={min_round}&wait={wait:.3f}", Status)
+            status = self._get_json(f"/v1/status?min_round={min_round}&wait={wait:.3f}", Status, deadline)
             if status.round is None or status.round < min_round:
                 raise UnavailableError(f"peer {status.peer} is {status.state} at round {status.round}")
             return status
@@ -118,7 +125,7 @@ class Client:
         base_round: int,
         sample_count: int,
         metrics: Mapping[str, float] | None = None,
-        timeout: float | None = 300.0,
+        timeout: float | None = None,
     ) -> str:
         """Submit trained weights minus the weights of base_round, and return the acknowledged update id.
 
@@ -130,13 +137,17 @@ class Client:
         if metrics:
             query["metrics"] = json.dumps({name: float(value) for name, value in metrics.items()})
         target = f"/v1/updates?{urlencode(query)}"
-        response = _retry_until(_compute_deadline(timeout), lambda: self._send_request("POST", target, body))
+        response = self._post_with_retries(target, body, timeout)
         return self._decode_response(response, Acknowledgement).update_id
 
-    def skip_round(self, base_round: int, timeout: float | None = 300.0) -> None:
+    def skip_round(self, base_round: int, timeout: float | None = None) -> None:
         """Tell the fleet not to wait for an update of this peer for base_round."""
         target = f"/v1/skips?{urlencode({'base_round': base_round})}"
-        _retry_until(_compute_deadline(timeout), lambda: self._send_request("POST", target))
+        self._post_with_retries(target, None, timeout)
+
+    def _post_with_retries(self, target: str, body: Sequence[Buffer] | None, timeout: float | None) -> bytes:
+        deadline = _compute_deadline(timeout)
+        return _retry_until(deadline, lambda: self._send_request("POST", target, body, deadline))
 
     def get_update_status(self, update_id: str) -> UpdateView:
         return self._get_json(f"/v1/updates/{quote(update_id, safe='')}", UpdateView)
@@ -172,8 +183,8 @@ class Client:
         """Return the Prometheus text."""
         return self._send_request("GET", "/metrics").decode()
 
-    def _get_json(self, target: str, body_type: type[ResultT]) -> ResultT:
-        return self._decode_response(self._send_request("GET", target), body_type)
+    def _get_json(self, target: str, body_type: type[ResultT], deadline: float = math.inf) -> ResultT:
+        return self._decode_response(self._send_request("GET", target, deadline=deadline), body_type)
 
     def _decode_response(self, body: bytes, body_type: type[ResultT]) -> ResultT:
         try:
@@ -181,9 +192,15 @@ class Client:
         except msgspec.DecodeError as error:
             raise HubfleetError(f"the server at {self.address} is not a hubfleet API: {error}") from None
 
-    def _send_request(self, method: str, target: str, body: bytes | Sequence[Buffer] | None = None) -> bytes:
+    def _send_request(
+        self,
+        method: str,
+        target: str,
+        body: bytes | Sequence[Buffer] | None = None,
+        deadline: float = math.inf,
+    ) -> bytes:
         parts = [body] if isinstance(body, bytes) else body
-        with self._open_response(method, target, parts) as (response, _):
+        with self._open_response(method, target, parts, deadline) as (response, _):
             return response.read()
 
     def _create_connection(self) -> http.client.HTTPConnection:
@@ -197,15 +214,21 @@ class Client:
 
     @contextmanager
     def _open_response(
-        self, method: str, target: str, parts: Sequence[Buffer] | None = None
+        self, method: str, target: str, parts: Sequence[Buffer] | None = None, deadline: float = math.inf
     ) -> Iterator[tuple[http.client.HTTPResponse, bool]]:
         """Send parts as the body. Yield a successful response, and whether it comes over loopback."""
         connection = self._create_connection()
+        remaining_seconds = max(0.0, deadline - time.monotonic()) + _DEADLINE_MARGIN_SECONDS
+        if remaining_seconds < (connection.timeout or math.inf):
+            connection.timeout = remaining_seconds
         length_header = {"Content-Length": str(sum(map(len, parts)))} if parts else {}
         try:
             connection.request(method, target, parts, self._headers | length_header)
             is_local = ipaddress.ip_address(connection.sock.getpeername()[0]).is_loopback
             with self._get_response(connection) as response:
+                # http.client takes the end of the stream for the end of the header.
+                if response.length is None and not response.chunked and not response.peek(1):
+                    raise ConnectionError("the response is truncated")
                 if response.status >= 300:
                     raise _create_error(response.status, self._decode_response(response.read(), ErrorBody))
                 yield response, is_local
@@ -237,14 +260,16 @@ def _compute_deadline(timeout: float | None) -> float:
 
 
 def _retry_until(deadline: float, function: Callable[[], ResultT]) -> ResultT:
-    """Call function again after each UnavailableError, with exponential backoff, until deadline."""
+    """Call function again after each transient error, with exponential backoff, until deadline."""
     delay = _MIN_RETRY_DELAY_SECONDS
     while True:
         try:
             return function()
-        except UnavailableError:
+        except HubfleetError as error:
+            if error.http_status not in _RETRIED_STATUSES:
+                raise
             remaining_seconds = deadline - time.monotonic()
             if remaining_seconds <= 0:
-                raise
+                raise UnavailableError(str(error)) from None
         time.sleep(min(delay, remaining_seconds))
         delay = min(2 * delay, _MAX_RETRY_DELAY_SECONDS)

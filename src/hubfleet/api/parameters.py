@@ -20,7 +20,8 @@ def read_query(request: web.Request, known_names: Collection[str]) -> dict[str, 
     query: dict[str, str] = {}
     for name, value in request.query.items():
         if name not in known_names:
-            raise BadRequestError(f"unknown query parameter {name!r}; expected {', '.join(known_names)}")
+            expected_names = ", ".join(known_names) or "none"
+            raise BadRequestError(f"unknown query parameter {name!r}; expected {expected_names}")
         if name in query:
             raise BadRequestError(f"query parameter {name} is given more than once")
         query[name] = value

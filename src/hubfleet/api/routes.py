@@ -25,7 +25,7 @@ from hubfleet.api.schema import (
     RequestTimeoutError,
     Status,
 )
-from hubfleet.api.slots import RequestSlots, Slot
+from hubfleet.api.slots import RequestSlots, Slot, release_tracebacks
 from hubfleet.errors import InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.ledger.record import MAX_SAMPLE_COUNT
 from hubfleet.model.recycling import allocate_small_pages
@@ -114,7 +114,8 @@ class Routes:
                 await response.prepare(request)
                 for start in range(0, len(model), _WRITE_CHUNK_BYTES):
                     await slot.wait_for_client(response.write(model[start : start + _WRITE_CHUNK_BYTES]))
-            except (RequestTimeoutError, UnavailableError, ConnectionError):
+            except (RequestTimeoutError, UnavailableError, ConnectionError) as error:
+                release_tracebacks(error)
                 if request.transport is not None:
                     request.transport.abort()
             return response

@@ -14,8 +14,10 @@ from aiohttp.typedefs import Handler, Middleware
 
 from hubfleet.api.bodies import create_json_response
 from hubfleet.api.monitoring.access import OVERVIEW_PATH, STATIC_PATHS, derive_dashboard_token
+from hubfleet.api.parameters import read_query
 from hubfleet.api.routes import LONG_POLL_PATH, PUBLIC_PATHS
 from hubfleet.api.schema import ErrorBody, UnauthorizedError
+from hubfleet.api.slots import release_tracebacks
 from hubfleet.errors import HubfleetError
 from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.runtime.tasks import get_time
@@ -27,6 +29,12 @@ REQUESTS_PER_SECOND = 1000
 ANONYMOUS_REQUESTS_PER_SECOND = 200
 """For all requests without the token together. Each limit allows a burst of one second's requests."""
 MAX_DELAY_SECONDS = 2.0
+MAX_REQUEST_LINE_BYTES = 72 * 2**10
+"""Fits 64 metric names of 64 characters, each escaped as a surrogate pair in JSON and then in the URL."""
+_QUERY_ROUTES = frozenset(
+    {"GET /v1/status", "HEAD /v1/status", "POST /v1/updates", "POST /v1/skips", "POST /v1/changes"}
+)
+"""Their handlers call read_query. Any other API route refuses every query parameter."""
 _SHUTDOWN_TIMEOUT_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
@@ -35,7 +43,7 @@ logger = logging.getLogger(__name__)
 @asynccontextmanager
 async def serve_api(routes: Iterable[web.RouteDef], token: str, host: str, port: int) -> AsyncIterator[int]:
     """Serve routes until the context exits, and yield the bound port. Raises OSError if binding fails."""
-    application = web.Application(middlewares=[_convert_errors, _create_access_check(token)])
+    application = web.Application(middlewares=[_convert_errors, _create_access_check(token), _check_query])
     application.add_routes(routes)
     runner = web.AppRunner(application, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
     await runner.setup()
@@ -62,6 +70,7 @@ class _Connection(web.RequestHandler):
             keepalive_timeout=IDLE_TIMEOUT_SECONDS,
             access_log=None,  # type: ignore[arg-type]
             auto_decompress=False,
+            max_line_size=MAX_REQUEST_LINE_BYTES,
         )
         self.is_authenticated = False
         self.request_time = get_time()
@@ -140,11 +149,21 @@ async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamR
     try:
         return await handler(request)
     except HubfleetError as error:
+        release_tracebacks(error)
         return _create_error_response(error.http_status, str(error), error.code)
     except (ConnectionError, RuntimeError):  # aiohttp raises either for a read from a closed connection.
         if request.transport is not None or request.content.is_eof():
             raise
         return _create_error_response(HTTPStatus.BAD_REQUEST, "the connection closed inside the body")
+
+
+@web.middleware
+async def _check_query(request: web.Request, handler: Handler) -> web.StreamResponse:
+    resource = request.match_info.route.resource
+    path = resource.canonical if resource is not None else None
+    if path is not None and path not in STATIC_PATHS and f"{request.method} {path}" not in _QUERY_ROUTES:
+        read_query(request, ())
+    return await handler(request)
 
 
 def _create_access_check(token: str) -> Middleware:

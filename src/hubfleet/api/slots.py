@@ -20,6 +20,17 @@ PREEMPTION_SECONDS = 2.0
 """How long, in total, the newest slot may wait for its client while other requests are queued."""
 
 
+def release_tracebacks(error: BaseException | None) -> None:
+    """Free the buffers in the frames of a handled error and its causes, which a slot no longer accounts for.
+
+    An error that came through a future is in a reference cycle with those frames.
+    """
+    if error is not None and error.__traceback__ is not None:
+        error.__traceback__ = None
+        release_tracebacks(error.__cause__)
+        release_tracebacks(error.__context__)
+
+
 class Slot:
     def __init__(self) -> None:
         self._client_seconds = 0.0
