@@ -89,6 +89,12 @@ groups:
         labels: {severity: critical, promise: P5}
         annotations:
           summary: No scraped peer hears a quorum.
+      - alert: HubfleetFleetDown
+        expr: max by (job) (up{job=~"hubfleet.*"}) == 0
+        for: 2m
+        labels: {severity: critical, promise: P5}
+        annotations:
+          summary: No peer of the fleet can be scraped.
 
   - name: hubfleet-peers
     rules:
@@ -119,7 +125,7 @@ groups:
         annotations:
           summary: The peer at {{ $labels.instance }} was removed, or has superseded credentials.
       - alert: HubfleetStorageFailing
-        expr: hubfleet_storage_failing == 1
+        expr: max_over_time(hubfleet_storage_failing[90s]) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
