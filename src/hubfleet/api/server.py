@@ -32,7 +32,14 @@ MAX_DELAY_SECONDS = 2.0
 MAX_REQUEST_LINE_BYTES = 72 * 2**10
 """Fits 64 metric names of 64 characters, each escaped as a surrogate pair in JSON and then in the URL."""
 _QUERY_ROUTES = frozenset(
-    {"GET /v1/status", "HEAD /v1/status", "POST /v1/updates", "POST /v1/skips", "POST /v1/changes"}
+    {
+        "GET /v1/status",
+        "HEAD /v1/status",
+        "GET /v1/members",
+        "POST /v1/updates",
+        "POST /v1/skips",
+        "POST /v1/changes",
+    }
 )
 """Their handlers call read_query. Any other API route refuses every query parameter."""
 _SHUTDOWN_TIMEOUT_SECONDS = 0.05
