@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import os
 import re
 import signal
@@ -27,6 +28,7 @@ from hubfleet.training.trainer import FitContext
 
 MONITOR_INTERVAL_SECONDS = 0.25
 _REAP_TIMEOUT_SECONDS = 5
+_MFD_CLOEXEC = 1
 
 _reply_decoder: msgspec.msgpack.Decoder[messages.Reply] = msgspec.msgpack.Decoder(messages.Reply)
 
@@ -55,7 +57,10 @@ class _SharedFile:
     """
 
     def __init__(self, name: str, size: int) -> None:
-        self.descriptor = os.memfd_create(name)
+        # A Python that was built against an old C library has no os.memfd_create.
+        self.descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+        if self.descriptor < 0:
+            raise OSError(ctypes.get_errno(), f"memfd_create failed: {os.strerror(ctypes.get_errno())}")
         weakref.finalize(self, os.close, self.descriptor)
         os.ftruncate(self.descriptor, size)
         self._size = size

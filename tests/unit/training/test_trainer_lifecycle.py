@@ -1,7 +1,9 @@
 """A box returns to training by itself, and ordinary trainer modules start."""
 
+import asyncio
 import gc
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -12,7 +14,15 @@ import uvloop
 from hubfleet.errors import ConfigurationError
 from hubfleet.training import runner as runner_module
 from hubfleet.training.loader import create_initial_model
-from tests.unit.training.test_runner import MODEL, ONES, FakePeer, is_running, start_runner, wait_until
+from tests.unit.training.test_runner import (
+    MODEL,
+    ONES,
+    REPOSITORY_ROOT,
+    FakePeer,
+    is_running,
+    start_runner,
+    wait_until,
+)
 
 SPEC = "lifecycle_trainer:Trainer"
 TEMPLATE = """
@@ -109,3 +119,24 @@ def test_factory_that_exits_with_code_0_is_an_error(statement):
     write_trainer(statement)
     with pytest.raises(ConfigurationError, match="cannot be created"):
         create_initial_model(SPEC, 1000)
+
+
+def test_trainer_runs_in_a_python_without_memfd_create(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    write_trainer()
+    assert run_rounds(1)[0][1] == ONES
+
+
+@pytest.mark.xfail(strict=True, reason="the parent-death signal reaches only the trainer's main process")
+def test_children_of_the_trainer_end_with_a_killed_peer():
+    write_trainer(
+        "open('pid', 'w').write(str(subprocess.Popen(['sleep', '90']).pid))", "os.kill(os.getppid(), 9)"
+    )
+    script = "from tests.unit.training.test_trainer_lifecycle import run_rounds; run_rounds(1)"
+    subprocess.run([sys.executable, "-c", f"import sys; sys.path.append({str(REPOSITORY_ROOT)!r}); {script}"])
+    pid = int(Path("pid").read_text())
+    try:
+        uvloop.run(asyncio.wait_for(wait_until(lambda: not is_running(pid)), 3))
+    finally:
+        if is_running(pid):
+            os.kill(pid, signal.SIGKILL)

@@ -1,0 +1,7 @@
+# The lowest dependency versions
+
+- **Found by** a review of the libraries: in msgspec 0.19 `DecodeError` is no `ValueError`, typer 0.15 gave tracebacks, and some Python builds lack `os.memfd_create`.
+- **Cause.** Only the newest versions were ever installed.
+- **Fix.** The minimums are raised, and `make test-lowest` runs them in CI. `memfd_create` comes from the C library.
+- **Cost and limits.** One more environment in CI. It runs the API, model and tutorial tests, not the whole suite.
+- **Test.** `make test-lowest`, tests/unit/training/test_trainer_lifecycle.py
