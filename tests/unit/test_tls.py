@@ -8,6 +8,7 @@ import socket
 import ssl
 import struct
 import termios
+import threading
 import time
 
 import pytest
@@ -95,21 +96,63 @@ async def test_probes_leave_no_descriptor_and_do_not_count_as_failed_handshakes(
 
 @run_on_uvloop
 async def test_cancelled_probes_do_not_queue_lookups_at_a_stalled_resolver(fleet, monkeypatch):
-    client, hosts, is_resolver_up = await fleet.start_endpoint(), [], asyncio.Event()
-
-    async def resolve_host(host, port):
-        hosts.append(host)
-        await is_resolver_up.wait()
-        raise socket.gaierror
-
-    monkeypatch.setattr(client.network, "_resolve_host", resolve_host)
-    for _ in range(10):
+    client = await fleet.start_endpoint()
+    name_server = MockNameServer(monkeypatch)
+    for index in range(10):
         with pytest.raises(TimeoutError):
-            await asyncio.wait_for(client.network.probe_port(1, "peer.invalid:1"), 0.01)
-    assert len(hosts) == 2
-    is_resolver_up.set()
+            await asyncio.wait_for(client.network.probe_port(1, f"peer{index}.invalid:1"), 0.01)
+    await wait_until(lambda: len(name_server.queries) >= 2)
+    assert len(name_server.queries) == 2
+    name_server.timed_out.set()
     with pytest.raises(socket.gaierror):
-        await client.network.probe_port(1, "peer.invalid:1")
+        await client.network.probe_port(1, "peer0.invalid:1")
+
+
+class MockNameServer:
+    """Replaces getaddrinfo. A lookup of a name outside addresses blocks until timed_out is set."""
+
+    def __init__(self, monkeypatch):
+        self.addresses, self.queries, self.timed_out = {}, [], threading.Event()
+        self._getaddrinfo = socket.getaddrinfo
+        monkeypatch.setattr(socket, "getaddrinfo", self.resolve_host)
+
+    def resolve_host(self, host, port, flags=0, **options):
+        if not flags & socket.AI_NUMERICHOST:
+            self.queries.append((host, threading.current_thread()))
+            if host not in self.addresses:
+                self.timed_out.wait(120)
+                raise socket.gaierror(socket.EAI_AGAIN, "timeout")
+            host = self.addresses[host]
+        return self._getaddrinfo(host, port, flags=socket.AI_NUMERICHOST, **options)
+
+
+@run_on_uvloop
+async def test_stalled_lookups_delay_neither_another_name_nor_the_exit(fleet, monkeypatch):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    name_server = MockNameServer(monkeypatch)
+    name_server.addresses["live.invalid"] = "127.0.0.1"
+    for index in range(24):
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(client.network.connect(2, f"lost{index % 8}.invalid:1"), 0.01)
+
+    await client.network.connect(1, f"live.invalid:{server.port}")
+
+    await wait_until(lambda: len(name_server.queries) >= 9)
+    assert [thread.daemon for _, thread in name_server.queries] == [True] * 9
+    name_server.timed_out.set()
+
+
+@run_on_uvloop
+async def test_last_address_is_dialled_while_the_name_server_does_not_answer(fleet, monkeypatch):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    name_server, address = MockNameServer(monkeypatch), f"live.invalid:{server.port}"
+    name_server.addresses["live.invalid"] = "127.0.0.1"
+    await client.network.connect(1, address)
+    name_server.addresses.clear()
+    await asyncio.wait_for(client.network.connect(1, address), 60)
+    name_server.timed_out.set()
+    await client.network.connect(1, address)
+    assert len(client.network.list_connections()) == 3
 
 
 @run_on_uvloop

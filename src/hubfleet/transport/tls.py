@@ -1,24 +1,23 @@
 """The production network: mutual TLS 1.3 over TCP. This file listens, dials and authenticates."""
 
 import asyncio
-import contextlib
 import errno
-import ipaddress
 import logging
 import os
 import resource
 import socket
 import ssl
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
 from hubfleet.transport.keyring import Identity
 from hubfleet.transport.network import Connection, FrameHandler
+from hubfleet.transport.resolver import Resolver
 from hubfleet.transport.tls_connection import TLS_RECORD_BYTES, TlsConnection
 from hubfleet.transport.tls_identity import create_context, get_remote_identity
 
@@ -29,8 +28,6 @@ FAILED_HANDSHAKE_BURST_SIZE = 200
 """For each remote host. Successful handshakes are not counted, since a whole site may share one address."""
 _NEXT_ADDRESS_TIMEOUT_SECONDS = 2.0
 """How long one address of a host name is tried while it has further addresses."""
-_MAX_PROBE_LOOKUPS = 2
-_PROBE_LOOKUP_WAIT_SECONDS = 0.25
 _ACCEPT_RETRY_SECONDS = 1.0
 _WARNING_INTERVAL_SECONDS = 10.0
 _LISTEN_BACKLOG = 1024
@@ -46,8 +43,6 @@ _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10),
     (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 6),
 )
-
-_Endpoints: TypeAlias = list[tuple[socket.AddressFamily, Any]]
 
 _logger = logging.getLogger(__name__)
 
@@ -81,7 +76,7 @@ class TlsNetwork:
         self._failure_limiter = RateLimiter(FAILED_HANDSHAKES_PER_SECOND, FAILED_HANDSHAKE_BURST_SIZE)
         self._inbound: set[TlsConnection] = set()
         self._outbound: set[TlsConnection] = set()
-        self._probe_lookups = asyncio.Semaphore(_MAX_PROBE_LOOKUPS)
+        self._resolver = Resolver()
         self._next_warning_time = 0.0
         self._is_closed = False
 
@@ -100,7 +95,7 @@ class TlsNetwork:
             host, port = parse_address(self._listen_address)
             if host == ALL_INTERFACES:
                 host = "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
-            endpoints = await self._resolve_host(host, port)
+            endpoints = await self._resolver.resolve_host(host, port)
             self._bind_listeners(endpoints)
         except (OSError, ValueError) as error:
             self.close()
@@ -108,7 +103,7 @@ class TlsNetwork:
 
     async def connect(self, peer_id: int, address: str, has_small_packets: bool = False) -> Connection:
         tls_socket = self._client_context.wrap_socket(
-            await self._dial_address(address, self._resolve_host, has_small_packets),
+            await self._dial_address(address, has_small_packets),
             do_handshake_on_connect=False,
         )
         try:
@@ -125,7 +120,7 @@ class TlsNetwork:
             raise
 
     async def probe_port(self, peer_id: int, address: str) -> None:
-        (await self._dial_address(address, self._resolve_probed_host)).close()
+        (await self._dial_address(address, is_probe=True)).close()
 
     def close(self) -> None:
         self._is_closed = True
@@ -137,25 +132,6 @@ class TlsNetwork:
             task.cancel()
         for connection in (*self._inbound, *self._outbound):
             connection.close()
-
-    async def _resolve_host(self, host: str, port: int) -> _Endpoints:
-        results = await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        return list(dict.fromkeys((family, endpoint) for family, _, _, _, endpoint in results))
-
-    async def _resolve_probed_host(self, host: str, port: int) -> _Endpoints:
-        """A cancelled lookup still occupies a resolver thread, so a backlog of them would delay every dial."""
-        with contextlib.suppress(ValueError):
-            return await self._resolve_host(str(ipaddress.ip_address(host)), port)
-        async with asyncio.timeout(_PROBE_LOOKUP_WAIT_SECONDS):
-            await self._probe_lookups.acquire()
-        lookup = self._loop.create_task(self._resolve_host(host, port))
-        lookup.add_done_callback(self._finish_probe_lookup)
-        return await asyncio.shield(lookup)
-
-    def _finish_probe_lookup(self, lookup: asyncio.Task[_Endpoints]) -> None:
-        self._probe_lookups.release()
-        if not lookup.cancelled() and (error := lookup.exception()):
-            _logger.debug("cannot resolve a probed host: %s", error)
 
     def _bind_listeners(self, endpoints: list[tuple[socket.AddressFamily, Any]]) -> None:
         for index, (family, endpoint) in enumerate(endpoints):
@@ -238,13 +214,10 @@ class TlsNetwork:
                 self.on_accept(connection)
 
     async def _dial_address(
-        self,
-        address: str,
-        resolve_host: Callable[[str, int], Awaitable[_Endpoints]],
-        has_small_packets: bool = False,
+        self, address: str, has_small_packets: bool = False, is_probe: bool = False
     ) -> socket.socket:
         try:
-            *alternatives, last = await resolve_host(*parse_address(address))
+            *alternatives, last = await self._resolver.resolve_host(*parse_address(address), is_probe)
         except ValueError as error:
             raise ConnectionError(f"cannot dial {address}: {error}") from error
         for family, endpoint in alternatives:
