@@ -75,6 +75,11 @@ Action: TypeAlias = RequestShard | EncodedRecord | Heartbeat | Outcome
 """In order: make a request, offer a record to the neighbours, broadcast a heartbeat, or end the ballot."""
 
 
+def _convert_to_milliseconds(seconds: float) -> float:
+    """Clamp the result, since a stored setting may exceed the 64-bit integers of a message."""
+    return min(max(1000 * seconds, -1e15), 1e15)
+
+
 class Round:
     def __init__(
         self,
@@ -575,8 +580,12 @@ class Round:
             heard_peer_count=self.liveness.get_live_peers(now).bit_count(),
             hubs=tuple(assignment.hubs),
             plan_id=self._plan_id,
-            open_milliseconds=math.floor(1000 * (now - open_time)) if open_time < math.inf else 0,
-            left_milliseconds=round(1000 * (self._get_close_time() - now)) if self._plan_id else 0,
+            open_milliseconds=math.floor(_convert_to_milliseconds(now - open_time))
+            if open_time < math.inf
+            else 0,
+            left_milliseconds=round(_convert_to_milliseconds(self._get_close_time() - now))
+            if self._plan_id
+            else 0,
             draft=draft,
             proposal=self._proposal,
             is_stepping_down=is_stepping_down,
