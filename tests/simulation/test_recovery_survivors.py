@@ -126,6 +126,11 @@ def test_voted_round_is_kept_if_its_model_is_damaged():
         plan = draft.recovery_status.plan
         assert (plan.model_round, plan.missing_rounds) == (round_number - 1, [round_number])
         verify_history(simulation, survivors, draft)
+        for host in survivors:
+            view = simulation.call_peer(host, lambda peer: peer.get_round(round_number))
+            assert (view.record_hash, view.updates) == (announced.record_hash, announced.updates)
+            with pytest.raises(UnavailableError, match="no holder of the model"):
+                simulation.call_peer(host, lambda peer: peer.get_model(round_number))
 
 
 def test_last_copy_of_a_round_survives_the_adoption_of_a_voted_round():
@@ -220,3 +225,22 @@ def test_recovered_rounds_are_withheld_until_they_have_three_copies():
                 simulation.call_peer(source, request)
         absent.start()
         verify_history(simulation, survivors, draft)
+
+
+def test_update_of_a_saved_round_stays_committed_while_the_recovery_is_withheld():
+    with open_simulation(3, 2, 2) as simulation:
+        survivors, saved_round = simulation.hosts[:3], simulation.history.latest_round + 1
+        simulation.wait_for_round(saved_round, simulation.hosts)
+        update_id = simulation.history.views[saved_round].updates[0].update_id
+        restart_survivors(simulation, survivors)
+        draft, order = freeze_survivors(simulation, survivors[0])
+        source = simulation.all_hosts[draft.recovery_status.plan.source]
+        for host in survivors:
+            if host is not source:
+                host.kill()
+
+        install_draft(simulation, source, draft, order)
+
+        assert (source.ledger.round, source.get_status().round) == (saved_round + 1, None)
+        view = simulation.call_peer(source, lambda peer: peer.get_update(update_id))
+        assert (view.state, view.round) == ("committed", saved_round)

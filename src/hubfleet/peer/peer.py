@@ -434,10 +434,8 @@ class Peer:
         ):
             raise NotFoundError("no update can have this id")
         view = await self._updates.get_state(update_id)
-        ledger = self._context.ledger
-        # A recovery can adopt the parent of its own round without votes too.
-        if view.round is not None and view.round >= ledger.round - 1:
-            await self._recovery_copies.check_saved(ledger.commit)
+        if view.round is not None:
+            await self._recovery_copies.check_saved(await self.components.history.fetch_record(view.round))
         return view
 
     async def list_held_updates(self) -> list[str]:

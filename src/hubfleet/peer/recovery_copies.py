@@ -31,9 +31,15 @@ class RecoveryCopies:
 
     async def check_saved(self, commit: Commit) -> None:
         """Have the holders verify commit, unless is_saved. Raises UnavailableError or PrunedError."""
-        if self.is_saved(commit):
+        history = self._components.history
+        if self.is_saved(commit) or history.is_pruned(commit.round):
             return
-        holder_count = len(await self._components.history.find_holders(commit.round))
+        if any(entry.round == commit.round + 1 for entry in self._context.ledger.recoveries.values()):
+            successor = await history.fetch_commit(commit.round + 1)
+            if successor.record.body.model.sha256 != commit.record.body.model.sha256:
+                # The recovery found no copy of this model, so only its record remains, as part of that history.
+                return await self.check_saved(successor)
+        holder_count = len(await history.find_holders(commit.round))
         if holder_count < MIN_COPY_COUNT:
             raise UnavailableError(
                 f"round {commit.round} is from a recovery, and has {holder_count} of the {MIN_COPY_COUNT} copies "
