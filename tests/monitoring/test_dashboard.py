@@ -34,6 +34,11 @@ def list_texts(browser, selector):
     return browser.execute_script(script, selector)
 
 
+def list_titles(browser, selector):
+    script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.title)"
+    return browser.execute_script(script, selector)
+
+
 def wait_for_text(browser, selector, expected_text):
     wait_until(lambda: any(expected_text in text for text in list_texts(browser, selector)))
 
@@ -73,6 +78,7 @@ def test_page_status_and_log_follow_a_fleet_from_healthy_to_stalled(browser):
         wait_for_text(browser, "#issues td", "no quorum can commit it")
         browser.refresh()  # The tab keeps the token.
         wait_for_text(browser, "#sites .degraded", "unreachable: peer2")
+        assert not any("up to date" in text for text in list_titles(browser, "#sites .unreachable"))
         assert browser.get_log("browser") == []
         requested_urls = browser.execute_script(
             "return performance.getEntriesByType('resource').map((e) => e.name)"
@@ -88,6 +94,37 @@ def test_page_status_and_log_follow_a_fleet_from_healthy_to_stalled(browser):
 
         fleet.group.kill(names[0])
         wait_for_text(browser, "#connection", "does not answer")
+        assert list_texts(browser, "main.stale")
+
+
+def test_page_of_a_paused_peer_turns_grey_before_its_request_times_out(browser):
+    with run_fleet("synthetic", peers=5, sites=2, round_period=0.5, collect_timeout=5.0) as fleet:
+        path = fleet.paths[0]
+        fleet.clients[0].wait_for_round(2)
+        browser.get(get_link(path))
+        wait_for_text(browser, "#banner", "healthy")
+        browser.execute_script("AbortSignal.timeout = () => new AbortController().signal")
+        (freshness,) = list_texts(browser, "#freshness")
+        wait_until(lambda: list_texts(browser, "#freshness") != [freshness])
+
+        fleet.group.pause(path.name)
+        wait_for_text(browser, "#connection", "over 10 s old")
+        assert list_texts(browser, "main.stale")
+
+        fleet.group.resume(path.name)
+        wait_until(lambda: not list_texts(browser, "main.stale"))
+
+
+def test_answer_that_a_link_delays_for_over_10_seconds_looks_old(browser):
+    with serve_generated_dashboard(round_count=3) as (url, _):
+        browser.get(url)
+        wait_until(lambda: list_texts(browser, "#sites button"))
+        browser.set_network_conditions(latency=11_000, throughput=2**30)
+        wait_for_text(browser, "#connection", "over 10 s old")
+        (freshness,) = list_texts(browser, "#freshness")
+
+        wait_until(lambda: list_texts(browser, "#freshness") != [freshness])
+
         assert list_texts(browser, "main.stale")
 
 

@@ -26,6 +26,7 @@ class MonitoredFleet:
         self.monitors[host] = host.loop.call_now(
             lambda: FleetMonitor(host.peer, lambda: self.trainer_errors.get(host))
         )
+        host.loop.create_task(self.monitors[host].run())
 
     def fetch_health(self, host):
         return self.simulation.call_peer(host, lambda _: self.monitors[host].fetch_health())
@@ -313,3 +314,25 @@ def test_peers_that_answer_but_do_not_promise_are_not_healthy():
 
         assert any("no quorum has promised" in summary for summary in summaries)
         assert not any(summary.startswith("healthy") for summary in summaries)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("outage_seconds", [8.0, 20.0, 700.0])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_returning_peer_states_nothing_false_about_a_healthy_fleet(is_restarted, outage_seconds, seed):
+    with run_fleet(3, 2, 2, seed=seed, round_period=60.0) as fleet:
+        host = next(host for host in fleet.hosts if not host.get_status().roles)
+        host.kill() if is_restarted else host.pause()
+        if not is_restarted:  # A resumed process may run its timers before it reads its sockets.
+            cut_id = fleet.simulation.partition([host], fleet.simulation.list_other_hosts([host]))
+        fleet.simulation.run_for(outage_seconds)
+        host.start() if is_restarted else host.resume()
+        if not is_restarted:
+            fleet.simulation.run_for(1.0)
+            fleet.simulation.heal_partition(cut_id)
+
+        for _ in range(100):
+            health = fleet.fetch_health(host)
+            assert health.level != "stalled" and "disks" not in health.summary, health.summary
+            assert set(health.unreachable_sites) <= {host.site}, health.summary
+            fleet.simulation.run_for(0.25)

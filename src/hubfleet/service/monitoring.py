@@ -18,8 +18,9 @@ class PeerMonitoring:
         metrics, monitor = PeerMetrics(peer, get_trainer_error), FleetMonitor(peer, get_trainer_error)
         self.registry = metrics.registry
         self.routes = list_monitoring_routes(monitor)
+        self._monitor = monitor
         self._update_tracker = UpdateTracker(peer, metrics)
         self._event_logger = EventLogger(peer, monitor)
 
     async def run(self) -> None:
-        await run_concurrently([self._update_tracker.run(), self._event_logger.run()])
+        await run_concurrently([self._monitor.run(), self._update_tracker.run(), self._event_logger.run()])

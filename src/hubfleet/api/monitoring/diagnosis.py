@@ -77,6 +77,12 @@ class Observation:
     heartbeat_age: float
     idle_seconds: float
     """Since the peer last learnt of a commit."""
+    is_connecting: bool = False
+    """The peer has just started or resumed, so silence says nothing about the fleet yet."""
+
+    @property
+    def is_isolated(self) -> bool:
+        return self.status.state == "isolated" and not self.is_connecting
 
     def decode_peers(self, bitmap: bytes) -> set[int]:
         """A fleet status can be one roster older or newer than the ledger, so unknown peers are left out."""
@@ -124,18 +130,21 @@ def diagnose_fleet(observation: Observation) -> Health:
     problems = ([status.fork.summary] if status.fork else []) + _list_own_problems(status)
     if phase not in ("locked_out", "joining"):
         problems += _list_fleet_problems(observation) + _list_limited_peers(observation)
-    if status.state == "isolated" and phase not in (*_STALLED_PHASES, "no_coordinator", "polling"):
+    if observation.is_connecting:
+        problems.append("this peer has just started or resumed, and is connecting")
+    elif status.state == "isolated" and phase not in (*_STALLED_PHASES, "no_coordinator", "polling"):
         problems.append("no quorum has promised, so the disks may be slow")
     if phase == "too_few_voters":
         problems += _explain_missing_voters(observation)
     max_gap = max(MAX_COMMIT_GAP_SECONDS, roster.settings.round_period + roster.settings.collect_timeout)
-    is_overdue = observation.idle_seconds > max_gap
+    is_overdue = observation.idle_seconds > max_gap and not observation.is_connecting
     if is_overdue:
         problems.append(f"no commit for {format_duration(observation.idle_seconds)}")
     # A lost coordinator is replaced within seconds, so its silence is a stall only once no quorum is heard.
     is_leaderless = phase == "no_coordinator"
     level: Level = "degraded" if problems or is_leaderless else "healthy"
-    if is_overdue or phase in _STALLED_PHASES or (is_leaderless and status.state != "active"):
+    is_cut_off = is_leaderless and status.state != "active" and not observation.is_connecting
+    if is_overdue or phase in _STALLED_PHASES or is_cut_off:
         level = "stalled"
     clauses = [counts] if phase == "no_quorum" else [progress, counts]
     return Health(

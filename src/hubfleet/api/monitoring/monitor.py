@@ -1,5 +1,6 @@
 """Observes the fleet through one peer."""
 
+import asyncio
 from collections.abc import Callable
 
 from hubfleet.aggregation.vector_store import VectorKind
@@ -22,6 +23,23 @@ class FleetMonitor:
         self._get_trainer_error = get_trainer_error
         self._round_log = RoundLog(peer.components)
         self._fleet_status_exchange = FleetStatusExchange(peer, self._round_log, get_trainer_error)
+        self._context = peer.components.context
+        self._running_time = self._resume_time = get_time()
+
+    async def run(self) -> None:
+        while True:
+            self._detect_pause()
+            await asyncio.sleep(self._context.heartbeat_interval)
+
+    def _detect_pause(self) -> None:
+        """A pause that is long enough to time out the links makes this peer's view as empty as a restart does."""
+        now = get_time()
+        if (
+            now - self._running_time
+            > self._context.settings.failure_timeout - self._context.heartbeat_interval
+        ):
+            self._resume_time = now
+        self._running_time = now
 
     async def fetch_health(self) -> Health:
         return diagnose_fleet(await self._observe_fleet())
@@ -44,11 +62,21 @@ class FleetMonitor:
             await self._fleet_status_exchange.fetch_fleet_status(),
             self._peer.components,
         )
+        self._detect_pause()
+        status = Status.from_view(self._peer.get_status(), self._get_trainer_error())
+        is_connecting = (
+            get_time() - self._resume_time < 2 * self._context.settings.failure_timeout
+            and not status.is_fleet_unfounded
+            and (status.state != "active" or fleet_status is None or fleet_status.is_quorum_read)
+        )
+        if is_connecting and fleet_status and fleet_status.is_quorum_read:
+            fleet_status = None  # It lists only the peers that have answered so far.
         return Observation(
-            status=Status.from_view(self._peer.get_status(), self._get_trainer_error()),
+            status=status,
             ledger=components.context.ledger,
             fleet_status=fleet_status,
             heartbeat=components.follower.live_heartbeat,
             heartbeat_age=get_time() - components.follower.heartbeat_time,
             idle_seconds=self._round_log.get_idle_seconds(),
+            is_connecting=is_connecting,
         )

@@ -69,7 +69,7 @@ def _list_sites(observation: Observation) -> list[SiteView]:
 def _list_deferred_keys(observation: Observation, held_keys: Iterable[UpdateKey]) -> list[UpdateKey]:
     """Return the open keys that have missed a round, or whose round has no quorum, the oldest first."""
     ledger, fleet_status = observation.ledger, observation.fleet_status
-    is_stalled = observation.status.state == "isolated"
+    is_stalled = observation.is_isolated
     keys = {key for key in held_keys if key[1] < ledger.round or is_stalled}
     for peer_id, condition, base_round in fleet_status.notices if fleet_status else ():
         if condition == Condition.DEFERRED_UPDATE:
@@ -82,9 +82,9 @@ def _describe_deferrals(observation: Observation, keys: Iterable[UpdateKey]) -> 
     ledger, fleet_status, issues = observation.ledger, observation.fleet_status, []
     contributors = observation.decode_peers(fleet_status.contributors) if fleet_status else set()
     for peer_id, base_round in keys:
-        if observation.status.state == "isolated":
+        if observation.is_isolated:
             reason = "no quorum can commit it"
-        elif peer_id not in observation.live_peers:
+        elif fleet_status and peer_id not in observation.live_peers:
             reason = "its peer is unreachable, and this peer holds a copy"
         elif peer_id in contributors:
             reason = f"missed round {base_round + 1:,}; its peer has since delivered an update to the hubs"

@@ -6,10 +6,12 @@ import { renderBanner, renderFigures, renderHubs, renderSites, renderUpdateIssue
 
 const REFRESH_MILLISECONDS = 2000;
 const REQUEST_TIMEOUT_MILLISECONDS = 20000;
+const MAX_AGE_SECONDS = 10;
 const TOKEN_KEY = "hubfleet-dashboard-token";
 
 let overview = null;
 let selectedMetric = null;
+let expiryTimer = null;
 
 /** Move the token from the address bar to this tab's storage. */
 function storeToken() {
@@ -29,7 +31,7 @@ function renderMetricChoice() {
 function renderPage() {
   if (!overview) return;
   const { health } = overview;
-  document.title = `${health.level} · round ${overview.committed_round} · hubfleet`;
+  if (getElement("connection").hidden) document.title = `${health.level} · round ${overview.committed_round} · hubfleet`;
   getElement("viewpoint").textContent = `as seen by ${health.peer} in ${health.site}`;
   getElement("content").hidden = false;
   renderCurve(overview.rounds, renderMetricChoice());
@@ -57,16 +59,28 @@ async function fetchOverview() {
   return body;
 }
 
+/** An answer may have been delayed on its way, so its age counts from requestTime. */
+function scheduleExpiry(requestTime) {
+  const markOld = () => setConnectionError(`This data may be over ${MAX_AGE_SECONDS} s old: the peer answers late or not at all.`);
+  const remainingMilliseconds = requestTime + 1000 * MAX_AGE_SECONDS - performance.now();
+  if (remainingMilliseconds > 0) expiryTimer = setTimeout(markOld, remainingMilliseconds);
+  else markOld();
+}
+
 async function refreshPage() {
+  const requestTime = performance.now();
   try {
     overview = await fetchOverview();
+    clearTimeout(expiryTimer);
+    setConnectionError(null);
     const start = performance.now();
     renderPage();
     performance.clearMeasures("render");
     performance.measure("render", { start });
-    setConnectionError(null);
+    scheduleExpiry(requestTime);
     getElement("freshness").textContent = `updated ${new Date().toLocaleTimeString()}`;
   } catch (error) {
+    clearTimeout(expiryTimer);
     setConnectionError(error.message);
   }
 }
@@ -86,6 +100,5 @@ addEventListener("hashchange", storeToken);
 
 storeToken();
 for (;;) {
-  await refreshPage();
-  await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS));
+  await Promise.all([refreshPage(), new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS))]);
 }

@@ -43,9 +43,10 @@ export function renderFigures(overview) {
       createElement("dd", { class: "muted" }, note))));
 }
 
-function describeLag({ lag }) {
+function describeLag({ lag, heard_peer_count: heardCount }) {
   if (lag === null) return "no recent update";
-  return lag ? `${formatCount(lag, "round")} behind` : "up to date";
+  if (lag) return `${formatCount(lag, "round")} behind`;
+  return heardCount ? "up to date" : "in the last known round";
 }
 
 function describePeers(site) {
