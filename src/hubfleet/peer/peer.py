@@ -28,6 +28,7 @@ from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.recovery_plan import is_recovered
 from hubfleet.peer.round_driver import RoundDriver
 from hubfleet.peer.startup import open_store
+from hubfleet.peer.training_marker import claim_base_round
 from hubfleet.peer.updates import Updates
 from hubfleet.peer.views import (
     HubFrequency,
@@ -458,6 +459,11 @@ class Peer:
             ):
                 return base_round
             await self._changed.wait()
+
+    async def claim_training(self, base_round: int) -> bool:
+        """Return True at most once for base_round, also across restarts. Raises as get_round does."""
+        disk, record_hash = self._context.disk, (await self._fetch_commit(base_round)).record.hash
+        return await disk.run(lambda: claim_base_round(disk, record_hash))
 
     async def submit_skip(self, base_round: int) -> None:
         """Check a client's base_round, and skip it. Raises InvalidUpdateError or UnavailableError."""

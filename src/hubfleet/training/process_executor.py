@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import fcntl
 import os
 import re
 import signal
@@ -89,14 +90,19 @@ class _Worker:
         self.model_file = _SharedFile("hubfleet-model", layout.model_size)
         self.vector_file = _SharedFile("hubfleet-vector", layout.vector_size)
         descriptors = (child_fd, self.model_file.descriptor, self.vector_file.descriptor)
-        # The parent-death signal follows the creating thread, so this runs on the event loop's thread.
-        self._process = subprocess.Popen(
-            build_child_command("hubfleet.training.worker", os.getpid(), *descriptors),
-            stdin=subprocess.DEVNULL,
-            stdout=2,
-            pass_fds=descriptors,
-            start_new_session=True,
-        )
+        read_fd, write_fd = os.pipe()
+        weakref.finalize(self, os.close, write_fd)
+        try:
+            self._process = subprocess.Popen(
+                build_child_command("hubfleet.training.worker", *descriptors),
+                stdin=subprocess.DEVNULL,
+                stdout=2,
+                pass_fds=(*descriptors, read_fd),
+                start_new_session=True,
+            )
+            _kill_group_on_hangup(read_fd, self._process.pid)
+        finally:
+            os.close(read_fd)
         self._connection = connection
         self._kill_reason: str | None = None
         self._monitor = asyncio.create_task(self._monitor_process(limits.memory_limit_mb))
@@ -228,6 +234,16 @@ class ProcessExecutor:
         self._worker = None
         exit_reason = await worker.stop()
         raise TrainerError(cause or exit_reason)
+
+
+def _kill_group_on_hangup(read_fd: int, process_group: int) -> None:
+    """Have the kernel send SIGKILL to process_group once the write end of the pipe closes, as when the peer dies.
+
+    Unlike the parent-death signal, it reaches the trainer's children too. The worker keeps read_fd open.
+    """
+    fcntl.fcntl(read_fd, fcntl.F_SETOWN, -process_group)
+    fcntl.fcntl(read_fd, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(read_fd, fcntl.F_SETFL, os.O_ASYNC)
 
 
 def _measure_resident_bytes(pid: int) -> int:

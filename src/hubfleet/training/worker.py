@@ -1,4 +1,4 @@
-"""The process that runs a user's trainer. Arguments: PARENT_PID SOCKET_FD MODEL_FD VECTOR_FD."""
+"""The process that runs a user's trainer. Arguments: SOCKET_FD MODEL_FD VECTOR_FD."""
 
 import contextlib
 import faulthandler
@@ -14,14 +14,12 @@ from pathlib import Path
 import msgspec
 
 from hubfleet.model.layout import Layout
-from hubfleet.runtime.parent_exit import request_kill_on_parent_exit
 from hubfleet.training.fitting import compute_update, copy_model, describe_error
 from hubfleet.training.loader import load_trainer
 from hubfleet.training.worker_messages import LENGTH_SIZE, Failed, Fit, Fitted, Ready, Start, encode_message
 
 
-def run_worker(parent_pid: int, socket_fd: int, model_fd: int, vector_fd: int) -> None:
-    request_kill_on_parent_exit(parent_pid)  # The kernel delivers it even while the trainer holds the GIL.
+def run_worker(socket_fd: int, model_fd: int, vector_fd: int) -> None:
     # Makes the kernel's OOM killer choose the trainer before the peer. /proc may be read-only.
     with contextlib.suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text("1000")

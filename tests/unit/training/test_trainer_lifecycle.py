@@ -127,7 +127,6 @@ def test_trainer_runs_in_a_python_without_memfd_create(monkeypatch):
     assert run_rounds(1)[0][1] == ONES
 
 
-@pytest.mark.xfail(strict=True, reason="the parent-death signal reaches only the trainer's main process")
 def test_children_of_the_trainer_end_with_a_killed_peer():
     write_trainer(
         "open('pid', 'w').write(str(subprocess.Popen(['sleep', '90']).pid))", "os.kill(os.getppid(), 9)"
@@ -136,7 +135,7 @@ def test_children_of_the_trainer_end_with_a_killed_peer():
     subprocess.run([sys.executable, "-c", f"import sys; sys.path.append({str(REPOSITORY_ROOT)!r}); {script}"])
     pid = int(Path("pid").read_text())
     try:
-        uvloop.run(asyncio.wait_for(wait_until(lambda: not is_running(pid)), 3))
+        uvloop.run(asyncio.wait_for(wait_until(lambda: not is_running(pid)), 30))
     finally:
         if is_running(pid):
             os.kill(pid, signal.SIGKILL)

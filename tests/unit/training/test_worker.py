@@ -20,7 +20,7 @@ def test_worker_logs_no_failure_when_its_peer_ends_with_a_reply_unread():
         os.ftruncate(descriptor, 4096)
     with connection, child_connection:
         descriptors = [child_connection.fileno(), *files]
-        command = build_child_command("hubfleet.training.worker", os.getpid(), *descriptors)
+        command = build_child_command("hubfleet.training.worker", *descriptors)
         worker = subprocess.Popen(command, pass_fds=descriptors, stderr=subprocess.PIPE, text=True)
         for descriptor in files:
             os.close(descriptor)
