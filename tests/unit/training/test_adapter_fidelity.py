@@ -1,5 +1,7 @@
 """The adapters lose no tensor and no metric, and name an unsupported client."""
 
+import re
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -67,3 +69,16 @@ def test_model_may_store_a_tied_tensor_under_one_name(torch, adapter, stored_nam
     module[1].weight = module[0].weight
     result = adapter.TorchTrainer(module, lambda *_: (1, {})).fit({stored_name: np.float32([[7]])}, CONTEXT)
     assert {name: array.item() for name, array in result.weights.items()} == {stored_name: 7}
+
+
+def test_documented_file_of_a_module_with_tied_tensors_loads_strictly(torch, tmp_path):
+    safetensors_torch = pytest.importorskip("safetensors.torch")
+    module = torch.nn.Sequential(*(torch.nn.Linear(1, 1, bias=False) for _ in range(2)))
+    module[1].weight = module[0].weight
+    manual = (Path(__file__).parents[3] / "docs" / "training.md").read_text()
+    (statement,) = re.findall(r"`safetensors\.torch\.(save_file\(.*?)`", manual)
+    path = tmp_path / "initial.safetensors"
+
+    exec(statement, {"save_file": safetensors_torch.save_file, "module": module, "path": path})
+
+    assert not module.load_state_dict(safetensors_torch.load_file(path), strict=True).missing_keys
