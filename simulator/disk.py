@@ -144,6 +144,10 @@ class VirtualDisk:
             return self.free_bytes
         return max(0, max_bytes - self.files.count_used_bytes())
 
+    def get_free_inode_count(self) -> int | None:
+        self._begin_read()
+        return None
+
     def write(self, path: str, offset: int, buffers: Sequence[Buffer]) -> None:
         self._begin_change()
         data = b"".join(buffers)

@@ -5,6 +5,7 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from hubfleet.api.probing_client import ProbingClient
@@ -92,6 +93,28 @@ def test_fleet_without_archive_space_waits_for_a_prune(start_small_fleet, peer_c
     parse_lines(run_as_admin(fleet, fleet.names[0], "members", "update", "--hub-count", 3, "--json"))
     prune_and_resume(workload)
     assert last_round / 2 < int(re.search(r"full in (\d+) rounds", forecast)[1]) < 2 * last_round
+
+
+def test_fleet_without_free_inodes_waits_for_a_prune(start_small_fleet) -> None:
+    workload = start_small_fleet([1000] * 5)
+    fleet = workload.fleet
+    for store in fleet.stores.values():
+        subprocess.run(["mount", "-o", "remount,nr_inodes=100", store.path], check=True)
+
+    run_rounds_until_stalled(workload)
+
+    assert "stalled: the archive is full" in run_through_peer(fleet, fleet.names[0], "status").stdout
+    prune_and_resume(workload)
+
+
+def test_disk_of_100_int8_models_has_no_space_for_16_vectors(start_small_fleet, monkeypatch) -> None:
+    tensors = {"weight": np.zeros(MODEL_SIZE, np.int8)}
+    monkeypatch.setattr("tests.cluster.conftest.create_tensors", lambda seed: tensors)
+    workload = start_small_fleet([200] * 4 + [100])
+
+    statuses = map(workload.get_status, workload.fleet.names)
+
+    assert [status.is_disk_full for status in statuses] == [False] * 4 + [True]
 
 
 def test_dead_box_is_removed_from_a_full_archive_without_an_option(start_small_fleet) -> None:

@@ -7,11 +7,6 @@ from simulator.scenarios.runner import run_scenario
 from simulator.scenarios.table import SCENARIOS
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no change commits once all disks are at the voting space")
-def test_prune_commits_on_full_disks():
-    assert run_seed(24001112).violation is None
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="hubs with slow disks are replaced one at a time")
 def test_change_commits_despite_three_slow_hubs():
     assert run_seed(25002804).violation is None

@@ -24,12 +24,14 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.archive_space import check_voting_space
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.integrity.checksum import Checksum, Projector
+from hubfleet.integrity.faults import QUARANTINE_TIMEOUT_FACTOR
 from hubfleet.ledger.record import UpdateKey, parse_update_key
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.model.layout import Coefficient, Layout
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, CurrentPlan
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
+from hubfleet.storage.disk import is_out_of_space
 from hubfleet.storage.durable import (
     STORE_VERSION,
     TEMPORARY_SUFFIX,
@@ -141,7 +143,7 @@ class VectorStore:
         self._report_error = report_error
         self._probe_disk = probe_disk
         self._current_plan = current_plan
-        self._commit_time = -math.inf
+        self._commit_time = self._space_error_time = -math.inf
         self._file_count = 0
         self._spare_files = SpareFiles(context.disk, UPDATE_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False)
 
@@ -352,11 +354,25 @@ class VectorStore:
             except OSError as error:
                 if isinstance(error, _ReadBackError):
                     self._context.faults.report_own_fault(error)
+                elif is_out_of_space(error):
+                    self._note_lack_of_space(error)
                 elif not isinstance(error, CorruptionError):
                     self._report_error(error)
                 self.remove([entry])
                 return error
         return None
+
+    def _note_lack_of_space(self, error: OSError) -> None:
+        """A vote needs less space than a vector, so only a failed write of the state file withdraws it."""
+        if not self.lacks_space():
+            logger.warning("cannot store a vector: %s", error)
+            self._probe_disk()
+        self._space_error_time = get_time()
+
+    def lacks_space(self) -> bool:
+        """Return whether a vector has just found no space, so that the shards of a round must go to other hubs."""
+        timeout = QUARANTINE_TIMEOUT_FACTOR * self._context.settings.failure_timeout
+        return get_time() < self._space_error_time + timeout
 
     async def run_on_disk(self, function: Callable[[], ResultT]) -> ResultT:
         """Like Disk.run. If function takes long, a write of the state file shows whether the disk hangs."""

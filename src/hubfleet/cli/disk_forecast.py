@@ -9,12 +9,12 @@ RECORD_BYTES_PER_UPDATE = 26
 TIME_UNITS = (("years", 365 * 86400), ("days", 86400), ("hours", 3600), ("minutes", 60))
 
 
-def describe_archive_growth(roster: Roster, model_size: int, free_bytes: int) -> str:
+def describe_archive_growth(roster: Roster, model_size: int, vector_size: int, free_bytes: int) -> str:
     """free_bytes is that of the machine which runs `init`, since the disks of the boxes are unknown."""
     share = max(map(Placement(roster).get_share, roster.by_id))
     round_bytes = model_size + RECORD_BYTES_PER_UPDATE * len(roster.members) + BLOCK_OVERHEAD_BYTES
     round_count, period = (
-        count_rounds_until_full(roster, free_bytes, round_bytes, share),
+        count_rounds_until_full(roster, free_bytes, round_bytes, vector_size, share),
         roster.settings.round_period,
     )
     rate = f"{_format_bytes(share * round_bytes)} per round"

@@ -10,6 +10,8 @@ from hubfleet.cli.disk_forecast import describe_archive_growth
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
+from hubfleet.model.header import extract_header
+from hubfleet.model.layout import Layout
 from hubfleet.provisioning.files import sync_file_system
 from hubfleet.provisioning.fleet import build_roster, create_fleet
 from hubfleet.provisioning.inventory import read_inventory
@@ -68,7 +70,8 @@ def init_fleet(
         f"Link bound: {compute_link_bound(roster, len(model_data)):.2f} s per round "
         f"({len(model_data) / 1e6:.1f} MB model, {roster.hub_count} hubs)."
     )
-    typer.echo(describe_archive_growth(roster, len(model_data), shutil.disk_usage(output_directory).free))
+    layout, free_bytes = Layout(extract_header(model_data)), shutil.disk_usage(output_directory).free
+    typer.echo(describe_archive_growth(roster, layout.model_size, layout.vector_size, free_bytes))
     for warning in iterate_warnings(roster, len(model_data)):
         typer.echo(f"Warning: {warning}.")
     typer.echo(f"Copy {output_directory / 'peers'}/NAME to each box and start it with `hubfleet run`.")

@@ -23,7 +23,7 @@ class Flag(enum.IntEnum):
     PROMISED = 4
     VOTED = 8
     FULL = 16  # Its disk has space for a vote, but for no further archive copy (rule S9).
-    QUARANTINED = 32  # It has just found a wrong result or a failed read of its own.
+    QUARANTINED = 32  # It has just computed or read wrongly, or had no space for a vector.
     PENDING = 64  # It has an own update that is not settled.
     UPLOADING = 128  # It sends an unsettled batch to the hubs, or has sent one.
 

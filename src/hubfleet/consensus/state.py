@@ -28,7 +28,7 @@ from hubfleet.ledger.ledger import Ledger, Snapshot
 from hubfleet.ledger.record import Commit
 from hubfleet.runtime.buffers import DIGEST_SIZE
 from hubfleet.runtime.tasks import Signal
-from hubfleet.storage.disk import Disk
+from hubfleet.storage.disk import Disk, is_out_of_space
 from hubfleet.storage.durable import (
     STORE_VERSION,
     CorruptionError,
@@ -135,6 +135,8 @@ class DurableState:
         self.held_round = -1
         self.first_abandoned_round: int | None = None
         self.storage_error: str | None = None
+        self.space_error_count = 0
+        """How many of the reported errors were for a lack of space."""
         self.changed = Signal()
         self._context = context
         self._store = store
@@ -263,6 +265,7 @@ class DurableState:
         if self.storage_error is None:
             logger.error("cannot use the data directory: %s", error)
         self.storage_error = str(error)
+        self.space_error_count += is_out_of_space(error)
         self.request_save()  # The next success clears the error.
         self.changed.notify()
 

@@ -37,6 +37,7 @@ class Voter:
         *,
         is_disk_full: Callable[[], bool],
         list_archived_rounds: Callable[[], tuple[int, ...]],
+        lacks_vector_space: Callable[[], bool],
         has_pending_update: Callable[[], bool],
         is_uploading: Callable[[], bool],
         slow_holders: Mapping[int, tuple[int, int]],
@@ -52,6 +53,7 @@ class Voter:
         self._store = store
         self._disseminator = disseminator
         self._is_disk_full = is_disk_full
+        self._lacks_vector_space = lacks_vector_space
         self._list_archived_rounds = list_archived_rounds
         self._has_pending_update = has_pending_update
         self._is_uploading = is_uploading
@@ -185,7 +187,7 @@ class Voter:
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
             | Flag.FULL * self._is_disk_full()
-            | Flag.QUARANTINED * self._context.faults.is_quarantined()
+            | Flag.QUARANTINED * (self._context.faults.is_quarantined() or self._lacks_vector_space())
         )
         acceptor, open_time = self._state.acceptor, self._follower.open_time
         return HeartbeatResponse(

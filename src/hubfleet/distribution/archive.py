@@ -51,13 +51,15 @@ class Archive:
         disseminator: ModelDisseminator,
         history: History,
         placement: Placement,
+        vector_size: int,
         get_quorum_time: Callable[[], float],
+        get_space_error_count: Callable[[], int],
     ) -> None:
         self.confirmed_rounds: dict[int, None] = {}
         """Rounds that all holders have confirmed to this peer, and that no record counts as archived yet."""
         self.confirmed_changed = Signal()
-        self.space = ArchiveSpace(context, store, placement)
-        self.pruner = Pruner(context, links, store, disseminator, self.space)
+        self.space = ArchiveSpace(context, store, placement, vector_size)
+        self.pruner = Pruner(context, links, store, disseminator, self.space, get_space_error_count)
         self._context = context
         self._store = store
         self._disseminator = disseminator
@@ -250,7 +252,7 @@ class Archive:
         for group in split_rounds(rounds):
             if holders.has_quorum_contact():
                 await holders.request_copies(
-                    group, self._select_reachable_holders, is_urgent=True, skips_failing=True
+                    group, self._select_reachable_holders, is_urgent=True, is_repair=True, skips_failing=True
                 )
 
     def _is_surplus(self, round_number: int, states: dict[int, CopyState]) -> bool:

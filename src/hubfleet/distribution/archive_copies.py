@@ -28,6 +28,11 @@ DRAIN_ROUND_COUNT = 4
 """A hand-over that is not repeated counts as abandoned after the time of this many rounds."""
 
 
+def _secures_min_copies(request: KeepRounds) -> bool:
+    """A round that was archived while the disks filled may have no copy to spare, so a full disk must take one."""
+    return request.is_pinned or request.is_repair
+
+
 class ArchiveCopies:
     def __init__(
         self,
@@ -128,7 +133,13 @@ class ArchiveCopies:
             self._released.difference_update(request.rounds)
         verified_since = start_time - (math.inf if request.max_age is None else request.max_age)
         jobs = {
-            number: Job(request.sources.get(number, sender), request.is_urgent, verified_since, start_time)
+            number: Job(
+                request.sources.get(number, sender),
+                request.is_urgent,
+                verified_since,
+                start_time,
+                request.is_required and _secures_min_copies(request),
+            )
             for number in request.rounds
         }
         queued_rounds: set[int] = set()
@@ -154,23 +165,27 @@ class ArchiveCopies:
         is_leaving = now <= self._drain_end_time and not request.is_pinned
         # Such a round only moves from rounds/ to archive/, so a full disk does not prevent a removal.
         is_stored_for_change = request.is_pinned and self.has_files(round_number)
+        needs_space = is_new and not is_stored_for_change
         retry_seconds = WRITE_RETRY_TIMEOUT_FACTOR * self._context.settings.failure_timeout
         # Without this, each periodic check would find the failure expired, and wait for a fetch that fails again.
         check_seconds = self._context.settings.round_period if request.max_age is None else 0.0
         failure_age = now - max(self._write_failure_time, self._store.write_error_time)
         if (
             (is_leaving and (is_new or request.max_age is not None))
-            or (is_new and self._space.is_full and not is_stored_for_change)
+            or (needs_space and not self._space.has_room(_secures_min_copies(request)))
             or (failure_age < retry_seconds + check_seconds and not self.has_copy(round_number))
             or round_number in self._store.unreadable_rounds
             or (now - self._store.read_error_time < retry_seconds and request.is_pinned)
         ):
             return CopyState.REFUSED
+        if needs_space and self._space.is_full and not request.is_required:
+            return CopyState.DECLINED
         # A lagging peer skips rounds and has no bandwidth to fetch them, so they would stay unconfirmed.
         is_declined = (is_new and self._disseminator.is_lagging) or (
             limit is not None and round_number >= limit
         )
-        return CopyState.DECLINED if is_declined and not (request.is_required or request.is_pinned) else None
+        is_required = request.is_required or request.is_pinned or (request.is_repair and not is_new)
+        return CopyState.DECLINED if is_declined and not is_required else None
 
     def _get_state(self, round_number: int, request: KeepRounds, job: Job) -> CopyState:
         if self.has_copy(round_number):
@@ -211,7 +226,8 @@ class ArchiveCopies:
     async def _fetch_round(self, round_number: int, job: Job) -> None:
         history, store, space = self._history, self._store, self._space
         await space.measure_space()
-        if not self._has_quorum_contact() or (space.is_full and round_number not in store.archived_rounds):
+        has_room = round_number in store.archived_rounds or space.has_room(job.may_use_working_space)
+        if not self._has_quorum_contact() or not has_room:
             return
         try:
             commit, model = await history.fetch_record(round_number, [job.source]), None

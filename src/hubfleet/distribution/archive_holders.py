@@ -24,8 +24,8 @@ class CopyState(enum.IntEnum):
     KEPT = 0
     PENDING = 1  # The copy is being verified or fetched.
     NO_SOURCE = 2  # The latest fetch found no intact copy.
-    DECLINED = 3  # The disk is low or the peer lags, so it takes the copy only with is_required.
-    REFUSED = 4  # The disk is full or fails, or the peer is leaving the roster.
+    DECLINED = 3  # The disk is low or full, or the peer lags, so it takes the copy only with is_required.
+    REFUSED = 4  # The disk has no space or fails, or the peer is leaving the roster.
     UNREACHABLE = 5  # Set by the requester.
 
 
@@ -48,6 +48,8 @@ class KeepRounds(Message, frozen=True):
     """Keep the copies until the roster changes, also if it names other holders now."""
     sources: dict[RoundNumber, PeerId] = msgspec.field(default_factory=dict)
     """A peer that has the round. The default is the sender."""
+    is_repair: bool = False
+    """The rounds have fewer than MIN_COPY_COUNT reachable copies."""
 
 
 HolderSelector: TypeAlias = Callable[[int, Callable[[int], bool]], list[int]]
@@ -114,6 +116,7 @@ class ArchiveHolders:
         verified_since: float | None = None,
         is_urgent: bool = False,
         is_pinned: bool = False,
+        is_repair: bool = False,
         sources: Mapping[int, int] | None = None,
         skips_failing: bool = False,
     ) -> dict[int, dict[int, CopyState]]:
@@ -137,6 +140,7 @@ class ArchiveHolders:
                     is_urgent,
                     is_pinned,
                     {number: sources[number] for number in numbers} if sources else {},
+                    is_repair,
                 )
                 answer = await self._send_request(peer_id, request) or answer
             for number, state in zip(numbers, answer, strict=True):

@@ -41,7 +41,9 @@ class Pruner:
         store: RoundStore,
         disseminator: ModelDisseminator,
         space: ArchiveSpace,
+        get_space_error_count: Callable[[], int],
     ) -> None:
+        """get_space_error_count returns how many writes that a vote needs have failed for a lack of space."""
         self.lock = asyncio.Lock()
         """Orders the deletions and the writes of the archive."""
         self._context = context
@@ -49,6 +51,7 @@ class Pruner:
         self._store = store
         self._disseminator = disseminator
         self._space = space
+        self._get_space_error_count = get_space_error_count
         self._order: Change | None = None
         self._order_time = -math.inf
         self._flood_ids: deque[int] = deque(maxlen=MAX_FLOOD_ID_COUNT)
@@ -139,15 +142,23 @@ class Pruner:
                 await self._space.measure_space()
 
     async def _free_working_space(self) -> None:
-        """Delete the oldest models of a pending prune, and only as many as its commit needs."""
-        space = self._space
+        """Delete the oldest models of a pending prune, and only as many as its commit needs.
+
+        statvfs does not show a user's quota, so a failed write costs one model even if there seems to be space.
+        """
+        space, error_count = self._space, 0
         while True:
-            await self._order_changed.wait_until(self._get_ordered_round_count)
+            if not self._get_ordered_round_count():
+                await self._order_changed.wait_until(self._get_ordered_round_count)
+                error_count = self._get_space_error_count()
             await space.measure_space()
+            has_failed = self._get_space_error_count() > error_count
             round_count = min(self._get_ordered_round_count(), self._disseminator.held_round)
-            for number in await self._list_rounds_below(round_count) if space.lacks_working_space else ():
-                if space.lacks_working_space and self._store.list_models(number):
+            for number in await self._list_rounds_below(round_count):
+                if (has_failed or space.lacks_working_space) and self._store.list_models(number):
+                    has_failed = False
                     logger.warning("deleting the model of round %d to commit the pending prune", number)
                     await self.remove_round(number, self.is_released, keeps_record=True)
                     await space.measure_space()
+            error_count = self._get_space_error_count()
             await self._order_changed.wait(self._context.heartbeat_interval)

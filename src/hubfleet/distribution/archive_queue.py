@@ -23,6 +23,7 @@ class Job:
     verified_since: float
     """A verification that began at or after this time need not be repeated."""
     request_time: float
+    may_use_working_space: bool = False
 
 
 class PacedQueue:
@@ -45,6 +46,7 @@ class PacedQueue:
     def add_job(self, round_number: int, job: Job) -> None:
         if known := self.jobs.get(round_number):
             job.is_urgent |= known.is_urgent
+            job.may_use_working_space |= known.may_use_working_space
             job.verified_since = max(job.verified_since, known.verified_since)
         if known or len(self.jobs) < MAX_JOB_COUNT * (1 + job.is_urgent):
             self.jobs[round_number] = job

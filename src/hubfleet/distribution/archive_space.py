@@ -2,6 +2,8 @@
 
 A low disk moves archive copies to peers with more space. A full disk takes no further copy, and still has space for
 the files of a round. If too few disks are not full, the coordinator opens no round except for an operator's change.
+
+Space is counted in saved rounds, and the scarcer of bytes and inodes decides.
 """
 
 import errno
@@ -19,13 +21,16 @@ from hubfleet.runtime.tasks import Signal, get_time
 logger = logging.getLogger(__name__)
 
 WORKING_ROUND_COUNT = 16
-"""The least working space, in saved rounds. A round needs about a dozen model-sized files on a relay."""
+"""The least working space, in files. A round needs about a dozen models and vectors on a relay."""
 VOTING_ROUND_COUNT = 3
 """The part of the working space that no update or sum may take: two candidates of a round, and the state file."""
+CHANGE_ROUND_COUNT = 8
+"""The part of the working space that no archive copy may take, and that a pending prune frees."""
 HUB_OWN_ROUND_COUNT = 8
 """What a hub needs besides the vectors of other sites."""
-BLOCK_OVERHEAD_BYTES = 2 * 4096
-"""The two files of a round each fill their last block."""
+FILES_PER_ROUND = 2
+BLOCK_OVERHEAD_BYTES = FILES_PER_ROUND * 4096
+"""The files of a round each fill their last block."""
 MIN_RESERVE_BYTES = 256 * 2**20
 RESERVE_FACTOR = 2  # Times the working space.
 TARGET_RESERVE_FACTOR = 1.25
@@ -52,13 +57,22 @@ def compute_round_bytes(record: EncodedRecord) -> int:
     return record.body.model.size + len(record.data) + BLOCK_OVERHEAD_BYTES
 
 
-def count_working_rounds(roster: Roster) -> int:
+def count_working_rounds(roster: Roster, vector_ratio: float = 1.0) -> int:
     """Return the working space in saved rounds. Any peer may become a hub.
 
     A hub stores a shard of each site's batch, and the second copies for its share of the one-peer sites.
+    vector_ratio is the size of a vector in saved rounds, which is up to 8 for a model of narrow dtypes.
     """
     vector_count = sum(1 + (len(peer_ids) == 1) for peer_ids in roster.by_site.values())
-    return max(WORKING_ROUND_COUNT, HUB_OWN_ROUND_COUNT + math.ceil(vector_count / roster.hub_count))
+    file_count = max(WORKING_ROUND_COUNT, HUB_OWN_ROUND_COUNT + math.ceil(vector_count / roster.hub_count))
+    return math.ceil(file_count * max(1.0, vector_ratio))
+
+
+def compute_usable_bytes(free_bytes: int, inode_count: int | None, round_bytes: int) -> int:
+    """Return the part of free_bytes that rounds of round_bytes can fill before inode_count inodes are used."""
+    if inode_count is None:
+        return free_bytes
+    return min(free_bytes, inode_count * round_bytes // FILES_PER_ROUND)
 
 
 def check_voting_space(context: PeerContext, byte_count: int) -> None:
@@ -66,10 +80,14 @@ def check_voting_space(context: PeerContext, byte_count: int) -> None:
 
     Held updates have no bound while rounds stall, and only a commit removes them.
     """
-    voting_bytes = VOTING_ROUND_COUNT * compute_round_bytes(context.ledger.record)
-    if context.disk.get_free_bytes() < voting_bytes + byte_count:
+    disk, round_bytes = context.disk, compute_round_bytes(context.ledger.record)
+    voting_bytes = VOTING_ROUND_COUNT * round_bytes
+    usable_bytes = compute_usable_bytes(disk.get_free_bytes(), disk.get_free_inode_count(), round_bytes)
+    if usable_bytes < voting_bytes + byte_count:
         raise OSError(
-            errno.ENOSPC, f"No space left for updates: {voting_bytes} bytes are reserved for voting"
+            errno.ENOSPC,
+            f"No space left for updates: {voting_bytes} bytes and "
+            f"{VOTING_ROUND_COUNT * FILES_PER_ROUND} inodes are reserved for voting",
         )
 
 
@@ -77,9 +95,12 @@ def compute_reserve(round_bytes: int, working_count: int = WORKING_ROUND_COUNT) 
     return max(MIN_RESERVE_BYTES, RESERVE_FACTOR * working_count * round_bytes)
 
 
-def count_rounds_until_full(roster: Roster, free_bytes: int, round_bytes: int, share: float) -> int:
+def count_rounds_until_full(
+    roster: Roster, free_bytes: int, round_bytes: int, vector_size: int, share: float
+) -> int:
     """share is the fraction of all rounds that the peer holds."""
-    return max(0, math.floor((free_bytes / round_bytes - count_working_rounds(roster)) / share))
+    working_count = count_working_rounds(roster, vector_size / round_bytes)
+    return max(0, math.floor((free_bytes / round_bytes - working_count) / share))
 
 
 def get_min_holder_count(roster: Roster) -> int:
@@ -117,26 +138,36 @@ def compute_space_state(
 
 
 class ArchiveSpace:
-    def __init__(self, context: PeerContext, store: RoundStore, placement: Placement) -> None:
+    def __init__(
+        self, context: PeerContext, store: RoundStore, placement: Placement, vector_size: int
+    ) -> None:
         self.free_bytes: int | None = None
+        self._usable_bytes: int | None = None
         self.state = SpaceState()
         self.is_full = False
         """Only the working space is free."""
         self._context = context
         self._store = store
         self._placement = placement
+        self._vector_size = vector_size
         self._first_commit: tuple[float, int] | None = None  # Its time and round.
 
     @property
     def lacks_working_space(self) -> bool:
-        """Whether over half of the working space is in use, so that the next round may not fit."""
-        return self._is_below(count_working_rounds(self._context.roster) // 2)
+        """Whether a round without updates, which a change needs, may not fit."""
+        return self._is_below(CHANGE_ROUND_COUNT)
+
+    def has_room(self, may_use_working_space: bool) -> bool:
+        """Return whether this disk can take a further archive copy."""
+        return not (self._is_below(CHANGE_ROUND_COUNT + 1) if may_use_working_space else self.is_full)
 
     def get_forecast(self) -> DiskForecast:
         context, share = self._context, self._placement.get_share(self._context.peer_id)
-        if self.free_bytes is None or not share:
+        if self._usable_bytes is None or not share:
             return DiskForecast()
-        round_count = count_rounds_until_full(context.roster, self.free_bytes, self._get_round_bytes(), share)
+        round_count = count_rounds_until_full(
+            context.roster, self._usable_bytes, self._get_round_bytes(), self._vector_size, share
+        )
         round_seconds = context.settings.round_period
         if not round_seconds and (first := self._first_commit) and context.ledger.round > first[1]:
             round_seconds = (get_time() - first[0]) / (context.ledger.round - first[1])
@@ -155,29 +186,36 @@ class ArchiveSpace:
     async def measure_space(self) -> None:
         disk, round_bytes = self._context.disk, self._get_round_bytes()
         try:
-            self.free_bytes = free_bytes = await disk.run(disk.get_free_bytes)
+            free_bytes, inode_count = await disk.run(
+                lambda: (disk.get_free_bytes(), disk.get_free_inode_count())
+            )
         except OSError as error:
             logger.debug("cannot measure the free disk space: %s", error)
             return
+        self.free_bytes = free_bytes
+        self._usable_bytes = usable_bytes = compute_usable_bytes(free_bytes, inode_count, round_bytes)
+        free = f"{free_bytes >> 20} MiB" if usable_bytes == free_bytes else f"{inode_count} inodes"
         was_low, was_full = self.state.is_low, self.is_full
-        working_count = count_working_rounds(self._context.roster)
+        working_count = count_working_rounds(self._context.roster, self._vector_size / round_bytes)
         reserve = compute_reserve(round_bytes, working_count)
-        rounds = sorted(self._store.archived_rounds) if free_bytes < reserve else []
-        self.state = compute_space_state(self.state, free_bytes, round_bytes, rounds, working_count)
+        rounds = sorted(self._store.archived_rounds) if usable_bytes < reserve else []
+        self.state = compute_space_state(self.state, usable_bytes, round_bytes, rounds, working_count)
         self.is_full = self._is_below(working_count)
         if self.state.is_low and not was_low:
             logger.warning(
-                "low disk: %d MiB are free, below the reserve of %d MiB; moving archive copies to other peers",
-                free_bytes >> 20,
+                "low disk: %s are free, below the reserve of %d MiB and %d inodes; "
+                "moving archive copies to other peers",
+                free,
                 reserve >> 20,
+                FILES_PER_ROUND * reserve // round_bytes,
             )
         elif was_low and not self.state.is_low:
-            logger.info("the disk is no longer low: %d MiB are free", free_bytes >> 20)
+            logger.info("the disk is no longer low: %s are free", free)
         if self.is_full and not was_full:
-            logger.warning("full disk: %d MiB are free; taking no further archive copies", free_bytes >> 20)
+            logger.warning("full disk: %s are free; taking no further archive copies", free)
 
     def _get_round_bytes(self) -> int:
         return compute_round_bytes(self._context.ledger.record)
 
     def _is_below(self, round_count: int) -> bool:
-        return self.free_bytes is not None and self.free_bytes < round_count * self._get_round_bytes()
+        return self._usable_bytes is not None and self._usable_bytes < round_count * self._get_round_bytes()

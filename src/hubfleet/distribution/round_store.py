@@ -8,7 +8,6 @@ which counts as no copy until it is verified again.
 """
 
 import asyncio
-import errno
 import hashlib
 import itertools
 import logging
@@ -23,7 +22,7 @@ from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit, ModelManifest
 from hubfleet.ledger.roster import Settings
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
-from hubfleet.storage.disk import ResultT
+from hubfleet.storage.disk import ResultT, is_out_of_space
 from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
@@ -319,7 +318,7 @@ class RoundStore:
             try:
                 await self._run_on_disk(function)
             except OSError as error:
-                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                if not is_out_of_space(error):
                     self.write_error_time = get_time()
                     self._suspect_all_rounds()
                 raise

@@ -83,7 +83,15 @@ class PeerComponents:
         context.roster_changed.subscribe(lambda: placement.set_roster(context.roster))
         self.history = History(context, links, store, disseminator, placement)
         self.archive = archive = Archive(
-            context, links, store, disseminator, self.history, placement, lambda: self.follower.quorum_time
+            context,
+            links,
+            store,
+            disseminator,
+            self.history,
+            placement,
+            layout.vector_size,
+            lambda: self.follower.quorum_time,
+            lambda: state.space_error_count,
         )
 
         follower = Follower(context, links, records)
@@ -99,6 +107,7 @@ class PeerComponents:
             disseminator,
             is_disk_full=lambda: archive.space.is_full,
             list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
+            lacks_vector_space=vector_store.lacks_space,
             has_pending_update=lambda: bool(self.replicator.list_own()),
             is_uploading=lambda: transfers.upload_count > 0,
             slow_holders=transfers.slow_holders,

@@ -161,7 +161,7 @@ class Peer:
         is_skipping = (
             is_late or components.drain.is_active or self._skipped_round >= self._context.ledger.round
         )
-        is_skipping |= not components.vector_store.can_read
+        is_skipping |= not components.vector_store.can_read or components.vector_store.lacks_space()
         return components.catch_up.is_caught_up and not (is_skipping and not components.replicator.list_own())
 
     def _is_contributing_to(self, base_round: int) -> bool:
@@ -177,7 +177,7 @@ class Peer:
             and components.state.storage_error is None
             and not components.drain.is_active
         )
-        is_able &= components.vector_store.can_read
+        is_able &= components.vector_store.can_read and not components.vector_store.lacks_space()
         return (
             is_able and not pending and self._skipped_round < base_round >= components.disseminator.held_round
         )

@@ -1,11 +1,16 @@
 """The disk as a peer sees it. A directory implements it in production, memory in simulation."""
 
+import errno
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
 
 from hubfleet.runtime.buffers import Buffer
 
 ResultT = TypeVar("ResultT")
+
+
+def is_out_of_space(error: OSError) -> bool:
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
 class Disk(Protocol):
@@ -23,6 +28,9 @@ class Disk(Protocol):
 
     def get_free_bytes(self) -> int:
         """Return the space that this peer can still write."""
+
+    def get_free_inode_count(self) -> int | None:
+        """Return how many files this peer can still create, or None if the file system has no such limit."""
 
     def make_directory(self, path: str) -> None:
         """Create a directory unless it exists."""

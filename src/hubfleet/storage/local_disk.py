@@ -50,6 +50,10 @@ class LocalDisk:
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self._root).free
 
+    def get_free_inode_count(self) -> int | None:
+        usage = os.statvfs(self._root)
+        return usage.f_favail if usage.f_files else None  # Btrfs reports 0 for both.
+
     def make_directory(self, path: str) -> None:
         Path(self._resolve_path(path)).mkdir(mode=0o700, exist_ok=True)
 

@@ -5,20 +5,34 @@ import os
 import numpy as np
 import pytest
 
-from hubfleet.distribution.archive_space import count_rounds_until_full
+from hubfleet.distribution.archive_space import compute_usable_bytes, count_rounds_until_full
 from hubfleet.storage.local_disk import LocalDisk
 from tests.unit.core.builders import create_roster
 
-
-@pytest.mark.xfail(reason="the working space is counted in model files", raises=AssertionError, strict=True)
-def test_disk_with_space_for_five_vectors_of_an_int8_model_is_full():
-    model_size = 2**20
-    vector_size = model_size * np.dtype(np.float64).itemsize
-    assert count_rounds_until_full(create_roster(3, 2), 5 * vector_size, model_size, 1.0) == 0
+MODEL_SIZE = 2**20
 
 
-@pytest.mark.xfail(reason="only bytes are measured", raises=AssertionError, strict=True)
-def test_disk_without_free_inodes_has_no_free_space(tmp_path, monkeypatch):
-    usage = os.statvfs_result((4096, 4096, 1000, 900, 900, 300, 0, 0, 0, 255))
+@pytest.mark.parametrize(("vector_count", "round_count"), [(5, 0), (16, 0), (17, 8)])
+def test_working_space_of_an_int8_model_is_counted_in_vectors(vector_count, round_count):
+    vector_size = MODEL_SIZE * np.dtype(np.float64).itemsize
+    free_bytes = vector_count * vector_size
+    assert (
+        count_rounds_until_full(create_roster(3, 2), free_bytes, MODEL_SIZE, vector_size, 1.0) == round_count
+    )
+
+
+@pytest.mark.parametrize(
+    ("inode_count", "free_inode_count", "round_count"),
+    [(300, 0, 0), (300, 20, 10), (3000, 2000, 900), (0, 0, 900)],
+    ids=["none free", "few free", "bytes are scarcer", "no inode limit"],
+)
+def test_scarcer_of_bytes_and_inodes_is_usable(
+    tmp_path, monkeypatch, inode_count, free_inode_count, round_count
+):
+    usage = os.statvfs_result(
+        (MODEL_SIZE, MODEL_SIZE, 1000, 900, 900, inode_count, free_inode_count, free_inode_count, 0, 255)
+    )
     monkeypatch.setattr(os, "statvfs", lambda path: usage)
-    assert LocalDisk(tmp_path).get_free_bytes() == 0
+    disk = LocalDisk(tmp_path)
+    usable_bytes = compute_usable_bytes(disk.get_free_bytes(), disk.get_free_inode_count(), MODEL_SIZE)
+    assert usable_bytes == round_count * MODEL_SIZE
