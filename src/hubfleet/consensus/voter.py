@@ -1,5 +1,6 @@
 """The Paxos acceptor: promises and votes for the followed coordinator, and responds once they are durable."""
 
+import asyncio
 import math
 from collections.abc import Callable, Mapping
 
@@ -111,6 +112,10 @@ class Voter:
         if record := self._state.acceptor.decode_voted_record():
             # The promise reports this vote, so its model must still be here. If not, the peer is fenced.
             if not await self._store.verify_model(record.round, record.body.model.sha256):
+                if self._store.has_unreadable_model(record.round, record.body.model.sha256):
+                    # No promise is as safe as a fence, and an error on a quorum's disks may still end.
+                    await asyncio.sleep(self._context.heartbeat_interval)
+                    return
                 self._catch_up.on_model_lost(record.round, record.body.model.sha256)
             elif record.round == self._context.ledger.round + 1:
                 self._records.add_candidate(record)

@@ -66,8 +66,24 @@ class ArchiveCopies:
 
     async def run(self) -> None:
         await run_concurrently(
-            [self._checks.run(self._changed), self._fetches.run(self._changed), self._verify_suspect_rounds()]
+            [
+                self._checks.run(self._changed),
+                self._fetches.run(self._changed),
+                self._verify_suspect_rounds(),
+                self._retry_failed_operations(),
+            ]
         )
+
+    async def _retry_failed_operations(self) -> None:
+        """Each pass has a time limit, so that a newly damaged latest model does not wait for the whole archive."""
+        store = self._store
+        while True:
+            await asyncio.sleep(interval := self._context.settings.failure_timeout)
+            await store.retry_removals()
+            deadline = get_time() + interval / PAUSE_FACTOR
+            for key in store.list_damaged_files():
+                if get_time() < deadline:
+                    await store.reindex_file(*key)
 
     async def _verify_suspect_rounds(self) -> None:
         history = self._history

@@ -88,6 +88,7 @@ class ChunkServer:
                 self.advertise()
                 self._adverts.repeat_advert()
                 raise RefusedError(f"these chunks of round {request.round} are not here")
+            self._store.check_responsive()
             data = await self._store.read_model_range(
                 request.round, request.sha256, request.offset, request.size
             )

@@ -15,7 +15,7 @@ from hubfleet.distribution.chunk_server import UPLOAD_SLOT_COUNT
 from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.download import BUSY_RETRY_DELAY, MAX_CHUNK_SECONDS, VerifyRound
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
-from hubfleet.distribution.placement import Placement
+from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import has_bit
@@ -24,7 +24,7 @@ from hubfleet.ledger.record import Commit, RoundNumber
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.lru_cache import LruCache
-from hubfleet.runtime.tasks import get_time, run_concurrently
+from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import BusyError, Message, RefusedError, ResponseT
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import TARGET_DELAY, Priority
@@ -255,16 +255,18 @@ class History:
     async def find_holders(self, round_number: int) -> list[int]:
         """Return peers that verify their copy of round_number now. Raises PrunedError."""
         self.check_retained(round_number)
+        # No other peer can answer for a holder whose reply is retransmitted on a congested link.
+        extra_timeout = self._context.settings.request_timeout + self._store.estimate_hash_seconds()
 
         async def ask_to_verify(peer_id: int) -> int | None:
-            # No other peer can answer for a holder whose reply is retransmitted on a congested link.
-            extra_timeout = self._context.settings.request_timeout + self._store.estimate_hash_seconds()
             is_verified, _ = await self.call(
                 peer_id, ConfirmRound(self.get_branch(round_number)), bool, extra_timeout
             )
             return peer_id if is_verified else None
 
-        return await self._search_holders(round_number, (), ask_to_verify, self._placement.copy_count)
+        return await self._search_holders(
+            round_number, (), ask_to_verify, self._placement.copy_count, extra_timeout
+        )
 
     def is_verified(self, round_number: int, verified_since: float) -> bool:
         """Return whether a verification that began at or after verified_since has found the round intact."""
@@ -319,8 +321,13 @@ class History:
         hints: Sequence[int],
         ask: Callable[[int], Awaitable[ResultT | None]],
         result_count: int,
+        extra_timeout: float = 0.0,
     ) -> list[ResultT]:
-        """Call ask in the order of _iterate_peers, in groups, until result_count results or the timeout."""
+        """Call ask in the order of _iterate_peers, in groups, until result_count results or the timeout.
+
+        Keepalives hold a request to a hung disk open, so a group is overdue after request_timeout plus extra_timeout.
+        An overdue request may just be slow. It is awaited at the end, unless there are MIN_COPY_COUNT results.
+        """
 
         async def ask_safely(peer_id: int) -> ResultT | None:
             try:
@@ -328,15 +335,28 @@ class History:
             except (OSError, ValueError):
                 return None
 
-        deadline = get_time() + SEARCH_TIMEOUT_FACTOR * self._context.settings.request_timeout
+        def list_results() -> list[ResultT]:
+            return [result for task in tasks if task.done() and (result := task.result()) is not None]
+
+        request_timeout = self._context.settings.request_timeout
+        deadline = get_time() + SEARCH_TIMEOUT_FACTOR * request_timeout + extra_timeout
         peers, width = self._iterate_peers(round_number, hints), result_count
-        results: list[ResultT] = []
-        while len(results) < result_count and get_time() < deadline and (group := list(islice(peers, width))):
-            results += [
-                result for result in await run_concurrently(map(ask_safely, group)) if result is not None
-            ]
-            width = SEARCH_WIDTH
-        return results
+        tasks: list[asyncio.Task[ResultT | None]] = []
+        try:
+            while len(list_results()) < result_count and get_time() < deadline:
+                if not (group := [asyncio.create_task(ask_safely(item)) for item in islice(peers, width)]):
+                    break
+                tasks = [task for task in tasks if not task.done() or task.result() is not None] + group
+                await asyncio.wait(group, timeout=request_timeout + extra_timeout)
+                width = SEARCH_WIDTH
+            while len(list_results()) < min(result_count, MIN_COPY_COUNT):
+                if not (overdue := [task for task in tasks if not task.done()]):
+                    break
+                await asyncio.wait(overdue, return_when=asyncio.FIRST_COMPLETED)
+            return list_results()
+        finally:
+            for task in tasks:
+                task.cancel()
 
     async def _serve_commit(self, sender: int, request: GetCommit, payload: Buffer) -> Reply:
         self.check_branch(request.branch)
@@ -347,6 +367,7 @@ class History:
 
     async def _serve_confirmation(self, sender: int, request: ConfirmRound, payload: Buffer) -> Reply:
         self.check_branch(request.branch)
+        self._store.check_responsive()
         return await self.verify_round(request.branch.round) is not None, b""
 
     async def _serve_verification(self, sender: int, request: VerifyRound, payload: Buffer) -> Reply:

@@ -4,10 +4,12 @@ rounds/ holds recent rounds and candidates. A round moves to archive/ before thi
 an archive copy, so that the retention obligation survives a restart.
 
 The index says what was written, not what the disk still holds. So a failed read or write makes every round a suspect,
-which counts as no copy until it is verified again.
+which counts as no copy until it is verified again. A damaged file leaves the index, and is read again until it is
+replaced or removed, since the error may be transient.
 """
 
 import asyncio
+import errno
 import hashlib
 import itertools
 import logging
@@ -15,6 +17,8 @@ import math
 import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from functools import partial
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.ledger import StoredCommit
@@ -40,6 +44,7 @@ RECENT_DIRECTORY = "rounds"
 ARCHIVE_DIRECTORY = "archive"
 CACHED_COMMIT_COUNT = 8
 READ_RETRY_SECONDS = 1.0
+MAX_DAMAGE_RETRY_HEARTBEATS = 30
 MIN_DISK_TIMEOUT_SECONDS = 30.0  # Linux gives a disk as long for one request.
 DISK_TIMEOUT_FACTOR = 5  # In failure timeouts.
 MIN_HASH_BYTES_PER_SECOND = 10e6
@@ -64,6 +69,14 @@ def _is_transient(error: Exception) -> bool:
     return isinstance(error, OSError) and not is_damage(error)
 
 
+@dataclass
+class _Damage:
+    is_device_error: bool = False
+    """The read has failed with EIO, so the content is not known to be wrong."""
+    start_time: float = field(default_factory=get_time)
+    retry_time: float = -math.inf
+
+
 class RoundStore:
     def __init__(self, context: PeerContext, report_error: Callable[[OSError], None]) -> None:
         self.changed = Signal()
@@ -84,7 +97,7 @@ class RoundStore:
         self.pinned_round: int | None = None
         """The round whose commit stays in the cache, however many rounds commit during its download."""
         self.model_lost_callbacks: list[Callable[[int, bytes], None]] = []
-        """Called with the round and the SHA-256 of each model that is found damaged."""
+        """Called with the round and the SHA-256 of each model that is found missing or wrong."""
         self._context = context
         self._report_error = report_error
         self._disk = disk = context.disk
@@ -93,6 +106,10 @@ class RoundStore:
         self._models: dict[int, list[bytes]] = {}
         self._unusable_models: dict[int, dict[bytes, None]] = {}
         """Damaged files, and those that a failed write may have left. They are deleted with their round."""
+        self._damaged_files: dict[tuple[int, bytes | None], _Damage] = {}
+        """By round and SHA-256, which is None for a record."""
+        self._undeleted_names: dict[str, int] = {}
+        """The round of each file whose removal has failed."""
         self._commits: dict[int, Commit] = {}
         self._failure_time = -math.inf
         self._operation_start_times: list[float] = []
@@ -115,10 +132,7 @@ class RoundStore:
             for match in filter(None, map(_NAME_PATTERN.fullmatch, names)):
                 round_number = int(match[1])
                 rounds[round_number] = None
-                if not match[2]:
-                    self._records.add(round_number)
-                elif not self.has_model(round_number, sha256 := bytes.fromhex(match[2])):
-                    self._models.setdefault(round_number, []).append(sha256)
+                self._index_file(round_number, bytes.fromhex(match[2]) if match[2] else None)
 
     def remove_partial_files(self) -> None:
         """Create the directories and remove what an interrupted write left. Blocks."""
@@ -240,19 +254,64 @@ class RoundStore:
         name = _format_record_name(round_number)
         try:
             data = await self._retry_read(lambda: self._read(name, use_cache=use_cache), round_number)
-            commit = decode_with_checksum(data, StoredCommit).to_commit()
-            if commit.round != round_number:
-                raise CorruptionError(f"the file holds round {commit.round}")
-            if self.is_conflicting(commit):
-                raise CorruptionError("the record belongs to another branch of the history")
+            commit = self._decode_commit(round_number, data)
         except (OSError, ValueError) as error:
             if round_number in self._records:
                 self._record_read_error(round_number, error)
                 if not _is_transient(error):
                     logger.warning("the record of round %d is damaged: %s", round_number, error)
                     self._records.discard(round_number)
+                    self._damaged_files[round_number, None] = _Damage()
             return None
         return commit
+
+    def _decode_commit(self, round_number: int, data: bytes) -> Commit:
+        commit = decode_with_checksum(data, StoredCommit).to_commit()
+        if commit.round != round_number:
+            raise CorruptionError(f"the file holds round {commit.round}")
+        if self.is_conflicting(commit):
+            raise CorruptionError("the record belongs to another branch of the history")
+        return commit
+
+    def has_unreadable_model(self, round_number: int, sha256: bytes) -> bool:
+        """Return whether the model has left the index only because the device has failed to read it."""
+        damage = self._damaged_files.get((round_number, sha256))
+        return damage is not None and damage.is_device_error
+
+    def list_damaged_files(self) -> list[tuple[int, bytes | None]]:
+        """Return the arguments for each reindex_file that is due, the newest round first."""
+        keys = [key for key, damage in self._damaged_files.items() if damage.retry_time <= get_time()]
+        return sorted(keys, key=lambda key: -key[0])
+
+    async def reindex_file(self, round_number: int, sha256: bytes | None) -> None:
+        """Index a damaged model, or without sha256 a record, if it is intact now. Its round stays a suspect."""
+        if (damage := self._damaged_files.get(key := (round_number, sha256))) is None:
+            return
+        max_delay = MAX_DAMAGE_RETRY_HEARTBEATS * self._context.heartbeat_interval
+        damage.retry_time = get_time() + min(get_time() - damage.start_time, max_delay)
+        try:
+            if sha256:
+                await self._run_on_disk(lambda: self._check_model_file(round_number, sha256))
+            else:
+                name = _format_record_name(round_number)
+                self._decode_commit(
+                    round_number, await self._run_on_disk(lambda: self._read(name, use_cache=False))
+                )
+            if round_number in self.recent_rounds:  # A failed write may have replaced the file.
+                await self._run_on_disk(self.sync_directories)
+        except (OSError, ValueError):
+            return
+        if self._damaged_files.get(key) is damage:
+            logger.info("the %s of round %d is intact again", "model" if sha256 else "record", round_number)
+            self._index_file(round_number, sha256)
+            self.changed.notify()
+
+    def _index_file(self, round_number: int, sha256: bytes | None) -> None:
+        self._damaged_files.pop((round_number, sha256), None)
+        if sha256 is None:
+            self._records.add(round_number)
+        elif not self.has_model(round_number, sha256):
+            self._models.setdefault(round_number, []).append(sha256)
 
     async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> bytes:
         """Return bytes that the caller must verify. Raises OSError."""
@@ -266,17 +325,17 @@ class RoundStore:
 
     async def verify_model(self, round_number: int, sha256: bytes) -> bool:
         """Check a model on the device against the hash in its name, in constant memory."""
-
-        def check_file() -> bool:
-            name, hasher, offset = _format_model_name(round_number, sha256), hashlib.sha256(), 0
-            while data := self._read(name, offset, MAX_CHUNK_BYTES, use_cache=offset > 0):
-                hasher.update(data)
-                offset += len(data)
-            if hasher.digest() != sha256:
-                raise CorruptionError("hash mismatch")
-            return True
-
+        check_file = partial(self._check_model_file, round_number, sha256)
         return bool(await self._run_check(round_number, sha256, check_file))
+
+    def _check_model_file(self, round_number: int, sha256: bytes) -> bool:
+        name, hasher, offset = _format_model_name(round_number, sha256), hashlib.sha256(), 0
+        while data := self._read(name, offset, MAX_CHUNK_BYTES, use_cache=offset > 0):
+            hasher.update(data)
+            offset += len(data)
+        if hasher.digest() != sha256:
+            raise CorruptionError("hash mismatch")
+        return True
 
     async def read_model(self, round_number: int, manifest: ModelManifest) -> bytes | None:
         """Return the verified model."""
@@ -305,7 +364,8 @@ class RoundStore:
                 logger.warning("the model of round %d is damaged: %s", round_number, error)
                 self._models[round_number].remove(sha256)
                 self._unusable_models.setdefault(round_number, {})[sha256] = None
-                for callback in self.model_lost_callbacks:
+                self._damaged_files[round_number, sha256] = damage = _Damage(error.errno == errno.EIO)
+                for callback in () if damage.is_device_error else self.model_lost_callbacks:
                     callback(round_number, sha256)
                 self.changed.notify()
             return None
@@ -343,7 +403,7 @@ class RoundStore:
         content = encode_with_checksum(StoredCommit.from_commit(commit))
 
         def add_to_index() -> None:
-            self._records.add(commit.round)
+            self._index_file(commit.round, None)
             self.recent_rounds[commit.round] = None
 
         with self._index_failed_write(commit.round):
@@ -365,8 +425,7 @@ class RoundStore:
                 self._disk.write(temporary_path, 0, [model])
 
         def add_to_index() -> None:
-            if not self.has_model(round_number, sha256):
-                self._models.setdefault(round_number, []).append(sha256)
+            self._index_file(round_number, sha256)
             self.recent_rounds[round_number] = None
 
         with self._index_failed_write(round_number, sha256):
@@ -377,7 +436,7 @@ class RoundStore:
         sha256 = commit.record.body.model.sha256
         hashes = [sha256] if self.has_model(commit.round, sha256) else []
         others = [*self.list_models(commit.round), *self._unusable_models.get(commit.round, ())]
-        losers = [other for other in others if other not in hashes]
+        losers = [other for other in others if other != sha256]
 
         def move_files() -> None:
             model_names = [_format_model_name(commit.round, item) for item in hashes]
@@ -393,10 +452,13 @@ class RoundStore:
             self._disk.sync_directory(RECENT_DIRECTORY)
 
         def update_index() -> None:
-            self._unusable_models.pop(commit.round, None)
+            for other in losers:
+                self._damaged_files.pop((commit.round, other), None)
+            if sha256 in self._unusable_models.pop(commit.round, ()):
+                self._unusable_models[commit.round] = {sha256: None}
             self.recent_rounds.pop(commit.round, None)
             self.archived_rounds[commit.round] = None
-            self._models[commit.round] = [item for item in hashes if self.has_model(commit.round, item)]
+            self._models[commit.round] = [sha256] if self.has_model(commit.round, sha256) else []
 
         await self._write(self._model_lock, move_files, update_index)
 
@@ -404,6 +466,8 @@ class RoundStore:
         hashes = [*self._models.pop(round_number, ()), *self._unusable_models.pop(round_number, ())]
         names = [_format_model_name(round_number, sha256) for sha256 in hashes]
         self.verification_times.pop(round_number, None)
+        for sha256 in hashes if keeps_record else (*hashes, None):
+            self._damaged_files.pop((round_number, sha256), None)
         if not keeps_record:
             names.append(_format_record_name(round_number))
             self._records.discard(round_number)
@@ -411,12 +475,28 @@ class RoundStore:
             self.archived_rounds.pop(round_number, None)
             self.suspect_rounds.discard(round_number)
             self.unreadable_rounds.discard(round_number)
+        try:
+            await self._write(self._model_lock, lambda: self._remove_files(names), lambda: None)
+        except OSError:
+            self._undeleted_names.update(dict.fromkeys(names, round_number))
+            raise
 
-        def remove_files() -> None:
-            # A move whose fsync failed leaves files in archive/ that the index has under rounds/.
-            for directory, name in itertools.product((RECENT_DIRECTORY, ARCHIVE_DIRECTORY), names):
-                is_reusable = directory == RECENT_DIRECTORY and not name.endswith(".record")
-                remove = self._spare_files.remove if is_reusable else self._disk.remove
-                remove(f"{directory}/{name}")
+    def _remove_files(self, names: list[str]) -> None:
+        # A move whose fsync failed leaves files in archive/ that the index has under rounds/.
+        for directory, name in itertools.product((RECENT_DIRECTORY, ARCHIVE_DIRECTORY), names):
+            is_reusable = directory == RECENT_DIRECTORY and not name.endswith(".record")
+            remove = self._spare_files.remove if is_reusable else self._disk.remove
+            remove(f"{directory}/{name}")
 
-        await self._write(self._model_lock, remove_files, lambda: None)
+    async def retry_removals(self) -> None:
+        """Delete the files that remove_round could not, unless they have been stored again."""
+        for name, round_number in list(self._undeleted_names.items()):
+            async with self._model_lock, self._record_lock:
+                hashes = [*self.list_models(round_number), *self._unusable_models.get(round_number, ())]
+                stored_names = [_format_model_name(round_number, sha256) for sha256 in hashes]
+                if round_number in self.recent_rounds or round_number in self.archived_rounds:
+                    stored_names.append(_format_record_name(round_number))
+                with suppress(OSError):
+                    if name not in stored_names:
+                        await self._run_on_disk(partial(self._remove_files, [name]))
+                    del self._undeleted_names[name]

@@ -1,0 +1,101 @@
+"""A disk that fails, hangs or recovers must not keep models from the healthy peers."""
+
+import errno
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from simulator.filesystem import make_os_error
+from tests.simulation.test_archive_repair import run_fleet
+from tests.simulation.test_failed_disks import hang_disk
+from tests.simulation.test_membership import commit_change
+
+
+def test_saved_round_is_served_while_the_disk_of_its_first_holder_hangs():
+    with run_fleet(*[1] * 7) as simulation:
+        via = simulation.list_other_hosts(simulation.list_round_holders(1))[0]
+        first_name = simulation.call_peer(via, lambda peer: peer.get_holders(1))[0]
+        hang_disk(simulation.hosts_by_name[first_name])
+        start_time = simulation.now
+
+        assert len(simulation.call_peer(via, lambda peer: peer.get_holders(1))) >= 4
+        assert simulation.now - start_time < 10 * Settings().heartbeat_interval
+
+
+def test_model_is_read_while_the_disks_of_all_holders_but_the_last_hang():
+    with run_fleet(*[1] * 11, round_count=12) as simulation:
+        via = simulation.list_other_hosts(simulation.list_round_holders(1))[0]
+        for peer_id in via.peer.components.history._select_live_holders(1)[:-1]:
+            hang_disk(simulation.hosts[peer_id])
+        start_time = simulation.now
+
+        async def fetch_model(peer):
+            history = peer.components.history
+            return await history.fetch_model(await history.fetch_commit(1))
+
+        assert simulation.call_peer(via, fetch_model)
+        assert simulation.now - start_time < 15 * Settings().heartbeat_interval
+
+
+@pytest.mark.parametrize("prefix", ["archive/0000000001-", "archive/0000000001."], ids=["model", "record"])
+def test_round_returns_after_a_transient_read_error_on_all_holders(prefix):
+    with run_fleet(*[1] * 7) as simulation:
+        holders = simulation.list_round_holders(1)
+        for host in holders:
+            host.corrupt_reads(errno.EIO, (prefix,))
+        assert simulation.call_peer(holders[0], lambda peer: peer.components.history.find_holders(1)) == []
+        simulation.run_for(60.0)
+        for host in holders:
+            host.repair_reads()
+
+        simulation.run_for(120.0)
+
+        assert len(simulation.call_peer(holders[0], lambda peer: peer.get_holders(1))) == 5
+
+
+@pytest.mark.parametrize("has_votes", [False, True], ids=["parent model", "voted model"])
+def test_fleet_continues_after_a_transient_read_error_on_all_peers(has_votes):
+    with run_fleet(*[1] * 5) as simulation:
+        hosts = simulation.hosts
+        if has_votes:
+            for host in hosts:  # No peer learns of a commit, so the next ballot must report the votes.
+                host.peer.components.records.commit = lambda record_hash, voters: None
+            simulation.run_until(
+                lambda: all(host.peer.components.state.saved.acceptor.vote for host in hosts), 60, "the votes"
+            )
+        for host in hosts:
+            host.corrupt_reads(errno.EIO, ("rounds/", "archive/"))
+            host.loop.create_task(host.peer.components.history.verify_round(host.ledger.round))
+        simulation.run_for(200.0)
+        for host in hosts:
+            host.repair_reads()
+            vars(host.peer.components.records).pop("commit", None)
+
+        simulation.wait_for_round(simulation.history.latest_round + 3, hosts)
+
+        assert len(simulation.call_peer(hosts[0], lambda peer: peer.get_holders(1))) == 5
+
+
+def test_failed_removal_of_a_pruned_model_is_retried(monkeypatch):
+    with run_fleet(*[1] * 5) as simulation:
+        host = simulation.hosts[0]
+
+        def list_pruned_models():
+            return [
+                name for name in host.disk.files.list_directory("archive") if name.startswith("0000000001-")
+            ]
+
+        def remove_unless_archived(path, remove=host.disk.remove):
+            if path.startswith("archive/"):
+                raise make_os_error(errno.EIO, path)
+            remove(path)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(host.disk, "remove", remove_unless_archived)
+            commit_change(simulation, host, pruned_round_count=3)
+            simulation.run_for(30.0)
+            assert list_pruned_models()
+
+        simulation.run_for(30.0)
+
+        assert not list_pruned_models()
