@@ -8,6 +8,9 @@ groups:
         expr: hubfleet_model_fingerprint * ignoring (round) group_right count_values without () ("round", hubfleet_round)
       - record: job:hubfleet_round:max
         expr: max by (job) (hubfleet_round)
+      # A peer that is down or recovering has no hubfleet_round, so each rule on it also covers its absence.
+      - record: job:up:max
+        expr: max by (job) (up{job=~"hubfleet.*"})
 
       - alert: HubfleetModelsDiffer
         expr: >
@@ -24,7 +27,9 @@ groups:
           summary: The history has forked. `hubfleet status` names the round and the peers, and `hubfleet recover` ends it.
 
       - alert: HubfleetLatestRoundMissing
-        expr: job:hubfleet_round:max < max_over_time(job:hubfleet_round:max[1h])
+        expr: >
+          max_over_time(job:hubfleet_round:max[1h])
+          unless job:hubfleet_round:max >= max_over_time(job:hubfleet_round:max[1h])
         for: 5m
         labels: {severity: critical, promise: P2}
         annotations:
@@ -71,7 +76,9 @@ groups:
           summary: The peer at {{ $labels.instance }} has been recovering for 5 minutes.
 
       - alert: HubfleetNoCommit
-        expr: job:hubfleet_round:max <= job:hubfleet_round:max offset 10m
+        expr: >
+          last_over_time(job:hubfleet_round:max[10m]) <= job:hubfleet_round:max offset 10m
+          or job:up:max and job:up:max offset 10m unless last_over_time(job:hubfleet_round:max[10m])
         labels: {severity: critical, promise: P5}
         annotations:
           summary: No round has committed for 10 minutes.
@@ -84,13 +91,13 @@ groups:
         annotations:
           summary: No round has included an update for 10 minutes.
       - alert: HubfleetNoQuorum
-        expr: max by (job) (hubfleet_heard_peers - hubfleet_quorum_peers) < 0
+        expr: job:up:max unless max by (job) (hubfleet_heard_peers - hubfleet_quorum_peers) >= 0
         for: 1m
         labels: {severity: critical, promise: P5}
         annotations:
           summary: No scraped peer hears a quorum.
       - alert: HubfleetFleetDown
-        expr: max by (job) (up{job=~"hubfleet.*"}) == 0
+        expr: job:up:max == 0
         for: 2m
         labels: {severity: critical, promise: P5}
         annotations:

@@ -5,3 +5,6 @@
 - **Fix.** The minimums are raised, and `make test-lowest` runs them in CI. `memfd_create` comes from the C library.
 - **Cost and limits.** One more environment in CI. It runs the API, model and tutorial tests, not the whole suite.
 - **Test.** `make test-lowest`, tests/unit/training/test_trainer_lifecycle.py
+
+An independent test then found that typer 0.16 still gives a traceback for a missing argument with the newest click. The minimum is 0.17.5, and
+`tests/tutorial/test_usage_errors.py` runs in that environment.

@@ -59,3 +59,16 @@ def test_submission_is_retried(listener, first_response):
     with ThreadPoolExecutor(1) as pool:
         pool.submit(serve_responses)
         assert create_client(listener).submit_update(b"", base_round=0, sample_count=1, timeout=60) == "id"
+
+
+def test_error_that_arrives_before_the_body_is_sent_is_raised(listener):
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(
+            create_client(listener).submit_update, bytes(2**26), base_round=0, sample_count=1, timeout=20
+        )
+        with listener.accept()[0] as connection:
+            connection.recv(4096)
+            connection.sendall(encode_response(401, '{"error": "unauthorized", "message": "wrong token"}'))
+        listener.close()
+
+        assert future.exception(60).http_status == 401

@@ -75,7 +75,15 @@ CASES = {
     "empty rounds": ({"hubfleet_round_updates": 0}, ISOLATED, ["EmptyRounds"]),
     "no quorum": (ISOLATED, ISOLATED, ["NoCommit", "NoQuorum"]),
     "down": ({"up": 0}, {}, ["PeerDown"]),
-    "total outage": (*[{name: ["stale"] for name in HEALTHY} | {"up": 0}] * 2, ["FleetDown", "PeerDown"]),
+    "total outage": (
+        *[{name: ["stale"] for name in HEALTHY} | {"up": 0}] * 2,
+        ["FleetDown", "NoCommit", "NoQuorum", "PeerDown"],
+    ),
+    "every peer fenced": (
+        *[{"hubfleet_round": [*list_rounds()[:20], "stale"]}] * 2,
+        ["LatestRoundMissing", "NoCommit"],
+    ),
+    "short restart of every peer": (*[{"hubfleet_round": [*list_rounds()[:38], "stale"]}] * 2, []),
     "alternating disk error": ({"hubfleet_storage_failing": [1, 0] * MINUTE_COUNT}, {}, ["StorageFailing"]),
     "single disk error": ({"hubfleet_storage_failing": [0] * (MINUTE_COUNT - 2) + [1, 0, 0]}, {}, []),
     "absent site": ({"hubfleet_absent_sites": 1}, {}, ["SitesAbsent"]),

@@ -1,9 +1,11 @@
 """Signatures, the credentials on a peer's disk, and the admin's side of a renewal."""
 
+import errno
 import itertools
 import os
 import shutil
 import stat
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -125,7 +127,7 @@ def test_interrupted_replacement_leaves_a_matching_key_and_certificate(peers, tm
             except StopIteration:
                 pass
         outcomes.append(open_keyring(peers[0]).credentials.certificate == credentials.certificate)
-    assert outcomes == [False] + [True] * 5
+    assert outcomes == [False] * 5 + [True] * 5
     assert {path.name for path in peers[0].path.iterdir()} == {path.name for path in peers[1].path.iterdir()}
     assert stat.S_IMODE(peers[0].key_path.stat().st_mode) == 0o600
 
@@ -179,3 +181,22 @@ def test_renewal_covers_several_batches_and_reports_each_failure():
     result = renew_members(AUTHORITY, dict.fromkeys(range(300), future_generation), answer_requests)
     assert result.failures == dict.fromkeys([0, 100, 200], "off")
     assert list(result.key_generations.values()) == [future_generation + 1] * 297
+
+
+@pytest.mark.parametrize("mounted_name", ["peer.key", "peer.crt"])
+def test_failed_replacement_of_a_bind_mount_leaves_the_peer_able_to_start(
+    peers, tmp_path, monkeypatch, mounted_name
+):
+    directory, rename = peers[0], Path.rename
+    certificate = directory.read_keyring().credentials.certificate
+
+    def rename_unless_mounted(source, target):
+        if target.name == mounted_name:
+            raise OSError(errno.EBUSY, "Device or resource busy")
+        return rename(source, target)
+
+    monkeypatch.setattr(Path, "rename", rename_unless_mounted)
+    with pytest.raises(OSError, match="busy"):
+        replace_credentials(directory, peers[1].read_keyring().credentials)
+
+    assert open_keyring(directory).credentials.certificate == certificate

@@ -8,7 +8,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self, TypeVar
@@ -184,7 +184,7 @@ class Client:
         return self._send_request("GET", "/metrics").decode()
 
     def _get_json(self, target: str, body_type: type[ResultT], deadline: float = math.inf) -> ResultT:
-        return self._decode_response(self._send_request("GET", target, deadline=deadline), body_type)
+        return self._decode_response(self._send_request("GET", target, None, deadline), body_type)
 
     def _decode_response(self, body: bytes, body_type: type[ResultT]) -> ResultT:
         try:
@@ -223,8 +223,11 @@ class Client:
             connection.timeout = remaining_seconds
         length_header = {"Content-Length": str(sum(map(len, parts)))} if parts else {}
         try:
-            connection.request(method, target, parts, self._headers | length_header)
+            connection.connect()
             is_local = ipaddress.ip_address(connection.sock.getpeername()[0]).is_loopback
+            # A peer that refuses a request closes without reading its whole body, and its answer is still readable.
+            with suppress(BrokenPipeError, ConnectionResetError):
+                connection.request(method, target, parts, self._headers | length_header)
             with self._get_response(connection) as response:
                 # http.client takes the end of the stream for the end of the header.
                 if response.length is None and not response.chunked and not response.peek(1):

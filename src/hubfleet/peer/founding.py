@@ -17,15 +17,14 @@ from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId
 from hubfleet.peer.components import PeerComponents
+from hubfleet.peer.survey import check_all_running_answered, survey_members
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import collect_responses
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.keyring import SIGNATURE_BYTES
 from hubfleet.transport.messenger import Reply
 
 START_PURPOSE = "fleet-start"
 PROCESS_ID_BYTES = 16
-MAX_CONCURRENT_REQUESTS = 256
 ATTEMPT_COUNT = 3
 
 _Signature: TypeAlias = Annotated[bytes, msgspec.Meta(max_length=SIGNATURE_BYTES)]
@@ -77,9 +76,10 @@ class Founding:
 
     async def collect_start_status(self) -> StartStatus:
         """Ask every member. Changes nothing. Raises ConflictError if the fleet cannot be founded now."""
-        reports = await self._collect_reports(dict.fromkeys(self._context.roster.by_id))
+        reports, unanswered = await self._collect_reports(dict.fromkeys(self._context.roster.by_id))
         if self._is_running(reports):
             return StartStatus({})
+        check_all_running_answered(self._context, unanswered)
         founders = {peer_id: report.process_id for peer_id, report in reports.items() if report.can_vote}
         self._check_founders(make_bitmap(founders))
         return StartStatus(founders)
@@ -91,7 +91,7 @@ class Founding:
             raise InvalidSignatureError(
                 "the order is not signed with this fleet's admin key for the process that runs now"
             )
-        reports = await self._collect_reports(order.signatures)
+        reports, _ = await self._collect_reports(order.signatures)
         founders = _select_voters(reports)
         if not self._is_running(reports):
             self._check_founders(founders)
@@ -132,15 +132,17 @@ class Founding:
         if not has_bit(founders, context.peer_id):
             raise ConflictError("this peer is fenced or its disk fails; ask another peer")
 
-    async def _collect_reports(self, signatures: Mapping[int, bytes | None]) -> dict[int, StartReport]:
+    async def _collect_reports(
+        self, signatures: Mapping[int, bytes | None]
+    ) -> tuple[dict[int, StartReport], set[int]]:
         context = self._context
 
         async def fetch_report(peer_id: int) -> StartReport:
             return (await context.messenger.call(peer_id, ReportStart(signatures[peer_id]), StartReport))[0]
 
         # The retries are delayed because a starting process serves its API before it listens for peers.
-        return await collect_responses(
-            signatures, fetch_report, MAX_CONCURRENT_REQUESTS, ATTEMPT_COUNT, context.heartbeat_interval
+        return await survey_members(
+            context, signatures, fetch_report, ATTEMPT_COUNT, context.heartbeat_interval
         )
 
     def _is_signed(self, signature: bytes) -> bool:

@@ -1,7 +1,7 @@
 """Collects a StoreReport from every member for `hubfleet recover`, on the peer that receives the command."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Collection
 from functools import partial
 
 import msgspec
@@ -23,11 +23,11 @@ from hubfleet.peer.recovery_plan import (
     create_plan,
     is_compatible,
 )
-from hubfleet.runtime.tasks import collect_responses, get_time
+from hubfleet.peer.survey import check_all_running_answered, survey_members
+from hubfleet.runtime.tasks import get_time
 from hubfleet.runtime.text import format_list
 from hubfleet.transport.channel import Message, ResponseT
 
-MAX_CONCURRENT_REQUESTS = 256
 REPORT_ATTEMPT_COUNT = 2
 """A member without a report is removed permanently, so one timeout is not enough evidence."""
 
@@ -61,7 +61,7 @@ async def collect_recovery_status(
         order, *((own.round, own.record_hash) if own else (ledger.round, ledger.record.hash))
     )
     start_time = get_time()
-    replies = await _collect_reports(components, ledger.roster.by_id, request)
+    replies, unanswered = await _collect_reports(components, ledger.roster.by_id, request)
     reports = list(replies.values())
     if context.peer_id not in replies:
         raise ConflictError("this peer is not enrolled, or cannot save its state; ask another survivor")
@@ -81,6 +81,7 @@ async def collect_recovery_status(
     plan = create_plan(reports, ledger.roster, order.timeline_id if order else None, fork)
     if not ledger.roster.is_quorum(make_bitmap(plan.survivors if fork else plan.intact)):
         await _check_absent_peers(components, replies, request, start_time)
+        check_all_running_answered(context, unanswered.difference(fork.unreachable if fork else ()))
     if plan.model_round is None:
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     received = await _call_survivor(
@@ -98,11 +99,13 @@ async def collect_recovery_status(
 
 
 async def _collect_reports(
-    components: PeerComponents, peer_ids: Iterable[int], request: ReportStore
-) -> dict[int, StoreReport]:
+    components: PeerComponents, peer_ids: Collection[int], request: ReportStore
+) -> tuple[dict[int, StoreReport], set[int]]:
     fetch_report = partial(components.context.messenger.call, request=request, response_type=StoreReport)
-    replies = await collect_responses(peer_ids, fetch_report, MAX_CONCURRENT_REQUESTS, REPORT_ATTEMPT_COUNT)
-    return {peer_id: report for peer_id, (report, _) in replies.items()}
+    replies, unanswered = await survey_members(
+        components.context, peer_ids, fetch_report, REPORT_ATTEMPT_COUNT
+    )
+    return {peer_id: report for peer_id, (report, _) in replies.items()}, unanswered
 
 
 async def _check_absent_peers(
@@ -113,7 +116,7 @@ async def _check_absent_peers(
         # By then, the links and the promises of a peer that stopped before start_time have timed out.
         expiry_time = start_time + 3 * components.context.settings.failure_timeout
         await asyncio.sleep(max(0.0, expiry_time - get_time()))
-        reports = reports | await _collect_reports(components, reports, request)
+        reports = reports | (await _collect_reports(components, reports, request))[0]
         if evidence := _describe_running_peers(components, reports):
             raise ConflictError(
                 f"{evidence}, so a recovery would lock out running peers; "

@@ -33,6 +33,10 @@ def open_keyring(directory: PeerDirectory) -> CertificateKeyring:
 
 def replace_credentials(directory: PeerDirectory, credentials: Credentials) -> None:
     """Blocks until the new files are durable. Raises OSError."""
+    # Once PENDING_NAME exists, every start must replace both files. So a file that cannot be replaced, such as
+    # a bind mount, has to fail before that.
+    for path, mode in ((directory.key_path, SECRET_MODE), (directory.certificate_path, PUBLIC_MODE)):
+        _replace_file(path, path.read_bytes(), mode)
     content = credentials.encode_certificate() + credentials.encode_key()
     _replace_file(directory.path / PENDING_NAME, content, SECRET_MODE)
     _publish_credentials(directory, credentials)

@@ -46,13 +46,18 @@ def load_weights(module: torch.nn.Module, weights: Weights) -> None:
         warnings.filterwarnings("ignore", "The given NumPy array is not writable")
         state_dict = OrderedDict((name, _convert_array(values)) for name, values in weights.items())
     tensors = module.state_dict(keep_vars=True)
-    values_by_id = {id(tensor): state_dict[name] for name, tensor in tensors.items() if name in state_dict}
-    for name, tensor in tensors.items():
-        if id(tensor) in values_by_id:
-            state_dict.setdefault(name, values_by_id[id(tensor)])
+    if missing_names := tensors.keys() - state_dict.keys():
+        loaded = {_locate_memory(tensor) for name, tensor in tensors.items() if name in state_dict}
+        for name in missing_names:
+            if _locate_memory(tensors[name]) in loaded:
+                state_dict[name] = tensors[name]  # Copying it to itself keeps the values of its other name.
     # Without the versions in _metadata, each submodule migrates its tensors as if from its oldest format.
     vars(state_dict)["_metadata"] = getattr(tensors, "_metadata", None)
     module.load_state_dict(state_dict, strict=True)
+
+
+def _locate_memory(tensor: torch.Tensor) -> tuple[torch.device, int, int]:
+    return tensor.device, tensor.data_ptr(), tensor.nbytes
 
 
 def _convert_array(values: Array) -> torch.Tensor:

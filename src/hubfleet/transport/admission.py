@@ -71,6 +71,8 @@ class Admission:
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
         self.key_generation = 0
         """The key generation of this peer's current certificate."""
+        self.handshake_times: dict[int, float] = {}
+        """When each member last proved a certificate that the roster accepts."""
         self.denied_connection_count = 0
         self.rate_limited_message_count = 0
         self._tasks = tasks
@@ -92,7 +94,10 @@ class Admission:
         channels = self._channels.setdefault(channel.peer_id, [])
         open_channels = [item for item in channels if item.is_open]
         channels.append(channel)
-        if self.check_channel(channel) and len(open_channels) >= MAX_CONNECTIONS_PER_PEER:
+        if not self.check_channel(channel):
+            return
+        self.handshake_times[channel.peer_id] = get_time()
+        if len(open_channels) >= MAX_CONNECTIONS_PER_PEER:
             min(open_channels, key=lambda item: item.received_time).close()
 
     def remove_channel(self, channel: Channel) -> None:

@@ -82,3 +82,25 @@ def test_documented_file_of_a_module_with_tied_tensors_loads_strictly(torch, tmp
     exec(statement, {"save_file": safetensors_torch.save_file, "module": module, "path": path})
 
     assert not module.load_state_dict(safetensors_torch.load_file(path), strict=True).missing_keys
+
+
+@pytest.mark.parametrize("stored_name", ["0.weight", "1.weight"])
+def test_tensors_may_be_tied_through_their_storage(torch, adapter, stored_name):
+    module = torch.nn.Sequential(torch.nn.Linear(2, 1, bias=False), torch.nn.Linear(1, 2, bias=False))
+    module[1].weight = torch.nn.Parameter(module[0].weight.t())
+    values = np.float32([3, 7]).reshape(module.state_dict()[stored_name].shape)
+
+    result = adapter.TorchTrainer(module, lambda *_: (1, {})).fit({stored_name: values}, CONTEXT)
+
+    assert list(result.weights) == [stored_name]
+    assert [layer.weight.flatten().tolist() for layer in module] == [[3, 7], [3, 7]]
+
+
+def test_missing_tensor_that_only_shares_a_buffer_is_refused(torch, adapter):
+    module, buffer = (
+        torch.nn.Sequential(*(torch.nn.Linear(1, 1, bias=False) for _ in range(2))),
+        torch.zeros(2, 1),
+    )
+    module[0].weight.data, module[1].weight.data = buffer[:1], buffer[1:]
+    with pytest.raises(RuntimeError, match="Missing key"):
+        adapter.load_weights(module, {"0.weight": np.float32([[7]])})
