@@ -1,5 +1,6 @@
 """The coordinator's choice of what a round includes, and with which weights. No I/O."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -37,7 +38,7 @@ def compute_weighting(limits: Limits, manifests: Sequence[Manifest], ledger: Led
     by_key = {item.key: item for item in adjustments}
     batches = [[get_adjustment(by_key, update) for update in manifest.updates] for manifest in manifests]
     counts = [sum(item.capped_sample_count for item in batch) for batch in batches]
-    weights = [sum(compute_weight(item, ledger.round + 1) for item in batch) for batch in batches]
+    weights = [math.fsum(compute_weight(item, ledger.round + 1) for item in batch) for batch in batches]
     terms = list(zip(weights, counts, (manifest.base_round for manifest in manifests), strict=True))
     return Weighting(
         adjustments,
@@ -58,12 +59,12 @@ class BatchAdmission:
         self._ledger = ledger
         self._layout = layout
         self._owners: dict[UpdateKey, bytes] = {}
-        self._returned: dict[UpdateKey, MeasuredUpdate] = {}
+        self.returned_updates: dict[UpdateKey, MeasuredUpdate] = {}
         """The updates of the batches that return_mixed_batches removed, until they are accepted again."""
 
     @property
     def returned_peers(self) -> int:
-        return make_bitmap(peer_id for peer_id, _ in self._returned)
+        return make_bitmap(peer_id for peer_id, _ in self.returned_updates)
 
     def has_key(self, key: UpdateKey) -> bool:
         return key in self._owners
@@ -76,7 +77,7 @@ class BatchAdmission:
             self._owners.update(dict.fromkeys(manifest.keys, manifest.id))
             self.contributors |= make_bitmap(peer_id for peer_id, _ in manifest.keys)
             for key in manifest.keys:
-                self._returned.pop(key, None)
+                self.returned_updates.pop(key, None)
         return conflicts
 
     def compute_limits(self) -> Limits:
@@ -94,7 +95,7 @@ class BatchAdmission:
         self.separated_peers |= make_bitmap(
             key[0] for key, item in updates.items() if not limits.is_ordinary(item)
         )
-        self._returned |= updates
+        self.returned_updates |= updates
         return list(updates)
 
     def apply_limits(self, limits: Limits) -> tuple[list[Manifest], list[Rejection]]:
@@ -109,7 +110,7 @@ class BatchAdmission:
 
     def _list_updates(self) -> list[MeasuredUpdate]:
         accepted = (item for manifest in self.accepted for item in manifest.measured_updates)
-        return [*accepted, *self._returned.values()]
+        return [*accepted, *self.returned_updates.values()]
 
     def _find_conflicts(self, manifest: Manifest) -> list[UpdateKey]:
         ledger = self._ledger

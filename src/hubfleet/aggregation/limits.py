@@ -73,7 +73,8 @@ class _NormLimit:
 
     def compute_clip_factor(self, norm: float) -> float:
         """norm is above threshold. The floor fades above model_norm, since no new class needs such a step."""
-        floor_factor = self.floor / norm * min(1.0, self.model_norm / norm) ** 2
+        ratio = min(1.0, self.model_norm / norm)
+        floor_factor = self.floor / norm * (ratio * ratio)
         return max(self.target / norm, min(floor_factor, MAX_FLOOR_FACTOR))
 
 

@@ -16,7 +16,7 @@ from hubfleet.aggregation.limits import MeasuredUpdate
 from hubfleet.integrity.checksum import Checksum, combine_checksums
 from hubfleet.ledger.record import Batch, Update, UpdateKey
 from hubfleet.ledger.roster import PeerId
-from hubfleet.runtime.buffers import compute_digest
+from hubfleet.runtime.buffers import compute_digest, compute_message_digest
 from hubfleet.transport.channel import RefusedError
 from hubfleet.transport.keyring import Signature
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES
@@ -94,6 +94,11 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return compute_digest(
             msgspec.msgpack.encode((self.batch, self.checksum if self.is_derived else None))
         )
+
+    @cached_property
+    def digest(self) -> bytes:
+        """Covers every field but signatures. Two holders of one id can have measured slightly different norms."""
+        return compute_message_digest(msgspec.structs.replace(self, signatures=()))
 
     @cached_property
     def updates(self) -> list[Update]:

@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from hubfleet.aggregation.batching import group_inputs
+from hubfleet.aggregation.cross_check import CrossChecker
 from hubfleet.aggregation.holder import HolderClient
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.routes import Routes
@@ -54,6 +55,7 @@ class Relay:
         transfers: Transfers,
         holder_client: HolderClient,
         site_wait: SiteWait,
+        cross_checker: CrossChecker,
     ) -> None:
         self._context = context
         self._current_plan = current_plan
@@ -62,6 +64,7 @@ class Relay:
         self._transfers = transfers
         self._holder_client = holder_client
         self._site_wait = site_wait
+        self._cross_checker = cross_checker
         self._progress = transfers.progress
         self._admitted: dict[UpdateKey, Entry] = {}
         """For each key, the one input that brings it into an output."""
@@ -209,6 +212,8 @@ class Relay:
 
         vector = Vector.from_entries(output.inputs)
         try:
+            if not await self._cross_checker.check_batch(vector, lambda: self._list_checking_peers(output)):
+                raise WrongSumError("other peers compute another manifest from its inputs")
             conflicts = await self._send(vector, output, is_root, on_delivered)
             self._update_separated()
             self._taken.update(key for key in conflicts if not self._is_separated_from(key, vector.manifest))
@@ -221,6 +226,12 @@ class Relay:
             if output in self._outputs:
                 self._outputs.remove(output)
             self._changed.notify()
+
+    def _list_checking_peers(self, output: _Output) -> list[int]:
+        """The senders are near and already connected. A hub is next, since a site's peers fail together."""
+        senders = [entry.other_holder for entry in output.inputs if entry.other_holder is not None]
+        plan = self._current_plan.plan
+        return [*senders[:2], *(plan.hubs if plan else ()), *senders, *self._context.site_peer_ids]
 
     async def _send(
         self, vector: Vector, output: _Output, is_root: bool, on_delivered: Callable[[], None]

@@ -1,5 +1,8 @@
 """A record's statistics on the sizes of the peers' updates. aggregation/limits.py maintains them."""
 
+import bisect
+import decimal
+import functools
 import math
 from collections.abc import Mapping, Sequence
 
@@ -39,19 +42,32 @@ def encode_counts(counts: Mapping[int, int]) -> tuple[int, ...]:
     return tuple(counts.get(peer_id, 0) for peer_id in range(max(counts, default=-1) + 1))
 
 
+@functools.cache
+def _list_mantissas() -> list[float]:
+    """Return 2^(index / _CODES_PER_OCTAVE) for one octave. Unlike pow and log2, decimal is the same on every peer."""
+    context = decimal.Context(prec=30)
+    return [
+        float(context.power(2, context.divide(index, _CODES_PER_OCTAVE)))
+        for index in range(_CODES_PER_OCTAVE)
+    ]
+
+
 def encode_table(values: Mapping[int, float]) -> bytes:
     """Return 2 bytes for each peer id: the logarithm of its positive value, rounded up by at most 0.3%, or 0."""
     codes = np.zeros(max(values, default=-1) + 1, "<u2")
     for peer_id, value in values.items():
-        # The tolerance makes a decoded value return to its code.
-        code = _CODE_OF_ONE + math.ceil(math.log2(value) * _CODES_PER_OCTAVE - 1e-9)
+        fraction, exponent = math.frexp(value)
+        index = bisect.bisect_left(_list_mantissas(), 2 * fraction)
+        code = _CODE_OF_ONE + (exponent - 1) * _CODES_PER_OCTAVE + index
         codes[peer_id] = min(max(code, 1), 2**16 - 1)
     return codes.tobytes()
 
 
 def decode_table(table: bytes) -> dict[int, float]:
     codes = enumerate(np.frombuffer(table, "<u2").tolist())
-    return {peer_id: 2 ** ((code - _CODE_OF_ONE) / _CODES_PER_OCTAVE) for peer_id, code in codes if code}
+    parts = {peer_id: divmod(code - _CODE_OF_ONE, _CODES_PER_OCTAVE) for peer_id, code in codes if code}
+    mantissas = _list_mantissas()
+    return {peer_id: math.ldexp(mantissas[index], exponent) for peer_id, (exponent, index) in parts.items()}
 
 
 class LegacyScale(msgspec.Struct, frozen=True, array_like=True):

@@ -43,6 +43,8 @@ class Draft(msgspec.Struct, frozen=True, array_like=True):
     """None if the round includes no update."""
     checksum: Checksum | None
     """Of delta. It is combined from the checksums that the owners of the updates measured."""
+    members_digest: bytes = b""
+    """Of the Members that a second peer has confirmed. A successor verifies a hub's copy with it."""
 
     def __post_init__(self) -> None:
         if not 0 < len(set(self.hubs)) == len(self.hubs) or (self.delta is None) != (self.checksum is None):

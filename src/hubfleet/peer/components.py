@@ -1,5 +1,6 @@
 """Constructs the components of one peer and connects them."""
 
+from hubfleet.aggregation.cross_check import CrossChecker
 from hubfleet.aggregation.holder import HolderClient
 from hubfleet.aggregation.reduction import ShardReducer
 from hubfleet.aggregation.relay import Relay
@@ -57,8 +58,16 @@ class PeerComponents:
             context, current_plan, routes, vector_store, transfers, holder_client
         )
         self.site_wait = SiteWait(context, current_plan, routes, transfers)
+        self.cross_checker = CrossChecker(context, vector_store)
         self.relay = Relay(
-            context, current_plan, routes, vector_store, transfers, holder_client, self.site_wait
+            context,
+            current_plan,
+            routes,
+            vector_store,
+            transfers,
+            holder_client,
+            self.site_wait,
+            self.cross_checker,
         )
 
         # A commit is announced first, so that neighbours have it before anything about the next round.

@@ -13,9 +13,11 @@ from hubfleet.ledger.bitmap import has_bit, list_bits
 from hubfleet.ledger.record import EncodedRecord, UpdateKey
 from hubfleet.overlay.plan import Draft
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.round import Outcome, Phase, RequestShard, Round
+from hubfleet.peer.round import CheckContent, Outcome, Phase, RequestShard, Round
+from hubfleet.peer.round_content import RoundContent
 from hubfleet.peer.round_timing import RoundTiming
 from hubfleet.peer.staging import ProposeChange, Staging
+from hubfleet.runtime.buffers import compute_message_digest
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.transport.channel import RefusedError
 from hubfleet.transport.exit_probe import is_refusing_connections
@@ -89,6 +91,11 @@ class Coordinator:
             while context.ledger is self._ledger:
                 for action in self.round.advance(get_time(), components.catch_up.is_voter):
                     match action:
+                        case CheckContent():
+                            self._cancel_shard_requests()
+                            self._shard_requests.append(
+                                context.tasks.spawn(self._check_content(action.content))
+                            )
                         case RequestShard():
                             self._shard_requests.append(context.tasks.spawn(self._request_shard(action)))
                         case EncodedRecord():
@@ -140,10 +147,24 @@ class Coordinator:
 
     async def _fetch_members(self, draft: Draft) -> None:
         for hub in sorted(draft.shards, key=lambda item: item != self._context.peer_id):
-            if members := await self._query_hub(hub, draft.plan_id):
+            members = await self._query_hub(hub, draft.plan_id)
+            if members and compute_message_digest(members) == draft.members_digest:
                 self.round.on_earlier_draft(draft, members, get_time())
                 self.changed.notify()
                 return
+
+    async def _check_content(self, content: RoundContent) -> None:
+        def list_peers() -> list[int]:
+            """The hubs go first, since they have the manifests."""
+            live_peers = self.round.liveness.get_live_peers(get_time())
+            peer_ids = (*self.round.assignment.hubs, *self._context.site_peer_ids, *list_bits(live_peers))
+            return [peer_id for peer_id in peer_ids if has_bit(live_peers, peer_id)]
+
+        is_correct = await self._components.cross_checker.check_round(
+            content.check_request, content.inputs, content.content, list_peers
+        )
+        self.round.on_content_checked(content, is_correct, get_time())
+        self.changed.notify()
 
     async def _request_shard(self, action: RequestShard) -> None:
         """A hub that is lost or slow is the state machine's to replace, so only a refusal ends the retries."""

@@ -7,7 +7,8 @@
 PREPARE      Paxos phase 1. If a promise reports a vote, that record goes straight to ACCEPT.
              Otherwise the draft of an earlier ballot goes on, if a hub has told its members.
 COLLECT      Sites submit their batches, until all have or the close time has come. That fixes the members.
-REDUCE       Each hub computes its shard of the delta, and returns the digests. Together they are the draft.
+REDUCE       A second peer confirms the weights, the limits and the metrics.
+             Then each hub computes its shard of the delta, and returns the digests. Together they are the draft.
 DISSEMINATE  Peers fetch the delta, add it to the parent, store the model, and report its hash.
 ACCEPT       Paxos phase 2, for the model that a quorum has reported. No vote can bind a round to a model
              that only a slow or a faulty peer has.
@@ -71,8 +72,15 @@ class RequestShard:
     request: ReduceShard
 
 
-Action: TypeAlias = RequestShard | EncodedRecord | Heartbeat | Outcome
-"""In order: make a request, offer a record to the neighbours, broadcast a heartbeat, or end the ballot."""
+@dataclass(frozen=True)
+class CheckContent:
+    """Have other peers repeat the computation of content, and pass the verdict to on_content_checked."""
+
+    content: RoundContent
+
+
+Action: TypeAlias = CheckContent | RequestShard | EncodedRecord | Heartbeat | Outcome
+"""In order: start a check, make a request, offer a record, broadcast a heartbeat, or end the ballot."""
 
 
 def _convert_to_milliseconds(seconds: float) -> float:
@@ -200,6 +208,16 @@ class Round:
             self._placements[request.manifest.id], self._timing.submit_time = request.placement, now
             self._holders |= make_bitmap(holder for holder, _ in request.placement)
         return conflicts
+
+    def on_content_checked(self, content: RoundContent, is_correct: bool, now: float) -> None:
+        """The hubs get no request before this, since they would take a wrong checksum for a fault of their own."""
+        if not is_correct:
+            self.assignment.failed_peers |= 1 << self._ballot[2]
+        elif self.phase == Phase.REDUCE and content is self._content:
+            content.is_confirmed, self._progress_time = True, now
+            for hub in content.shards:
+                self._shard_progress[hub] = Progress(1, now, self._settings.progress_window)
+                self._actions.append(RequestShard(hub, content.build_request(hub)))
 
     def on_shard(self, hub: int, shard: Shard, now: float) -> None:
         assert self.phase == Phase.REDUCE
@@ -459,14 +477,12 @@ class Round:
         )
         self._member_ids = frozenset(content.members.submitted_ids)
         self._enter_phase(Phase.REDUCE, now)
-        for hub in content.shards:
-            self._shard_progress[hub] = Progress(1, now, self._settings.progress_window)
-            self._actions.append(RequestShard(hub, content.build_request(hub)))
+        self._actions.append(CheckContent(content))
 
     def _advance_reduce(self, now: float) -> None:
         content = self._content
         assert content is not None
-        if len(content.chunk_digests) == len(content.shards):
+        if content.is_confirmed and len(content.chunk_digests) == len(content.shards):
             self._start_dissemination(content.build_draft(), content.members, now)
 
     def _start_dissemination(self, draft: Draft, members: Members, now: float) -> None:

@@ -2,15 +2,18 @@
 
 from collections.abc import Mapping, Sequence
 
-from hubfleet.aggregation.admission import BatchAdmission, compute_weighting
+from hubfleet.aggregation.admission import BatchAdmission
+from hubfleet.aggregation.content import compute_content
+from hubfleet.aggregation.cross_check import RecomputeRound
 from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.manifest import Geometry, Placement, list_placed_chunks
-from hubfleet.aggregation.reduction import Members, ReduceShard
-from hubfleet.integrity.checksum import Checksum, Projector, combine_checksums
+from hubfleet.aggregation.reduction import ReduceShard
+from hubfleet.integrity.checksum import Projector
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import ModelManifest
 from hubfleet.overlay.plan import Draft, split_into_shards
+from hubfleet.runtime.buffers import compute_message_digest
 
 
 class RoundContent:
@@ -26,34 +29,28 @@ class RoundContent:
         plan_id: int,
     ) -> None:
         """placements has that of each batch in admission, by its id."""
-        included, rejections = admission.apply_limits(limits)
-        included.sort(key=lambda item: item.id)  # The same members give the same delta.
-        weighting = compute_weighting(limits, included, ledger)
-        self.members = Members(
+        self.content = content = compute_content(ledger, projector, admission, limits, plan_id)
+        self.members = content.members
+        self.inputs = tuple(admission.accepted)
+        self.check_request = RecomputeRound(
+            tuple(item.digest for item in self.inputs),
+            ledger.record.hash,
             plan_id,
-            tuple(item.id for item in admission.accepted),
-            tuple(item.batch for item in included),
-            tuple(rejections),
-            weighting.metrics,
-            tuple(weighting.adjustments),
-            limits.build_history(),
+            tuple((update, tuple(norms)) for update, norms in admission.returned_updates.values()),
         )
-        self.shards = split_into_shards(len(geometry.chunks), hubs) if included else {}
+        self.is_confirmed = False
+        """Whether a second peer has computed the same content."""
+        self.shards = split_into_shards(len(geometry.chunks), hubs) if content.terms else {}
         self.chunk_digests: dict[int, tuple[bytes, ...]] = {}
         """Of the shard of each hub that has computed it."""
         self._hubs = tuple(hubs)
         self._round = ledger.round + 1
         self._geometry = geometry
         self._groups: dict[Placement, list[tuple[tuple[float, float], bytes]]] = {}
-        terms = list(zip(weighting.coefficients, included, strict=True))
-        for coefficients, manifest in terms:
-            self._groups.setdefault(placements[manifest.id], []).append((coefficients, manifest.id))
-        self._checksum: Checksum | None = None
-        if terms:  # The partial sums of the groups add up to two levels of rounding.
-            total = combine_checksums(
-                [(projector.expand_coefficient(*pair), item.get_checksum()) for pair, item in terms]
-            )
-            self._checksum = Checksum(total.data, total.level_count + 2)
+        for term in content.terms:
+            self._groups.setdefault(placements[term[1]], []).append(term)
+        self._checksum = content.checksum
+        self._members_digest = compute_message_digest(content.members)
 
     def build_request(self, hub: int) -> ReduceShard:
         assert self._checksum is not None
@@ -72,4 +69,6 @@ class RoundContent:
         delta = ModelManifest.from_chunk_digests(
             self._geometry.vector_size, self._geometry.chunk_size, digests
         )
-        return Draft(self.members.plan_id, self._hubs, delta if digests else None, self._checksum)
+        return Draft(
+            self.members.plan_id, self._hubs, delta if digests else None, self._checksum, self._members_digest
+        )

@@ -2,6 +2,7 @@
 
 from typing import TypeAlias
 
+import msgspec
 from blake3 import blake3
 
 Buffer: TypeAlias = bytes | bytearray | memoryview
@@ -13,6 +14,11 @@ DIGEST_SIZE = 16
 def compute_digest(data: Buffer) -> bytes:
     """Return the 128-bit BLAKE3 digest of data."""
     return blake3(data).digest(DIGEST_SIZE)
+
+
+def compute_message_digest(value: object) -> bytes:
+    """Return the digest of the MessagePack encoding of value."""
+    return compute_digest(msgspec.msgpack.encode(value))
 
 
 def compute_block_digests(data: Buffer, block_size: int) -> list[bytes]:

@@ -19,7 +19,7 @@ from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.plan import DraftProgress, DraftResult, split_into_shards
-from hubfleet.peer.round import Outcome, RequestShard, Round
+from hubfleet.peer.round import CheckContent, Outcome, RequestShard, Round
 from hubfleet.peer.round_timing import RoundTiming
 from hubfleet.peer.staging import ProposeChange, Staging
 from hubfleet.runtime.buffers import compute_digest
@@ -69,6 +69,8 @@ class RoundScript:
         self.draft_progress = None
         """Is repeated in each response."""
         self.is_voter = True
+        self.check_result = True
+        """The verdict on each content, or None if no peer answers."""
         self.heartbeat = self.record = self.outcome = None
         self.shard_requests = {}
         """The unanswered request of each hub."""
@@ -109,6 +111,10 @@ class RoundScript:
                     self.outcome = action
         if self.heartbeat in actions and not self.outcome:
             self.respond()
+        for action in actions:
+            if isinstance(action, CheckContent) and self.check_result is not None and not self.outcome:
+                self.round.on_content_checked(action.content, self.check_result, self.now)
+                self.advance()
 
     def respond(self, **fields):
         entries = tuple(peer_id << FLAG_BIT_COUNT | flags for peer_id, flags in self.flags.items())
