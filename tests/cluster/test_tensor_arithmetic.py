@@ -195,3 +195,9 @@ def test_eight_bit_batches_keep_tied_tensors_equal_and_variances_positive(start_
             < np.abs(delta["a.weight"]).max() / 250
         )
         np.testing.assert_allclose(weights["c.running_var"], expected["c.running_var"], rtol=1e-5)
+
+
+def test_mean_of_equal_large_integer_deltas_is_exact(start_fleet):
+    driver = start_fleet({"count": np.zeros(1000, np.int64)})
+    delta = {"count": np.random.default_rng(0).integers(2**50, 2**53, 1000)}
+    np.testing.assert_array_equal(driver.commit_fresh_round(delta)["count"], delta["count"])

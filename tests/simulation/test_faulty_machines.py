@@ -31,6 +31,7 @@ def corrupt_sums(host, monkeypatch, error):
         values = np.frombuffer(result, np.float32)
         values *= {"zeros": 0, "scale": 0.99}.get(error, 1)
         values[0] += np.abs(values).max() / 10 * (error == "one value")
+        values.view(np.uint32)[np.abs(values).argmax()] ^= error == "lowest bit"
         return result
 
     monkeypatch.setattr(host.peer.layout, "sum_weighted", sum_wrongly)
@@ -55,7 +56,9 @@ def list_accused(timeline):
     return sorted(set(re.findall(r"peer (\w+) is faulty", timeline.getvalue())))
 
 
-@pytest.mark.parametrize("error", ["zeros", "scale", "dropped term", "doubled term", "one value"])
+@pytest.mark.parametrize(
+    "error", ["zeros", "scale", "dropped term", "doubled term", "one value", "lowest bit"]
+)
 @pytest.mark.parametrize("role", ["relay", "hub", "coordinator"])
 def test_wrong_sum_is_not_committed_and_only_its_peer_is_named(role, error, monkeypatch):
     timeline, config = io.StringIO(), create_config(create_sites(3, 3, 3, 3))

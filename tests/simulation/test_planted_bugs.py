@@ -5,6 +5,7 @@ import errno
 
 import pytest
 
+from hubfleet.aggregation import admission
 from hubfleet.consensus.state import DurableState
 from hubfleet.consensus.voter import Voter
 from hubfleet.distribution.round_store import RoundStore
@@ -79,8 +80,17 @@ def plant_pruning_before_confirmation(monkeypatch):
     monkeypatch.setattr(Ledger, "build_record", count_every_round_as_archived)
 
 
+def plant_doubled_coefficients(monkeypatch):
+    """Every peer has the same wrong formula, so their checks of each other pass."""
+    compute_coefficients = admission.compute_coefficients
+    monkeypatch.setattr(
+        admission,
+        "compute_coefficients",
+        lambda *arguments: [(2 * first, 2 * second) for first, second in compute_coefficients(*arguments)],
+    )
+
+
 def plant_delta_applied_twice(monkeypatch):
-    monkeypatch.setattr(Layout, "has_applied_delta", lambda *arguments: True)
     apply_delta = Layout.apply_delta
     monkeypatch.setattr(
         Layout,
@@ -185,7 +195,7 @@ CASES = [
     (plant_missing_fence, run_wipe_of_the_only_shared_voter, "fencing", "is a voter at round"),
     (plant_missing_fence, run_wipe_of_the_only_shared_voter, "P1", "round 2 is .* on p., and .* on p."),
     (plant_pruning_before_confirmation, run_failing_archive_writes, "P2", "removes rounds/"),
-    (plant_delta_applied_twice, run_without_faults, "P3", "weight .* of round 1 is"),
+    (plant_doubled_coefficients, run_without_faults, "P3", "weight .* of round 1 is"),
     (plant_missing_catch_up, run_without_faults, "P4", "p0, connected since"),
     (plant_missing_coordinator, run_without_faults, "P5", "no commit since"),
 ]
@@ -197,6 +207,17 @@ def test_planted_bug_is_caught(monkeypatch, plant_bug, scenario, checker_name, m
     with pytest.raises(Violation, match=message_pattern) as caught:
         run_scenario(scenario, checker_name)
     assert caught.value.checker == checker_name
+
+
+def test_delta_that_every_peer_applies_twice_commits_nothing(monkeypatch):
+    plant_delta_applied_twice(monkeypatch)
+    with Simulation(FleetConfig(create_sites(3, 2, 2, 1, 1), SETTINGS)) as simulation:
+        for host in simulation.hosts:
+            host.has_had_hardware_fault = True
+        simulation.start_all()
+        simulation.run_for(120.0)
+        assert any(host.peer.components.context.faults.list_faulty_peers() for host in simulation.hosts)
+        assert not any(view.updates for view in simulation.history.views.values())
 
 
 def test_voters_alone_keep_p2_if_the_coordinator_proposes_too_early(monkeypatch):

@@ -110,11 +110,10 @@ def test_random_faults_on_loopback() -> None:
 def test_bug_in_another_checkout_is_caught(tmp_path: Path) -> None:
     package = tmp_path / "src" / "hubfleet"
     shutil.copytree(REPOSITORY_ROOT / "src" / "hubfleet", package)
-    with (package / "model" / "layout.py").open("a") as file:
+    with (package / "ledger" / "staleness.py").open("a") as file:
         file.write(
-            "\n_apply_once = Layout.apply_delta\n"
-            "Layout.apply_delta = lambda self, m, v, r: _apply_once(self, _apply_once(self, m, v, r), v, r)\n"
-            "Layout.has_applied_delta = lambda *arguments: True\n"
+            "\n_compute_correctly = compute_coefficients\n"
+            "compute_coefficients = lambda *args: [(2 * a, 2 * b) for a, b in _compute_correctly(*args)]\n"
         )
     command = build_command("small", "network.provider=loopback", "load.round_count=1")
 

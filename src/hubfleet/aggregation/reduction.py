@@ -2,11 +2,13 @@
 
 Batches with the same placement form a group, which each holder sums for its chunks, and the hub adds up the
 groups. Every chunk is summed in the same groups and order, so tied tensors stay equal. Without faults or late
-batches there is one group, and each hub holds all of its shard.
+batches there is one group, and each hub holds all of its shard. With several, each partial result is a mean, so that
+equal values pass through every level unchanged.
 """
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Annotated, TypeAlias
@@ -21,6 +23,7 @@ from hubfleet.ledger.record import Adjustment, Batch, Digest, Rejection, RoundNu
 from hubfleet.ledger.roster import PeerId
 from hubfleet.ledger.size_history import SizeHistory
 from hubfleet.model.arithmetic import allocate_buffer
+from hubfleet.model.layout import Coefficient
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
@@ -83,6 +86,15 @@ class _HolderError(Exception):
     """The argument is the peer that has not provided its partial sum."""
 
 
+def _normalize_weights(
+    pairs: Sequence[tuple[float, float]],
+) -> tuple[tuple[float, float], list[tuple[float, float]]]:
+    """Return the sums of the coefficients for the parameters and for the statistics, and pairs divided by them."""
+    first_sum, second_sum = map(math.fsum, zip(*pairs, strict=True))
+    shares = [(first / (first_sum or 1), second / (second_sum or 1)) for first, second in pairs]
+    return (first_sum, second_sum), shares
+
+
 class ShardReducer:
     def __init__(
         self,
@@ -136,24 +148,39 @@ class ShardReducer:
         data = allocate_buffer(geometry.get_size(geometry.get_blocks(shard)))
         missing, digests = list(shard), [b""] * len(shard)
 
-        def add_sums(start: int, sums: Sequence[Buffer], checksum: Checksum | None) -> Buffer:
-            return store.add_terms(start, [(1.0, item) for item in sums], checksum, is_single=len(sums) == 1)
+        weights = []
+        if len(groups) > 1:
+            normalized = []
+            for placement, terms in groups:
+                weight, shares = _normalize_weights([pair for pair, _ in terms])
+                weights.append(weight)
+                normalized.append((placement, tuple(zip(shares, (item for _, item in terms), strict=True))))
+            groups = tuple(normalized)
 
-        def store_total(chunks: range, start: int, sums: Sequence[Buffer]) -> None:
-            total, first = add_sums(start, sums, request.checksum), chunks.start - shard.start
+        def store_total(chunks: range, start: int, sums: Sequence[tuple[Coefficient, Buffer]]) -> None:
+            total = store.add_terms(start, sums, request.checksum, is_single=not weights)
+            first = chunks.start - shard.start
             data[start - offset : start - offset + len(total)] = total
             digests[first : first + len(chunks)] = compute_block_digests(total, geometry.chunk_size)
 
+        async def sum_groups(selected: slice, chunks: range, start: int) -> tuple[Coefficient, Buffer]:
+            sums = await run_concurrently(self._sum_group(*group, chunks) for group in groups[selected])
+            if not weights:
+                return 1.0, sums[0]
+            weight, shares = _normalize_weights(weights[selected])
+            terms = zip(shares, sums, strict=True)
+            return weight, await store.run_on_disk(
+                partial(store.add_terms, start, terms, None, is_single=False)
+            )
+
         async def reduce_chunks() -> None:
             while missing:
-                chunks, subtotals = geometry.pop_chunks(missing, MAX_REQUEST_BYTES), []
+                chunks = geometry.pop_chunks(missing, MAX_REQUEST_BYTES)
                 start = geometry.get_offset(geometry.get_blocks(chunks))
-                for index in range(0, len(groups), MAX_CONCURRENT_GROUP_COUNT):
-                    selected = groups[index : index + MAX_CONCURRENT_GROUP_COUNT]
-                    sums = await run_concurrently(self._sum_group(*group, chunks) for group in selected)
-                    subtotals.append(
-                        await store.run_on_disk(partial(add_sums, start, sums, None)) if sums[1:] else sums[0]
-                    )
+                subtotals = [
+                    await sum_groups(slice(index, index + MAX_CONCURRENT_GROUP_COUNT), chunks, start)
+                    for index in range(0, len(groups), MAX_CONCURRENT_GROUP_COUNT)
+                ]
                 await store.run_on_disk(partial(store_total, chunks, start, subtotals))
 
         try:

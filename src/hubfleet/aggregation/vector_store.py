@@ -25,6 +25,7 @@ from hubfleet.distribution.archive_space import check_voting_space
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.integrity.checksum import Checksum, Projector
 from hubfleet.integrity.faults import QUARANTINE_TIMEOUT_FACTOR
+from hubfleet.integrity.recomputation import compute_verified_sum
 from hubfleet.ledger.record import UpdateKey, parse_update_key
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.model.layout import Coefficient, Layout
@@ -461,7 +462,9 @@ class VectorStore:
 
         is_single says that the only term has the coefficient 1.
         """
-        total = next(iter(terms))[1] if is_single else self.layout.sum_weighted(offset, terms)
+        total = next(iter(terms))[1] if is_single else compute_verified_sum(self.layout, offset, terms)
+        if total is None:
+            raise WrongSumError("two computations of its sum differ")
         if checksum and self.projector.find_wrong_offsets(checksum, offset, total):
             raise WrongSumError("its sum does not match the updates' checksums")
         return total

@@ -3,6 +3,7 @@
 import math
 
 from hubfleet.integrity.checksum import Projector
+from hubfleet.integrity.recomputation import is_correct_model
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.record import USUAL_CHUNK_BYTES, ModelManifest
 from hubfleet.model.layout import Layout
@@ -40,7 +41,7 @@ def rebuild_model(
     """Return the model of round_number, or raise WrongModelError. manifest describes parent. delta may be empty."""
     model = layout.apply_delta(parent, delta, round_number) if len(delta) else parent
     # A quorum of equal hashes does not find a mistake that most peers share.
-    if len(delta) and not layout.has_applied_delta(parent, delta, model):
+    if len(delta) and not is_correct_model(layout, parent, delta, model, round_number):
         raise WrongModelError("its model is not the parent plus the delta")
     # In store version 1, small models have chunks of the usual size too.
     chunk_size = None if len(delta) and manifest.chunk_size == USUAL_CHUNK_BYTES else manifest.chunk_size

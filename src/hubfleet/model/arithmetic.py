@@ -16,6 +16,8 @@ FLOAT64_MAX = float(np.finfo(np.float64).max)
 FLOAT32_MAX = float(np.finfo(np.float32).max)
 BFLOAT16_MAX = (2 - 2.0**-7) * 2.0**127
 TIE_TOLERANCE = 1e-10
+MEAN_TOLERANCE = 2.0**-49
+"""Coefficients whose sum is this close to 1 are those of a mean, each rounded a few times."""
 MAX_RESIDUE_RATIO = 2.0**-8
 """The largest relative rounding error of a delta, that of bfloat16."""
 _MIN_FLOAT32_SQUARES = 1e-30  # A smaller sum of squares may have lost terms to underflow.
@@ -93,6 +95,25 @@ def accumulate_float64(total: Array, coefficient: float, values: Array) -> None:
     total.clip(-FLOAT64_MAX, FLOAT64_MAX, out=total)
 
 
+class Float64Sum:
+    """A weighted sum of float64 arrays. A mean stays within the range of its terms, so that of equal ones is exact."""
+
+    def __init__(self, length: int) -> None:
+        self._total = np.zeros(length)
+        self._minimum, self._maximum = np.full(length, np.inf), np.full(length, -np.inf)
+        self._coefficients: list[float] = []
+
+    def add_term(self, coefficient: float, values: Array) -> None:
+        accumulate_float64(self._total, coefficient, values)
+        np.minimum(self._minimum, values, out=self._minimum)
+        np.maximum(self._maximum, values, out=self._maximum)
+        self._coefficients.append(coefficient)
+
+    def compute_total(self) -> Array:
+        is_mean = abs(math.fsum(self._coefficients) - 1) <= MEAN_TOLERANCE
+        return self._total.clip(self._minimum, self._maximum) if is_mean else self._total
+
+
 def round_to_float32(total: Array, output: Array) -> None:
     """Store the float64 array total in output, saturating."""
     try:
@@ -127,23 +148,10 @@ def add_floats(base: Array, delta: Array, output: Array, round_number: int) -> N
                     raise ValueError("the model or the delta contains a NaN")
                 total.clip(-limit, limit, out=total)
             if scratch is not None:
-                output[block] = _round_with_dither(total, base.dtype, _compute_dither(block, round_number))
+                output[block] = _round_with_dither(total, base.dtype, compute_dither(block, round_number))
 
 
-def is_rounded_sum(base: Array, delta: Array, output: Array) -> bool:
-    """Check the result of add_floats and clear_negative_residues by another computation."""
-    if is_bfloat16(base.dtype):
-        limit, relative_error, absolute_error = BFLOAT16_MAX, 2.0**-7, 2.0**-126
-    else:
-        info = np.finfo(base.dtype)
-        limit, relative_error, absolute_error = float(info.max), float(info.eps), float(info.smallest_normal)
-    with np.errstate(all="ignore"):
-        expected, actual = (base.astype(np.float64) + delta).clip(-limit, limit), output.astype(np.float64)
-        is_close = np.abs(actual - expected) <= relative_error * np.abs(expected) + absolute_error
-    return bool((is_close | (actual == 0) & (expected < 0) & (base.astype(np.float64) > 0)).all())
-
-
-def _compute_dither(indices: slice, round_number: int) -> Array:
+def compute_dither(indices: slice, round_number: int) -> Array:
     """Return a value in [0, 1) for each index of a tensor, which over the rounds is a golden-ratio sequence.
 
     It depends on no name or offset, so tied tensors get the same. See journal/sixteen-bit-rounding.md.

@@ -24,7 +24,6 @@ Coefficient: TypeAlias = float | tuple[float, float]
 _WIDE: DType = np.dtype("<f8")
 _NARROW: DType = np.dtype("<f4")
 _MAGNITUDE_SAMPLE_COUNT = 2**16
-_CHECKED_SAMPLE_COUNT = 2**12
 
 
 @dataclass(frozen=True, slots=True)
@@ -248,13 +247,13 @@ class Layout:
             wide, narrow = self.split_range(offset, data)
             if result is None:
                 result = arithmetic.allocate_buffer(len(data))
-                wide_total, narrow_result = self.split_range(offset, result)
-                wide_total.fill(0)
+                wide_result, narrow_result = self.split_range(offset, result)
+                wide_total = arithmetic.Float64Sum(len(wide))
                 narrow_total = arithmetic.scale_float32(coefficient, narrow)
                 scratch = np.empty(min(len(narrow), arithmetic.BLOCK_LENGTH))
                 wide_indices, narrow_indices = self.list_statistic_indices(offset, len(data))
                 wide_statistics, narrow_statistics = (
-                    np.zeros(len(wide_indices)),
+                    arithmetic.Float64Sum(len(wide_indices)),
                     np.zeros(len(narrow_indices)),
                 )
             elif len(data) != len(result):
@@ -262,14 +261,16 @@ class Layout:
             else:
                 arithmetic.accumulate_float32(narrow_total, coefficient, narrow, scratch)
             if len(wide):
-                arithmetic.accumulate_float64(wide_total, coefficient, wide)
-                arithmetic.accumulate_float64(wide_statistics, statistic_coefficient, wide[wide_indices])
+                wide_total.add_term(coefficient, wide)
+                wide_statistics.add_term(statistic_coefficient, wide[wide_indices])
             arithmetic.accumulate_float32(
                 narrow_statistics, statistic_coefficient, narrow[narrow_indices], scratch
             )
         if result is None:
             raise ValueError("terms is empty")
-        wide_total[wide_indices], narrow_total[narrow_indices] = wide_statistics, narrow_statistics
+        wide_result[:] = wide_total.compute_total()
+        wide_result[wide_indices] = wide_statistics.compute_total()
+        narrow_total[narrow_indices] = narrow_statistics
         arithmetic.round_to_float32(narrow_total, narrow_result)
         return result
 
@@ -304,17 +305,6 @@ class Layout:
         for tensor in (self._segments[name].tensor for name in self.statistics):
             arithmetic.clear_negative_residues(tensor.get_values(model), tensor.get_values(result))
         return result
-
-    def has_applied_delta(self, model: Buffer, vector: Buffer, result: Buffer) -> bool:
-        """Return whether a sample of the floating-point values of result is model + vector, within rounding."""
-        for segment in self._merged_segments:
-            sample = slice(None, None, segment.tensor.element_count // _CHECKED_SAMPLE_COUNT + 1)
-            base, output = (segment.tensor.get_values(item)[sample] for item in (model, result))
-            if segment.is_float and not arithmetic.is_rounded_sum(
-                base, segment.get_delta(vector)[sample], output
-            ):
-                return False
-        return True
 
     def has_same_statistics(self, model: Buffer, other_model: Buffer) -> bool:
         tensors = (self._segments[name].tensor for name in self.statistics)

@@ -189,12 +189,12 @@ def test_no_cell_spans_two_shards(block_count, hub_count):
 @pytest.mark.parametrize("dtype", [dtype for dtype in DTYPES if dtype.kind != "b"], ids=str)
 @pytest.mark.parametrize("error", ["unchanged", "twice", "one value", "header", "wrong delta"])
 def test_wrong_model_is_found_in_every_dtype(dtype, error, monkeypatch):
-    """A wrong delta fails its checksum. Widespread errors fail the sample, and others give another result."""
+    """A wrong delta fails its checksum. Any other error fails the second computation."""
     weights, trained = ({"weight": np.full(2 * WEIGHT_PERIOD, value, dtype)} for value in (8, 9))
     projector, parent = create_projector(weights), encode_weights(weights)
     layout = projector.layout
     delta = layout.subtract_weights(trained, parent)
-    model, correct_result = rebuild_result(layout, parent, delta)
+    model, _ = rebuild_result(layout, parent, delta)
     assert bytes(model) == bytes(encode_weights(trained))
     if error == "wrong delta":
         wrong_delta = layout.sum_weighted(0, [(2.0, delta)])
@@ -211,11 +211,8 @@ def test_wrong_model_is_found_in_every_dtype(dtype, error, monkeypatch):
         layout.decode_weights(wrong_model)["weight"][-5] = 8
     monkeypatch.setattr(layout, "apply_delta", lambda *arguments: wrong_model)
 
-    if error in ("unchanged", "twice") and is_float_dtype(dtype):
-        with pytest.raises(WrongModelError):
-            rebuild_result(layout, parent, delta)
-    else:
-        assert rebuild_result(layout, parent, delta)[1] != correct_result
+    with pytest.raises(WrongModelError):
+        rebuild_result(layout, parent, delta)
 
 
 def test_malformed_checksums_are_recognized():

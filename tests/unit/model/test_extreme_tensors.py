@@ -32,7 +32,6 @@ def test_fractional_delta_of_an_integer_tensor_is_refused():
         apply_mean({"count": np.zeros(2, "i8")}, {"count": np.array([0.5, 2.0**63])})
 
 
-@pytest.mark.xfail(strict=True, reason="the weighted mean of integer deltas is accumulated in float64")
 def test_mean_of_equal_integer_deltas_below_2_to_the_53_is_exact():
     delta = np.random.default_rng(0).integers(2**50, 2**53, 100)
     weights = apply_mean({"count": np.zeros(100, "i8")}, {"count": delta}, (3, 7, 9, 12))

@@ -106,6 +106,6 @@ def test_float64_variance_that_falls_to_zero_is_not_negative():
     base = np.random.default_rng(0).random(1000)
     model = encode_weights({"running_var": base})
     layout = Layout(extract_header(model))
-    delta = layout.sum_weighted(0, [(count / 31, (-base).tobytes()) for count in (3, 7, 9, 12)])
-    assert (base + np.frombuffer(delta)).min() < 0
-    assert layout.decode_weights(layout.apply_delta(model, delta))["running_var"].min() == 0
+    mean = layout.sum_weighted(0, [(count / 31, (-base).tobytes()) for count in (3, 7, 9, 12)])
+    for delta in (mean, np.nextafter(-base, -1).tobytes()):
+        assert not layout.decode_weights(layout.apply_delta(model, delta))["running_var"].any()
