@@ -16,6 +16,7 @@ from hubfleet.model.header import (
     FormatError,
     is_float_dtype,
     parse_file,
+    parse_submitted_file,
 )
 from hubfleet.runtime.buffers import Buffer
 
@@ -26,7 +27,7 @@ _FILE_ORDER = ("U64", "I64", "F64", "F32", "U32", "I32", "BF16", "F16", "U16", "
 def validate_model(data: Buffer) -> None:
     """Raise ConfigurationError unless data is a safetensors file that a fleet can train."""
     try:
-        tensors = parse_file(data).tensors
+        tensors = parse_submitted_file(data).tensors
     except FormatError as error:
         raise ConfigurationError(f"the model is not a valid safetensors file: {error}") from None
     if not any(tensor.element_count for tensor in tensors):

@@ -1,5 +1,6 @@
 """Parses safetensors headers, so that tensors are read as views. The safetensors library copies them."""
 
+import json
 import math
 from dataclasses import dataclass
 from typing import Annotated, Any, TypeAlias
@@ -16,6 +17,7 @@ DType: TypeAlias = np.dtype[Any]
 PREFIX_SIZE = 8
 MAX_HEADER_BYTES = 16 * 2**20
 MAX_ELEMENT_COUNT = 2**40
+MAX_JSON_DEPTH = 127
 METADATA_KEY = "__metadata__"
 
 DTYPE_NAMES = {
@@ -136,6 +138,42 @@ def parse_file(data: Buffer) -> Header:
     if len(data) != header.file_size:
         raise FormatError(f"the file has {len(data)} bytes, but its header describes {header.file_size}")
     return header
+
+
+def parse_submitted_file(data: Buffer) -> Header:
+    """Like parse_file, but also refuse the JSON that msgspec tolerates and the safetensors library does not.
+
+    A stored model is exempt, since an earlier release may have accepted its header.
+    """
+    header = parse_file(data)
+    try:
+        text = extract_header(data)[PREFIX_SIZE:].decode()
+        level = [
+            json.loads(
+                text, object_pairs_hook=_list_values, parse_int=_check_number, parse_float=_check_number
+            )
+        ]
+    except (ValueError, RecursionError) as error:
+        raise FormatError(f"the JSON header is invalid: {error}") from None
+    for _ in range(MAX_JSON_DEPTH):
+        level = [item for items in level for item in items if isinstance(item, list)]
+    if level:
+        raise FormatError(f"the JSON header is invalid: it has over {MAX_JSON_DEPTH} levels")
+    return header
+
+
+def _list_values(pairs: list[tuple[str, object]]) -> list[object]:
+    values = {}
+    for key, value in pairs:
+        if key in values:
+            raise ValueError(f"the key {key!r} occurs twice")
+        values[key] = value
+    return list(values.values())
+
+
+def _check_number(text: str) -> None:
+    if text == "-0" or math.isinf(float(text)):
+        raise ValueError(f"the number {text[:32]} is out of range")
 
 
 def _parse_tensor(name: str, raw_entry: msgspec.Raw, header_size: int) -> Tensor:

@@ -14,7 +14,15 @@ import numpy as np
 
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.model import arithmetic
-from hubfleet.model.header import Array, DType, FormatError, Tensor, is_float_dtype, parse_file, parse_header
+from hubfleet.model.header import (
+    Array,
+    DType,
+    FormatError,
+    Tensor,
+    is_float_dtype,
+    parse_header,
+    parse_submitted_file,
+)
 from hubfleet.model.statistics import find_statistics
 from hubfleet.runtime.buffers import Buffer
 
@@ -115,7 +123,7 @@ class Layout:
         measure_norms, which every submission passes, is the check for NaN and infinity.
         """
         try:
-            tensors = {tensor.name: tensor for tensor in parse_file(data).tensors}
+            tensors = {tensor.name: tensor for tensor in parse_submitted_file(data).tensors}
         except FormatError as error:
             raise InvalidUpdateError(f"the update is not a valid safetensors file: {error}") from None
         self._check_names(tensors)

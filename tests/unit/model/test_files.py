@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import json
 
 import numpy as np
@@ -61,6 +62,47 @@ def test_malformed_file_gives_a_clear_error(data, message):
         validate_model(data)
     with pytest.raises(InvalidUpdateError, match=message):
         LAYOUT.decode_delta_file(data)
+
+
+ENTRY = b'"dtype":"F32","shape":[1],"data_offsets":[0,4]'
+EXTRA_FIELDS = [
+    b'"x":1',
+    b'"x":[1.5,{"y":null}]',
+    b'"dtype":"F32"',
+    b'"x":1e999',
+    b'"x":' + b"9" * 400,
+    b'"x":"\xff"',
+    b'"\xff":1',
+    b'"x":"\\ud800"',
+    *(b'"x":' + b"[" * depth + b"]" * depth for depth in (125, 126, 200)),
+]
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        *(b'{"a":{%s,%s}}' % (ENTRY, field) for field in EXTRA_FIELDS),
+        b'{"a":{%s}}\n\t ' % ENTRY,
+        b'{"a":1,"a":{%s}}' % ENTRY,
+        b'{"__metadata__":null,"a":{%s}}' % ENTRY,
+        b'{"__metadata__":{},"__metadata__":{},"a":{%s}}' % ENTRY,
+        b'{"a":{%s}}' % ENTRY.replace(b"[0,", b"[-0,"),
+    ],
+    ids=itertools.count(),
+)
+def test_unusual_header_is_valid_exactly_if_the_safetensors_library_reads_it(header):
+    data = create_file(header, bytes(4))
+    layout = Layout(extract_header(encode_weights({"a": np.zeros(1, np.float32)})))
+    try:
+        safetensors.deserialize(data)
+    except safetensors.SafetensorError:
+        with pytest.raises(ConfigurationError, match="header"):
+            validate_model(data)
+        with pytest.raises(InvalidUpdateError, match="header"):
+            layout.decode_delta_file(data)
+    else:
+        validate_model(data)
+        layout.decode_delta_file(data)
 
 
 @pytest.mark.parametrize(
