@@ -31,7 +31,7 @@ def find_statistics(header: bytes, model: Buffer | None = None) -> tuple[str, ..
     for index, tensor in unclassified.items():
         mean = unclassified.get(index - 1)
         mean = mean if mean and mean.shape == tensor.shape else None
-        if _may_be_variance(tensor, mean, model):
+        if _may_be_variance(tensor, mean, model) or (mean and _are_zero_vectors(tensor, mean, model)):
             candidates += [tensor, mean] if mean else [tensor]
     # Equal tensors may be tied, and would diverge unless they are classified alike.
     contents = {_identify_content(tensor, model) for tensor in candidates}
@@ -41,6 +41,12 @@ def find_statistics(header: bytes, model: Buffer | None = None) -> tuple[str, ..
         for tensor in tensors
         if tensor.name in is_statistic and tensor.element_count in sizes and _is_distinctive(tensor, model)
     }
+    # A constant tensor can only be an alias of a statistic, if it equals one and no parameter.
+    equal_kinds: dict[Hashable, set[bool]] = {}
+    for tensor in tensors:
+        if tensor.name in is_statistic and tensor.element_count in sizes and model is not None:
+            equal_kinds.setdefault(_identify_content(tensor, model), set()).add(is_statistic[tensor.name])
+    contents |= {content for content, kinds in equal_kinds.items() if kinds == {True}}
     for tensor in unclassified.values():
         content = _identify_content(tensor, model)
         is_statistic[tensor.name] = tied_kinds.get(content, content in contents)
@@ -92,10 +98,20 @@ def _classify_batch_norms(tensors: Sequence[Tensor], model: Buffer | None) -> It
 
 def _may_be_variance(tensor: Tensor, mean: Tensor | None, model: Buffer | None) -> bool:
     """mean is the preceding tensor, if it has the same shape."""
-    is_vector = math.prod(sorted(tensor.shape)[:-1]) == 1
+    is_vector = _is_vector(tensor)
     if model is None:
         return is_vector and mean is not None
     return _is_positive(tensor, model) and (is_vector or (mean is not None and not _is_positive(mean, model)))
+
+
+def _is_vector(tensor: Tensor) -> bool:
+    return math.prod(sorted(tensor.shape)[:-1]) == 1
+
+
+def _are_zero_vectors(tensor: Tensor, mean: Tensor, model: Buffer | None) -> bool:
+    """Moving averages with a bias correction start at 0, for the variance as for the mean."""
+    is_zero = model is not None and not any(item.get_values(model).any() for item in (tensor, mean))
+    return is_zero and _is_vector(tensor)
 
 
 def _is_positive(tensor: Tensor, model: Buffer) -> bool:

@@ -45,11 +45,14 @@ def test_constant_tensor_and_its_nameless_alias_have_one_kind():
     }
 
 
-@pytest.mark.xfail(strict=True, reason="a nameless tensor of zeros is classified as a bias")
 def test_nameless_variance_of_zeros_is_a_statistic():
     assert 2 in classify_list([KERNEL, ZEROS, ZEROS])
 
 
-@pytest.mark.xfail(strict=True, reason="a nameless tensor of zeros is classified as a bias")
 def test_nameless_alias_of_a_zero_mean_is_a_statistic():
     assert "center" in classify_tensors({"norm.running_mean": ZEROS, "center": ZEROS})
+
+
+@pytest.mark.xfail(strict=True, reason="round 0 is the same as that of a layer with a bias")
+def test_nameless_variance_of_zeros_without_a_mean_is_a_statistic():
+    assert 1 in classify_list([KERNEL, ZEROS])
