@@ -112,7 +112,8 @@ def is_correct_model(
 def _add_floats(base: Array, delta: Array, indices: slice, round_number: int) -> Array:
     limit = arithmetic.BFLOAT16_MAX if is_bfloat16(base.dtype) else float(np.finfo(base.dtype).max)
     if base.dtype == delta.dtype:
-        return np.clip(base + delta, -limit, limit)
+        exact: Array = np.clip(base + delta, -limit, limit)
+        return exact
     total = np.clip(base.astype(np.float64) + delta, -limit, limit)
     precision, min_exponent = (8, -125) if is_bfloat16(base.dtype) else (11, -13)
     exponents = np.maximum(np.frexp(total)[1], min_exponent) - precision

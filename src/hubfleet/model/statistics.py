@@ -21,7 +21,8 @@ _PARAMETER_NAME = re.compile(r"w|(.*_)?(weights?|bias|kernel|gamma|beta|scale|em
 def find_statistics(header: bytes, model: Buffer | None = None) -> tuple[str, ...]:
     """Return the names of the statistics. model is round 0, without which only names and shapes are used."""
     tensors = sorted(parse_header(header).tensors, key=_get_natural_order)
-    is_statistic = dict(_classify_batch_norms(tensors, model)) | dict(_classify_names(tensors))
+    named_kinds = dict(_classify_names(tensors))
+    is_statistic = dict(_classify_batch_norms(tensors, model)) | named_kinds
     unclassified = {
         index: tensor
         for index, tensor in enumerate(tensors)
@@ -41,12 +42,14 @@ def find_statistics(header: bytes, model: Buffer | None = None) -> tuple[str, ..
         for tensor in tensors
         if tensor.name in is_statistic and tensor.element_count in sizes and _is_distinctive(tensor, model)
     }
-    # A constant tensor can only be an alias of a statistic, if it equals one and no parameter.
-    equal_kinds: dict[Hashable, set[bool]] = {}
-    for tensor in tensors:
-        if tensor.name in is_statistic and tensor.element_count in sizes and model is not None:
-            equal_kinds.setdefault(_identify_content(tensor, model), set()).add(is_statistic[tensor.name])
-    contents |= {content for content, kinds in equal_kinds.items() if kinds == {True}}
+    # The alias of a named statistic may be constant, and so equal to parameters too.
+    named_contents = {
+        _identify_content(tensor, model)
+        for tensor in tensors
+        if named_kinds.get(tensor.name) and tensor.element_count in sizes and model is not None
+    }
+    if named_contents:
+        contents |= named_contents & {_identify_content(tensor, model) for tensor in unclassified.values()}
     for tensor in unclassified.values():
         content = _identify_content(tensor, model)
         is_statistic[tensor.name] = tied_kinds.get(content, content in contents)

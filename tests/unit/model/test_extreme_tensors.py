@@ -53,6 +53,12 @@ def test_nameless_alias_of_a_zero_mean_is_a_statistic():
     assert "center" in classify_tensors({"norm.running_mean": ZEROS, "center": ZEROS})
 
 
+def test_equal_constant_tensors_have_one_kind_only_if_a_name_leaves_doubt():
+    tensors = {"norm.running_mean": ZEROS, "norm.bias": ZEROS, "norm.weight": ONES}
+    assert classify_tensors(tensors) == {"norm.running_mean"}
+    assert classify_tensors(tensors | {"center": ZEROS}) == {"norm.running_mean", "norm.bias", "center"}
+
+
 @pytest.mark.xfail(strict=True, reason="round 0 is the same as that of a layer with a bias")
 def test_nameless_variance_of_zeros_without_a_mean_is_a_statistic():
     assert 1 in classify_list([KERNEL, ZEROS])
