@@ -95,7 +95,7 @@ def test_hub_that_disagrees_with_a_correct_coordinator_is_named(monkeypatch):
     "fault",
     [
         (Vector, "from_entries", use_equal_shares),
-        (manifest, "merge_metrics", lambda metrics: {"loss": (9.0, 1)}),
+        (manifest, "collect_metrics", lambda metrics: {"loss": ((9.0, 1),)}),
     ],
     ids=["shares", "metrics"],
 )

@@ -9,7 +9,7 @@ import sys
 from collections.abc import Sequence
 
 from hubfleet.aggregation.limits import Limits
-from hubfleet.aggregation.manifest import Manifest, find_disputed_metrics
+from hubfleet.aggregation.manifest import Manifest
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.model.layout import Layout
 
@@ -30,9 +30,7 @@ def group_inputs(
         return [[0]]
     updates = [item for manifest in manifests for item in manifest.measured_updates]
     limits = Limits.from_ledger(ledger, updates, layout)
-    # Only the next level has a majority that can decide a disputed metric.
-    is_disputed = find_disputed_metrics(manifests)
-    groups: dict[tuple[int, int, bool], list[int]] = {}
+    groups: dict[tuple[int, int], list[int]] = {}
     for index, manifest in enumerate(manifests):
         items = manifest.measured_updates
         excess = SEPARATION_MARGIN * max(map(limits.measure_excess, items))
@@ -42,5 +40,5 @@ def group_inputs(
             or limits.find_rejection_reason(item)
             for item in items
         )
-        groups.setdefault((level, index if is_alone else -1, is_disputed[index]), []).append(index)
+        groups.setdefault((level, index if is_alone else -1), []).append(index)
     return [groups[key] for key in sorted(groups)]

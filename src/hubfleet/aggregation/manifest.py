@@ -3,8 +3,7 @@
 import math
 import statistics
 import sys
-from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import groupby
@@ -43,13 +42,15 @@ Placement: TypeAlias = tuple[tuple[PeerId, Annotated[int, msgspec.Meta(ge=1)]], 
 class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
     batch: Batch
     metrics: dict[str, tuple[float, int]]
-    """For each metric, its mean and the number of samples behind it."""
+    """For each metric of a single update, its value and the number of samples behind it."""
     norms: tuple[Norms, ...] = ()
     """One for each of updates. VectorStore.load measures a stored update again."""
     signatures: tuple[Signature, ...] = ()
     """One for each of updates, by its owner. Empty in a shard, and until the owner first offers an update."""
     checksum: Checksum | None = None
     """None only in a repeated offer of an update, and in the file of one from store version 1 or 2."""
+    batch_metrics: dict[str, tuple[tuple[float, int], ...]] = {}
+    """Replaces metrics in a batch of several updates. See collect_metrics."""
 
     def __post_init__(self) -> None:
         if len({update.base_round for update in self.updates}) != 1 or len(self.keys) != len(self.updates):
@@ -76,8 +77,7 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
         checksum = combine_checksums(
             [(item.sample_count / sample_count, item.get_checksum()) for item in manifests]
         )
-        metrics = merge_metrics(manifests, max_count=MAX_BATCH_METRIC_COUNT)
-        return cls(Batch(updates, batches), metrics, norms, signatures, checksum)
+        return cls(Batch(updates, batches), {}, norms, signatures, checksum, collect_metrics(manifests))
 
     def get_checksum(self) -> Checksum:
         assert self.checksum is not None
@@ -121,52 +121,55 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return [MeasuredUpdate(*pair) for pair in zip(self.updates, self.norms, strict=True)]
 
 
-def merge_metrics(
-    manifests: Sequence[Manifest],
-    capped_counts: Sequence[int] | None = None,
-    max_count: int = MAX_METRIC_COUNT,
-) -> dict[str, tuple[float, int]]:
-    """Return the sample-weighted means of the max_count most widely reported metrics, in that order.
+def collect_metrics(
+    manifests: Sequence[Manifest], capped_counts: Sequence[int] | None = None
+) -> dict[str, tuple[tuple[float, int], ...]]:
+    """Return each update's value and sample count, for at most MAX_BATCH_METRIC_COUNT names.
 
     capped_counts replaces the sample_count of each manifest.
     """
-    limits = _compute_metric_limits(manifests)
-    merged: dict[str, tuple[float, int]] = {}
-    update_counts: Counter[str] = Counter()
+    collected: dict[str, list[tuple[float, int]]] = {}
     for index, manifest in enumerate(manifests):
-        for name, (value, sample_count) in manifest.metrics.items():
-            if capped_counts:
-                sample_count = max(1, sample_count * capped_counts[index] // manifest.sample_count)
-            mean, known_count = merged.get(name, (0.0, 0))
-            share = sample_count / max(1, known_count + sample_count)
-            if abs(value) <= limits[name] and math.isfinite(mean := mean * (1 - share) + value * share):
-                merged[name] = mean, known_count + sample_count
-                update_counts[name] += len(manifest.updates)
+        for name, pairs in (
+            {name: (pair,) for name, pair in manifest.metrics.items()} | manifest.batch_metrics
+        ).items():
+            collected.setdefault(name, []).extend(
+                (
+                    value,
+                    max(1, count * capped_counts[index] // manifest.sample_count) if capped_counts else count,
+                )
+                for value, count in pairs
+            )
     # A name that is among the first of a union is among the first of each subset, so no relay has dropped it.
-    complete_names = set(sorted(merged, key=lambda name: (len(name), name))[:MAX_BATCH_METRIC_COUNT])
-    names = [name for name, _ in update_counts.most_common() if name in complete_names]
-    return {name: merged[name] for name in names[:max_count]}
+    complete_names = set(sorted(collected, key=lambda name: (len(name), name))[:MAX_BATCH_METRIC_COUNT])
+    return {name: tuple(pairs) for name, pairs in collected.items() if name in complete_names}
 
 
-def find_disputed_metrics(manifests: Sequence[Manifest]) -> list[bool]:
-    """Return for each manifest whether it has a metric that is faulty by the lower median but not the upper."""
-    lower, upper = _compute_metric_limits(manifests, statistics.median_low), _compute_metric_limits(manifests)
-    return [
-        any(lower[name] < abs(value) <= upper[name] for name, (value, _) in manifest.metrics.items())
-        for manifest in manifests
-    ]
+def merge_metrics(
+    manifests: Sequence[Manifest], capped_counts: Sequence[int] | None = None
+) -> dict[str, tuple[float, int]]:
+    """Return the sample-weighted means of the MAX_METRIC_COUNT most widely reported metrics, in that order.
+
+    Only a whole round has the median that shows a faulty value, so a relay must use collect_metrics.
+    """
+    included = {}
+    for name, pairs in collect_metrics(manifests, capped_counts).items():
+        magnitudes = [abs(value) if math.isfinite(value) else math.inf for value, _ in pairs]
+        limit = min(
+            MAX_METRIC_RATIO * max(1.0, statistics.median_high(magnitudes or [0.0])), sys.float_info.max
+        )
+        if ordinary := [(value, count) for value, count in pairs if abs(value) <= limit]:
+            included[name] = ordinary
+    names = sorted(included, key=lambda name: -len(included[name]))
+    return {name: _compute_mean(included[name]) for name in names[:MAX_METRIC_COUNT]}
 
 
-def _compute_metric_limits(
-    manifests: Sequence[Manifest], compute_median: Callable[[list[float]], float] = statistics.median_high
-) -> dict[str, float]:
-    """The mean of a batch counts once for each of its updates."""
-    magnitudes: dict[str, list[float]] = {}
-    for manifest in manifests:
-        for name, (value, _) in manifest.metrics.items():
-            magnitude = abs(value) if math.isfinite(value) else math.inf
-            magnitudes.setdefault(name, []).extend([magnitude] * len(manifest.updates))
-    return {name: MAX_METRIC_RATIO * max(1.0, compute_median(values)) for name, values in magnitudes.items()}
+def _compute_mean(pairs: Sequence[tuple[float, int]]) -> tuple[float, int]:
+    """Return the weighted mean, which does not depend on the order of pairs, and the sum of the counts."""
+    values, total_count = [value for value, _ in pairs], sum(count for _, count in pairs)
+    # Halving keeps the partial sums finite.
+    mean = 2 * math.fsum(value / 2 * (count / max(1, total_count)) for value, count in pairs)
+    return min(max(mean, min(values)), max(values)), total_count
 
 
 def compute_update_digest(block_digests: Sequence[bytes], sample_count: int) -> bytes:

@@ -38,3 +38,17 @@ def test_each_recorded_mean_covers_every_update_that_reports_it(name_count, site
 def test_faulty_metric_is_left_out_of_small_batches(losses):
     means = compute_round_metrics([[{"loss": loss} for loss in site] for site in losses])
     assert means == {"loss": pytest.approx(1)}
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ([[0, 0, 30_000], [30_000] * 3, [30_000] * 3], 7 * 30_000 / 9),
+        ([[12_000, 12_000, 2], [0.5] * 3, [0.5] * 3], 5 / 7),
+        ([[1e30, 1e30, 0.9], [0.1] * 3, [0.1] * 3], 1.5 / 7),
+        ([[1.7e308] * 3, [1.7e308] * 4], 1.7e308),
+    ],
+)
+def test_limit_of_a_metric_follows_the_median_of_the_round_and_not_of_a_site(values, expected):
+    means = compute_round_metrics([[{"loss": value} for value in site] for site in values])
+    assert means == {"loss": pytest.approx(expected)}
