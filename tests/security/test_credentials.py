@@ -171,7 +171,10 @@ def test_renewal_covers_several_batches_and_reports_each_failure():
     def answer_requests(requests):
         assert len(requests) <= MAX_BATCH_SIZE
         return [
-            answer_request(create_keyring(item.peer_id, item.key_generation), item)
+            answer_request(
+                create_keyring(item.peer_id, item.key_generation if item.certificate else future_generation),
+                item,
+            )
             if item.peer_id % 100
             else "off"
             for item in requests
@@ -181,6 +184,20 @@ def test_renewal_covers_several_batches_and_reports_each_failure():
     result = renew_members(AUTHORITY, dict.fromkeys(range(300), future_generation), answer_requests)
     assert result.failures == dict.fromkeys([0, 100, 200], "off")
     assert list(result.key_generations.values()) == [future_generation + 1] * 297
+
+
+def test_renewal_supersedes_a_certificate_from_a_clock_that_was_ahead():
+    future_generation = 2**47  # The roster does not list the generation of a member from `init`.
+
+    def answer_requests(requests):
+        return [
+            answer_request(
+                create_keyring(0, item.key_generation if item.certificate else future_generation), item
+            )
+            for item in requests
+        ]
+
+    assert renew_members(AUTHORITY, {0: 0}, answer_requests).key_generations == {0: future_generation + 1}
 
 
 @pytest.mark.parametrize("mounted_name", ["peer.key", "peer.crt"])

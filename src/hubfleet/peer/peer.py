@@ -28,7 +28,6 @@ from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.recovery_plan import is_recovered
 from hubfleet.peer.round_driver import RoundDriver
 from hubfleet.peer.startup import open_store
-from hubfleet.peer.training_marker import claim_base_round
 from hubfleet.peer.updates import Updates
 from hubfleet.peer.views import (
     HubFrequency,
@@ -435,7 +434,8 @@ class Peer:
         ):
             raise NotFoundError("no update can have this id")
         view = await self._updates.get_state(update_id)
-        if view.round is not None:
+        recoveries = self._context.ledger.recoveries.values()
+        if view.round is not None and any(entry.round - view.round in (0, 1) for entry in recoveries):
             await self._recovery_copies.check_saved(await self.components.history.fetch_record(view.round))
         return view
 
@@ -459,11 +459,6 @@ class Peer:
             ):
                 return base_round
             await self._changed.wait()
-
-    async def claim_training(self, base_round: int) -> bool:
-        """Return True at most once for base_round, also across restarts. Raises as get_round does."""
-        disk, record_hash = self._context.disk, (await self._fetch_commit(base_round)).record.hash
-        return await disk.run(lambda: claim_base_round(disk, record_hash))
 
     async def submit_skip(self, base_round: int) -> None:
         """Check a client's base_round, and skip it. Raises InvalidUpdateError or UnavailableError."""

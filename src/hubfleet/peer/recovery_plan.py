@@ -102,6 +102,8 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     unarchived_rounds: list[RoundNumber]
     """The saved rounds with a copy outside the archive. It must stay, since no archive copy was verified."""
     fork: ForkPlan | None = None
+    frozen: tuple[PeerId, ...] = ()
+    """The survivors that await any recovery."""
 
 
 def is_recovered(commit: Commit, ledger: Ledger) -> bool:
@@ -162,6 +164,7 @@ def create_plan(
         missing_rounds=[number for number in retained_rounds if number not in stored_rounds],
         unarchived_rounds=sorted(number for number in recent_rounds if number in retained_rounds),
         fork=fork,
+        frozen=tuple(report.peer_id for report in all_reports if report.awaited_timeline_id is not None),
     )
 
 

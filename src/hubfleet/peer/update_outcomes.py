@@ -5,6 +5,7 @@ answers with the keys that the record settles: 500 bytes for 4,000 updates, agai
 answers are cached, and only the record that settles the key is fetched.
 """
 
+import math
 from typing import TypeAlias
 
 from hubfleet.context import PeerContext
@@ -17,7 +18,7 @@ from hubfleet.ledger.round_ranges import contains_round, list_abandoned_ranges
 from hubfleet.peer.views import UpdateView
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.lru_cache import LruCache
-from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
@@ -56,9 +57,21 @@ class UpdateOutcomes:
         start_round, oldest_round = max(base_round, open_round) + 1, ledger.roster.oldest_record_round
         first_round, width, is_complete = max(start_round, oldest_round), 1, start_round >= oldest_round
         stop_round = min(ledger.round, ledger.roster.get_last_round(base_round)) + 1
-        while first_round < stop_round:
+        errors: list[UnavailableError] = []
+        deadline = math.inf
+
+        async def fetch_index(round_number: int) -> KeyIndex | None:
+            """Only one round settles a key, so an unavailable round matters only if no other has."""
+            try:
+                return await self._fetch_index(round_number)
+            except UnavailableError as error:
+                errors.append(error)
+                return None
+
+        while first_round < stop_round and get_time() < deadline:
+            start_time = get_time()
             rounds = range(first_round, min(first_round + width, stop_round))
-            indexes = await run_concurrently(map(self._fetch_index, rounds))
+            indexes = await run_concurrently(map(fetch_index, rounds))
             for round_number, index in zip(rounds, indexes, strict=True):
                 if index is None:
                     is_complete = False
@@ -68,6 +81,10 @@ class UpdateOutcomes:
                         return UpdateView(ledger.round, "rejected", reason=reason)
                     return UpdateView(ledger.round, "committed", round=round_number)
             first_round, width = rounds.stop, min(2 * width, MAX_SCAN_WIDTH)
+            if errors:  # A cut-off peer would otherwise wait for the search of every round.
+                deadline = min(deadline, start_time + self._context.settings.request_timeout)
+        if errors:
+            raise errors[0]
         if not is_complete:
             raise PrunedError(
                 f"the rounds that could have settled update {update_id} were pruned or abandoned; "

@@ -16,6 +16,7 @@ from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, TIMELINE_ID_BYTES, Freez
 from hubfleet.peer.recovery_status import Installation, RecoveryStatus
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.runtime.text import format_list
 
 Signer: TypeAlias = Callable[[str, bytes], bytes]
 
@@ -40,10 +41,17 @@ class RecoveryDraft:
             len(recovery_status.plan.intact) >= recovery_status.plan.quorum_size
             and recovery_status.plan.fork is None
         ):
+            remedy = "remove lost peers with `hubfleet members remove`"
+            if frozen := recovery_status.plan.frozen:
+                names = Ledger.from_genesis(recovery_status.genesis).roster.list_names(frozen)
+                remedy = (
+                    f"{format_list(sorted(names))} stay frozen by an earlier recovery; unless that took effect, "
+                    "stop each, delete only its data/state, and start it"
+                )
             raise ConflictError(
                 f"{len(recovery_status.plan.intact)} intact peers answer, "
                 f"and a quorum is {recovery_status.plan.quorum_size}, so "
-                "the fleet needs no recovery; remove lost peers with `hubfleet members remove`"
+                f"the fleet needs no recovery; {remedy}"
             )
         self.recovery_status = recovery_status
         self.parent = parent = Ledger.from_genesis(recovery_status.genesis)

@@ -81,6 +81,10 @@ def renew_members(
             signer = keyring.find_signer(SIGNATURE_PURPOSE, data, reply.signature)
             min_generation = generation if request.certificate else accepted_generations[peer_id]
             if signer and signer.peer_id == peer_id and signer.key_generation >= min_generation:
+                if (
+                    not request.certificate and signer.key_generation >= generation
+                ):  # Issued by a clock ahead.
+                    request = msgspec.structs.replace(request, key_generation=signer.key_generation + 1)
                 answered.append((request, reply.public_key))
             else:
                 result.failures[peer_id] = "the answer is not signed with the member's current key"

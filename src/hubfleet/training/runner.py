@@ -52,8 +52,7 @@ class TrainingRunner:
         self._restart_time = float("-inf")
         self._executor_lock = asyncio.Lock()
         self._executor: Executor
-        self._is_built_in = trainer_spec in BUILT_IN_FACTORIES
-        if self._is_built_in:
+        if trainer_spec in BUILT_IN_FACTORIES:
             create_trainer = functools.partial(load_trainer, trainer_spec, name, site, settings)
             self._executor = ThreadExecutor(create_trainer, peer.layout)
         else:
@@ -91,9 +90,6 @@ class TrainingRunner:
         try:
             async with self._executor_lock:
                 if get_time() < self._restart_time:
-                    return False
-                # A built-in trainer has no side effect that a repeated fit could show.
-                if not self._is_built_in and not await self._peer.claim_training(base_round):
                     return False
                 # No variable holds the model, so that the executor can release it before the trainer runs.
                 update = await self._executor.fit(

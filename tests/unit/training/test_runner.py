@@ -52,9 +52,6 @@ class FakePeer:
         assert base_round > after_round
         return base_round
 
-    async def claim_training(self, base_round):
-        return True
-
     async def get_model(self, round_number):
         return self.model
 

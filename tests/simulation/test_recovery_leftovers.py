@@ -1,0 +1,101 @@
+"""What `hubfleet recover` leaves behind: frozen peers, damaged copies and missing rounds."""
+
+import pytest
+
+from hubfleet.errors import ConflictError
+from hubfleet.provisioning.recovery import RecoveryDraft
+from simulator import store
+from tests.simulation.test_recovery import (
+    collect_status,
+    freeze_survivors,
+    open_simulation,
+    recover_fleet,
+    verify_history,
+    wait_for_rounds,
+)
+from tests.simulation.test_recovery_survivors import commit_without, damage_model, restart_survivors
+
+
+@pytest.mark.xfail(reason="the published model is not read")
+def test_published_model_replaces_the_damaged_copy_of_the_latest_round():
+    with open_simulation(*[1] * 7) as simulation:
+        holder, *stale = survivors = simulation.hosts[:3]
+        latest_round = commit_without(simulation, stale, 4)
+        simulation.run_for(1.0)
+        restart_survivors(simulation, [holder])
+        damage_model(holder, latest_round)
+        restart_survivors(simulation, survivors)
+
+        draft = recover_fleet(simulation, holder)
+
+        assert draft.recovery_status.plan.model_round == latest_round
+        views = verify_history(simulation, survivors, draft)
+        assert views[latest_round + 1].model_hash == views[latest_round].model_hash
+
+
+def test_update_state_does_not_depend_on_a_missing_round_that_did_not_include_it():
+    with open_simulation(*[1] * 7) as simulation:
+        late_host, observer = simulation.hosts[:2]
+        first_round = simulation.history.latest_round + 1
+        others = simulation.list_other_hosts([late_host, observer])
+        cut_id = simulation.partition([late_host, observer], others)
+        simulation.wait_for_round(first_round + 3, others)
+        simulation.heal_partition(cut_id)
+        simulation.wait_for_round(first_round + 12, simulation.hosts)
+        round_number, update = next(
+            (number, update)
+            for number, view in simulation.history.views.items()
+            for update in view.updates
+            if update.base_round < number - 2
+        )
+        for host in simulation.hosts:
+            host.kill()
+            for number in (round_number - 1, round_number + 1):
+                for path in filter(host.disk.files.find_inode, store.get_record_paths(number)):
+                    host.flip_bit(path)
+        restart_survivors(simulation, simulation.hosts)
+
+        view = simulation.call_peer(observer, lambda peer: peer.get_update(update.update_id))
+
+        assert (view.state, view.round) == ("committed", round_number)
+
+
+def test_frozen_peers_keep_their_updates_through_the_remedy_that_the_refusal_names():
+    with open_simulation(3, 2, 2) as simulation:
+        frozen, others = simulation.hosts[:3], simulation.hosts[3:]
+        for host in others:
+            host.kill()
+        simulation.run_for(60.0)
+        update_ids = simulation.call_peer(frozen[0], lambda peer: peer.list_held_updates())
+        freeze_survivors(simulation, frozen[0])
+        restart_survivors(simulation, others)
+        simulation.wait_for_round(simulation.history.latest_round + 2, others)
+        restart_survivors(simulation, simulation.hosts)
+
+        with pytest.raises(ConflictError, match=r"p0, p1, p2 .*delete only its data/state"):
+            RecoveryDraft(collect_status(simulation, others[0]), [])
+        for host in frozen:
+            host.kill()
+            files = host.disk.files
+            host.restore_disk(
+                {path: files.read_durable(path) for path in files.get_files() if path != store.STATE_PATH}
+            )
+            host.start()
+
+        wait_for_rounds(simulation, simulation.hosts, simulation.history.latest_round + 4)
+        views = [
+            simulation.call_peer(others[0], lambda peer, key=key: peer.get_update(key)) for key in update_ids
+        ]
+        assert {view.state for view in views} == {"committed"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a survey hashes only the newest model")
+def test_old_round_whose_surviving_copies_are_damaged_is_listed_as_missing():
+    with open_simulation(*[1] * 5) as simulation:
+        survivors = simulation.hosts[:2]
+        commit_without(simulation, [], 8)
+        restart_survivors(simulation, survivors)
+        for host in survivors:
+            damage_model(host, 2)
+
+        assert 2 in collect_status(simulation, survivors[0]).plan.missing_rounds
