@@ -146,7 +146,6 @@ def find_copies(simulation):
     return update_id, owner, holder
 
 
-@pytest.mark.xfail(reason="nothing reads an update while it waits for a round")
 @pytest.mark.parametrize("fail_disk", [fail_reads, deny_reads, hang_disk])
 @pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "second holder"])
 def test_update_copy_on_a_failed_disk_is_replaced(simulation, fail_disk, is_owner):
@@ -161,7 +160,6 @@ def test_update_copy_on_a_failed_disk_is_replaced(simulation, fail_disk, is_owne
     assert len(view.holders) >= 2 and failed.name not in view.holders
 
 
-@pytest.mark.xfail(reason="each dead peer of the site costs a request timeout")
 @pytest.mark.parametrize("delay", [0.0, 1.1, 2.3])
 @pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "second holder"])
 def test_only_survivor_of_a_site_replaces_the_copy_in_time(simulation, is_owner, delay):
@@ -187,3 +185,21 @@ def test_peer_starts_with_an_unreadable_update_and_loads_it_later(simulation):
     simulation.run_for(REPLACEMENT_SECONDS)
 
     assert owner.name in simulation.call_peer(owner, lambda peer: peer.get_update(update_id)).holders
+
+
+@pytest.mark.parametrize("code", [errno.EIO, None], ids=["EIO", "flipped bit"])
+@pytest.mark.parametrize("is_restarted", [True, False], ids=["at the start", "while running"])
+def test_last_copy_counts_again_once_it_is_readable(simulation, code, is_restarted):
+    update_id, owner, holder = find_copies(simulation)
+    holder.wipe_disk()
+    owner.corrupt_reads(code, (store.get_update_path(update_id),))
+    if is_restarted:
+        owner.kill()
+        owner.start()
+    simulation.run_for(2 * REPLACEMENT_SECONDS)
+    assert simulation.call_peer(owner, lambda peer: peer.get_update(update_id)).holders == []
+
+    owner.repair_reads()
+
+    others = simulation.list_other_hosts([owner])
+    simulation.run_until(lambda: list_holders(others, update_id), 90, "a new copy")

@@ -180,8 +180,9 @@ def test_drained_peer_is_no_second_holder_for_a_staying_owner():
             submit_update(simulation, owner)
 
 
+@pytest.mark.parametrize("code", [errno.ENOMEM, errno.EIO], ids=errno.errorcode.get)
 @pytest.mark.parametrize("unreadable_count", [1, 2])
-def test_update_that_leaving_peers_cannot_read_is_copied_by_another_or_named(unreadable_count):
+def test_update_that_leaving_peers_cannot_read_is_copied_by_another_or_named(unreadable_count, code):
     with run_idle_fleet(2, 3, 3) as simulation:
         pair, via = simulation.hosts[:2], simulation.hosts[-1]
         cut_id = simulation.partition(pair, simulation.list_other_hosts(pair))
@@ -189,7 +190,7 @@ def test_update_that_leaving_peers_cannot_read_is_copied_by_another_or_named(unr
         simulation.history.submissions[key] = [Submission(*key, 1, 0, 0.0, simulation.now)]
         update_id = submit_update(simulation, pair[0])
         for host in pair[:unreadable_count]:
-            host.corrupt_reads(errno.ENOMEM, store.VECTOR_PREFIXES)
+            host.corrupt_reads(code, store.VECTOR_PREFIXES)
         simulation.heal_partition(cut_id)
         simulation.run_for(20.0)
 

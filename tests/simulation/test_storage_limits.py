@@ -32,7 +32,6 @@ def wait_for_inclusion(simulation, update_id):
     simulation.run_until(lambda: update_id in included_rounds, 1200, "the inclusion")
 
 
-@pytest.mark.xfail(reason="only a start reads a dropped update again", raises=Violation)
 def test_last_copy_of_an_update_survives_one_failed_read():
     with test_update_durability.run_fleet() as simulation:
         update_id, owner, holder = find_copies(simulation)

@@ -14,6 +14,8 @@ from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
 REPLICA_COUNT = 2  # Promise P3.
+FAN_OUT_HEARTBEATS = 0.5
+"""Once a candidate for a copy is silent for this long, all others are asked at once, so that their timeouts overlap."""
 
 
 class GetReplicaState(Message, frozen=True):
@@ -72,6 +74,6 @@ class ReplicaLocator:
 
     async def _serve_state(self, sender: int, request: GetReplicaState, payload: Buffer) -> Reply:
         entry, key = self._vector_store.find_update(request.update_id), parse_update_key(request.update_id)
-        if entry and not entry.is_unreadable and await self._vector_store.is_stored(entry):
+        if entry and await self._vector_store.is_stored(entry):
             return ReplicaState(True, True, entry.other_holder), b""
         return ReplicaState(key is not None and self._context.ledger.settled.is_open(key)), b""

@@ -7,14 +7,17 @@ holders of an update try the same peers in the same order, so those that have lo
 
 import asyncio
 import logging
-from collections.abc import Collection
+from collections.abc import AsyncGenerator, Collection, Iterable
+from contextlib import aclosing, suppress
+from functools import partial
+from itertools import chain
 
 from hubfleet.aggregation.holder import HolderClient
-from hubfleet.aggregation.replica_locator import ReplicaLocator
+from hubfleet.aggregation.replica_locator import FAN_OUT_HEARTBEATS, ReplicaLocator, ReplicaState
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
 from hubfleet.context import PeerContext
-from hubfleet.runtime.tasks import get_time
+from hubfleet.runtime.tasks import Signal, get_time
 
 logger = logging.getLogger(__name__)
 
@@ -46,11 +49,11 @@ class ReplicaRepair:
 
     async def _monitor_entry(self, entry: Entry) -> None:
         while True:
-            timeout = self._context.settings.failure_timeout
-            await asyncio.sleep(timeout / 2)
-            if get_time() - entry.used_time > timeout:
+            offer_time, timeout = entry.used_time, self._context.settings.failure_timeout
+            await asyncio.sleep(offer_time + timeout - get_time())
+            if entry.used_time == offer_time:
                 await self.ensure_other_copy(entry)
-                await asyncio.sleep(timeout / 2)
+                await asyncio.sleep(timeout)
 
     async def ensure_other_copy(
         self, entry: Entry, excluded: Collection[int] = (), may_copy: bool = True
@@ -61,19 +64,57 @@ class ReplicaRepair:
         """
         context, update = self._context, entry.manifest.updates[0]
         known_holders = [update.peer] if entry.other_holder is None else [entry.other_holder, update.peer]
-        for group in (known_holders, *self._routes.list_standby_groups(*update.key, excluded)):
-            peer_ids = (item for item in group if item != context.peer_id and item not in excluded)
-            states = await self._locator.query_peers(peer_ids, update.id)
-            if not all(state.is_open for state in states.values()):
-                return None
-            holder = next((peer_id for peer_id, state in states.items() if state.has_copy), None)
-            if holder is None and may_copy and group is not known_holders:
-                # An owner does not relay its own update, so a copy there would add no path to the hubs.
-                holder = await self._copy_to_first(entry, [item for item in states if item != update.peer])
-            if holder is not None:
-                entry.other_holder = holder
-                return holder
+        groups = [
+            [item for item in group if item != context.peer_id and item not in excluded]
+            for group in (known_holders, *self._routes.list_standby_groups(*update.key, excluded))
+        ]
+        is_standby = False
+        async with aclosing(self._query_groups(groups, update.id)) as answers:
+            async for states in answers:
+                if not all(state.is_open for state in states.values()):
+                    return None
+                holder = next((peer_id for peer_id, state in states.items() if state.has_copy), None)
+                if holder is None and may_copy and is_standby:
+                    # An owner does not relay its own update, so a copy there would add no path to the hubs.
+                    holder = await self._copy_to_first(
+                        entry, [item for item in states if item != update.peer]
+                    )
+                if holder is not None:
+                    entry.other_holder = holder
+                    return holder
+                is_standby = True
         return None
+
+    async def _query_groups(
+        self, groups: list[list[int]], update_id: str
+    ) -> AsyncGenerator[dict[int, ReplicaState], None]:
+        """Yield the answers of each group, once one of them has a copy or none is outstanding."""
+        context, finished = self._context, Signal()
+        queries: dict[int, asyncio.Task[None]] = {}
+        states: dict[int, ReplicaState] = {}
+
+        async def query_peer(peer_id: int) -> None:
+            with suppress(TimeoutError):  # A forwarded request has a timeout for each hop.
+                async with asyncio.timeout(context.settings.request_timeout):
+                    states.update(await self._locator.query_peers([peer_id], update_id))
+
+        def start_queries(peer_ids: Iterable[int]) -> None:
+            for peer_id in peer_ids:
+                if peer_id not in queries:
+                    queries[peer_id] = context.tasks.spawn(query_peer(peer_id))
+                    queries[peer_id].add_done_callback(lambda _: finished.notify())
+
+        def is_answered(group: list[int]) -> bool:
+            has_copy = any(item in states and states[item].has_copy for item in group)
+            return has_copy or all(queries[item].done() for item in group)
+
+        for group in groups:
+            start_queries(group)
+            is_done = partial(is_answered, group)
+            if not await finished.wait_until(is_done, FAN_OUT_HEARTBEATS * context.heartbeat_interval):
+                start_queries(chain(*groups))
+                await finished.wait_until(is_done)
+            yield {item: states[item] for item in group if item in states}
 
     async def _copy_to_first(self, entry: Entry, peer_ids: list[int]) -> int | None:
         update_id = entry.manifest.updates[0].id

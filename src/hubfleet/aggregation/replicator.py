@@ -1,17 +1,19 @@
 """Keeps a second copy of each of this peer's unsettled updates on a live peer, which also relays it."""
 
 import asyncio
+import itertools
 
 import msgspec
 
 from hubfleet.aggregation.authorship import sign_update
 from hubfleet.aggregation.holder import HolderClient
-from hubfleet.aggregation.routes import Routes
+from hubfleet.aggregation.replica_locator import FAN_OUT_HEARTBEATS, GetReplicaState, ReplicaState
+from hubfleet.aggregation.routes import STANDBY_COUNT, Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
-from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 
 
 class UpdateReplicator:
@@ -75,12 +77,44 @@ class UpdateReplicator:
             await self._current_plan.changed.wait_until(
                 lambda: self._current_plan.plan, context.heartbeat_interval
             )
-        while True:
+        for attempt in itertools.count():
+            while entry.is_unreadable:
+                await asyncio.sleep(context.heartbeat_interval)
             holders = self._routes.list_holders(entry.manifest.base_round, entry in self.replicas)
+            if attempt and holders:
+                holders = await self._prefer_responsive_holders(entry, holders)
             if not holders or not await self._keep_copy_on(entry, holders):
                 await asyncio.sleep(
                     context.heartbeat_interval / 100 if holders else context.heartbeat_interval / 4
                 )
+
+    async def _prefer_responsive_holders(self, entry: Entry, holders: list[int]) -> list[int]:
+        """Return holders, or the peers that answer if the first is silent. Its whole site may have lost power."""
+        context, start_time = self._context, get_time()
+
+        async def probe_peer(peer_id: int) -> bool:
+            try:
+                await context.messenger.call(
+                    peer_id, GetReplicaState(entry.manifest.updates[0].id), ReplicaState
+                )
+            except OSError as error:
+                self._routes.suspect(peer_id, error, start_time)
+                return False
+            return True
+
+        first_probe = context.tasks.spawn(probe_peer(holders[0]))
+        await asyncio.wait([first_probe], timeout=FAN_OUT_HEARTBEATS * context.heartbeat_interval)
+        if first_probe.done():
+            return holders
+        skipped = {context.peer_id, *self._routes.get_skipped()}
+        order = self._routes.get_tree(entry.manifest.base_round).order
+        site = [item for item in order if item not in skipped and item not in holders][:STANDBY_COUNT]
+        probes = {
+            item: first_probe if item == holders[0] else context.tasks.spawn(probe_peer(item))
+            for item in sorted(dict.fromkeys(holders + site), key=lambda item: not context.is_in_site(item))
+        }
+        await asyncio.wait(probes.values(), timeout=context.settings.request_timeout)
+        return [item for item, probe in probes.items() if probe.done() and probe.result()] or holders
 
     async def _keep_copy_on(self, entry: Entry, holders: list[int]) -> bool:
         """Repeat the offer for as long as one of holders confirms it. Return whether it ever did."""
@@ -91,7 +125,14 @@ class UpdateReplicator:
                 entry.is_unacknowledged, entry.other_holder = False, holder
                 self.changed.notify()
 
-        await self._holder_client.keep_vector(
-            Vector.from_entries([entry]), VectorKind.UPDATE, holders, on_delivered
-        )
+        async def repeat_offer() -> None:
+            await self._holder_client.keep_vector(
+                Vector.from_entries([entry]), VectorKind.UPDATE, holders, on_delivered
+            )
+
+        async def wait_until_unreadable() -> None:
+            """An offer tells the holder that this peer has the other copy, so that it makes no further one."""
+            await self._vector_store.changed.wait_until(lambda: entry.is_unreadable)
+
+        await run_until_first(repeat_offer(), wait_until_unreadable())
         return self._confirmed_times.pop(entry, None) is not None

@@ -9,11 +9,13 @@ one. After a failed fsync Linux marks the pages clean, so a second fsync succeed
 
 import asyncio
 import enum
+import itertools
 import logging
 import math
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Self
 
 import msgspec
@@ -22,6 +24,7 @@ from hubfleet.aggregation.manifest import Geometry, Manifest, compute_update_dig
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.context import PeerContext
 from hubfleet.distribution.archive_space import check_voting_space
+from hubfleet.distribution.round_store import compute_disk_timeout
 from hubfleet.errors import InvalidUpdateError
 from hubfleet.integrity.checksum import Checksum, Projector
 from hubfleet.integrity.faults import QUARANTINE_TIMEOUT_FACTOR
@@ -50,6 +53,8 @@ UPDATE_DIRECTORY = "updates"
 SCRATCH_DIRECTORY = "scratch"
 SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
 GARBAGE_COLLECTION_HEARTBEATS = 10
+UPDATE_CHECK_HEARTBEATS = 2
+MAX_RELOAD_HEARTBEATS = 32
 CHECKSUM_ERROR_REASON = "the vector does not match its checksum"
 
 
@@ -86,7 +91,7 @@ class Entry:
     """The request that created this own update has timed out, and it has never had a second copy."""
     is_created: bool = False
     is_unreadable: bool = False
-    """The latest read has failed without showing damage."""
+    """The latest read has failed without showing damage, or hangs."""
     other_holder: int | None = None
     """The peer that last offered this vector, or confirmed a copy of it."""
     used_time: float = field(default_factory=get_time)
@@ -134,10 +139,8 @@ class VectorStore:
         """The updates that have left the staleness window and may have expired, whose files stay until
         release_closed. The value is the latest round after which each is known to have been open."""
         self.changed = Signal()
-        self._dropped_keys: set[UpdateKey] = set()
-        """The open keys of the durable updates that were found damaged."""
         self._unloaded_names: dict[str, None] = {}
-        """The files in updates/ that could not be read yet."""
+        """The files of open updates that are no entries, since they could not be read or looked damaged."""
         self._previous_ledger = context.ledger
         self._context = context
         self.layout = layout
@@ -168,10 +171,13 @@ class VectorStore:
             {key for entry in self.entries.values() if entry.verified_chunks for key in entry.manifest.keys}
         )
 
-    def has_lost_update(self) -> bool:
-        """Return whether a durable copy of an open update was found damaged, and is not here again."""
+    def list_unreadable_keys(self) -> list[UpdateKey]:
+        """Return the open keys of the durable updates that this peer cannot read now."""
         entries = self.list_complete(VectorKind.UPDATE)
-        return bool(self._dropped_keys - {entry.manifest.updates[0].key for entry in entries})
+        loaded = {entry.manifest.updates[0].id for entry in entries if not entry.is_unreadable}
+        names = [*self._unloaded_names, *(entry.manifest.updates[0].id for entry in entries)]
+        keys = (parse_update_key(name) for name in dict.fromkeys(names) if name not in loaded)
+        return [key for key in keys if key and self._context.ledger.settled.is_open(key)]
 
     def is_open(self, manifest: Manifest) -> bool:
         """Return whether every update of manifest can still be included."""
@@ -209,68 +215,68 @@ class VectorStore:
             await self._try_load_update(name)
 
     async def _try_load_update(self, name: str) -> None:
-        """An unreadable file stays for a further attempt, for as long as its update is open."""
+        """An unreadable or damaged file stays while its update is open: a read error can be transient."""
         disk, path, key = self._context.disk, f"{UPDATE_DIRECTORY}/{name}", parse_update_key(name)
+        is_retry = name in self._unloaded_names
         try:
-            await self._load_update(path)
+            entry = await disk.run(lambda: self._read_update(path, evicts_cache=is_retry))
         except OSError as error:
-            if name not in self._unloaded_names:
+            if not is_retry:
                 logger.warning("cannot load the update file %s: %s", path, error)
             if key and self._context.ledger.settled.is_open(key):
-                self._dropped_keys.add(key)
                 self._unloaded_names[name] = None
                 return
             with suppress(OSError):
                 await disk.run(lambda: disk.remove(path))
+        else:
+            if (known := self.entries.get(entry.key)) and not known.is_complete:
+                self.remove([known])  # Its sender may never finish it.
+            entry.used_time = get_time()
+            if not self.entries.setdefault(entry.key, entry).is_durable:
+                return  # The fsync of a new copy may still fail.
         self._unloaded_names.pop(name, None)
 
-    async def _load_unreadable_updates(self) -> None:
-        while self._unloaded_names:
-            await asyncio.sleep(self._context.heartbeat_interval)
-            for name in list(self._unloaded_names):
-                await self._try_load_update(name)
-                self._remove_settled()
-                self.changed.notify()
+    async def _reload_updates(self) -> None:
+        """Each attempt reads whole files, so the delay doubles up to MAX_RELOAD_HEARTBEATS. A commit ends it."""
+        context = self._context
+        while True:
+            await self.changed.wait_until(lambda: self._unloaded_names)
+            delay_heartbeats = 1
+            while self._unloaded_names:
+                await context.ledger_changed.wait(delay_heartbeats * context.heartbeat_interval)
+                delay_heartbeats = min(2 * delay_heartbeats, MAX_RELOAD_HEARTBEATS)
+                for name in list(self._unloaded_names):
+                    await self._try_load_update(name)
+                    self._remove_settled()
+                    self.changed.notify()
 
-    async def _load_update(self, path: str) -> None:
+    def _read_update(self, path: str, evicts_cache: bool) -> Entry:
+        """Blocks. Raises OSError."""
         disk, geometry = self._context.disk, self.geometry
-
-        def read_update() -> tuple[Manifest, list[bytes]] | None:
-            try:
-                trailer = disk.read(path, geometry.vector_size)
-                manifest = decode_with_checksum(
-                    trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest
-                )
-                vector = disk.read(path, 0, geometry.vector_size)
-                digests = compute_block_digests(vector, geometry.block_size)
-                _check_update(manifest, digests)
-                manifest = self._measure_update(manifest, vector)
-                del vector
-                if path != _name_update(manifest):
-                    raise CorruptionError("a power loss undid the renaming of a reused file")
-            except OSError as error:
-                if not is_damage(error):
-                    raise
-                logger.warning(
-                    "dropping the damaged file %s, whose update has a second copy: %s", path, error
-                )
-                key = parse_update_key(path.removeprefix(f"{UPDATE_DIRECTORY}/"))
-                if key and self._context.ledger.settled.is_open(key):
-                    self._dropped_keys.add(key)  # The file stays, so that the next start finds the loss too.
-                else:
-                    disk.remove(path)
-                return None
-            if trailer[4 + DIGEST_SIZE] < STORE_VERSION:  # Earlier versions named a file before its fsync.
-                disk.write(path, 0, [disk.read(path)])  # In place, since the disk may be full.
-                disk.sync_file(path)
-            return manifest, digests
-
-        if stored := await disk.run(read_update):
-            entry = Entry(
-                stored[0], VectorKind.UPDATE, path, dict(enumerate(stored[1])), set(geometry.chunks)
-            )
-            entry.is_complete = entry.is_durable = entry.is_created = True
-            self.entries.setdefault(entry.key, entry)
+        if evicts_cache:
+            disk.evict_cache(path)
+        trailer = disk.read(path, geometry.vector_size)
+        manifest = decode_with_checksum(trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest)
+        vector = disk.read(path, 0, geometry.vector_size)
+        digests = compute_block_digests(vector, geometry.block_size)
+        _check_update(manifest, digests)
+        manifest = self._measure_update(manifest, vector)
+        if path != _name_update(manifest):
+            raise CorruptionError("a power loss undid the renaming of a reused file")
+        if trailer[4 + DIGEST_SIZE] < STORE_VERSION:  # Earlier versions named a file before its fsync.
+            disk.write(path, 0, [vector, trailer])  # In place, since the disk may be full.
+            disk.sync_file(path)
+        return Entry(
+            manifest,
+            VectorKind.UPDATE,
+            path,
+            dict(enumerate(digests)),
+            set(geometry.chunks),
+            is_complete=True,
+            is_durable=True,
+            is_created=True,
+            used_time=0.0,
+        )
 
     def _measure_update(self, manifest: Manifest, vector: Buffer) -> Manifest:
         """Store versions 1 and 2 have no checksums, and other norms or none."""
@@ -411,13 +417,41 @@ class VectorStore:
         await self._current_plan.changed.wait_until(lambda: self._current_plan.plan, deadline - get_time())
 
     async def is_stored(self, entry: Entry) -> bool:
-        """Return whether entry is complete and, for an update, durable and not dropped. Waits for a sync."""
+        """Return whether entry is complete and, for an update, durable and readable. Waits for a sync."""
         if entry.kind != VectorKind.UPDATE:
             return entry.is_complete
         if entry.is_complete and not entry.is_durable:
             async with entry.lock:
                 pass
-        return entry.is_complete and entry.is_durable and self.contains(entry)
+        return entry.is_complete and entry.is_durable and not entry.is_unreadable and self.contains(entry)
+
+    async def _check_updates(self) -> None:
+        """Read a block of each update from the device. Nothing else reads an update while it waits for a round."""
+        context = self._context
+        for index in itertools.cycle(self.geometry.blocks):
+            entries = [entry for entry in self.entries.values() if entry.is_durable]
+            await asyncio.sleep(UPDATE_CHECK_HEARTBEATS * context.heartbeat_interval)
+            for entry in filter(self.contains, entries):
+                timer = asyncio.get_running_loop().call_later(
+                    compute_disk_timeout(context.settings), self._mark_updates_unreadable
+                )
+                try:
+                    await self.run_on_disk(partial(self._read_device_block, entry, index))
+                except OSError as error:
+                    self._handle_read_error(entry, error)
+                else:
+                    entry.is_unreadable = False
+                finally:
+                    timer.cancel()
+
+    def _read_device_block(self, entry: Entry, index: int) -> None:
+        self._context.disk.evict_cache(entry.path)
+        self._read_blocks(entry, range(index, index + 1))
+
+    def _mark_updates_unreadable(self) -> None:
+        for entry in self.list_complete(VectorKind.UPDATE):
+            entry.is_unreadable = True
+        self.changed.notify()
 
     def _handle_read_error(self, entry: Entry, error: OSError) -> None:
         if self.contains(entry):
@@ -425,6 +459,8 @@ class VectorStore:
             self._context.faults.report_own_fault(f"it cannot read a vector: {error}")
             if is_damage(error):
                 self.remove([entry])
+            else:
+                self.changed.notify()
 
     def _read_blocks(self, entry: Entry, blocks: range) -> bytes:
         geometry = self.geometry
@@ -498,7 +534,7 @@ class VectorStore:
         for entry in entries:
             del self.entries[entry.key]
             if entry.is_durable and self.is_open(entry.manifest):
-                self._dropped_keys.update(entry.manifest.keys)
+                self._unloaded_names[entry.manifest.updates[0].id] = None
         if entries:
             obsolete = [entry for entry in entries if entry not in self.closed_entries]
             self._context.tasks.spawn(self._remove_files(obsolete))
@@ -535,7 +571,8 @@ class VectorStore:
         context = self._context
         context.ledger_changed.subscribe(self._on_ledger_changed)
         self._on_ledger_changed()
-        context.tasks.spawn(self._load_unreadable_updates())
+        context.tasks.spawn(self._check_updates())
+        context.tasks.spawn(self._reload_updates())
         while True:
             await asyncio.sleep(GARBAGE_COLLECTION_HEARTBEATS * context.heartbeat_interval)
             settings = context.settings
@@ -557,7 +594,6 @@ class VectorStore:
     def _remove_settled(self) -> None:
         previous, ledger = self._previous_ledger, self._context.ledger
         self._previous_ledger = ledger
-        self._dropped_keys = set(filter(ledger.settled.is_open, self._dropped_keys))
         for entry in self.list_complete(VectorKind.UPDATE):
             key = entry.manifest.updates[0].key
             if entry.is_durable and key[1] < ledger.settled.oldest_base_round:

@@ -67,8 +67,7 @@ class CopyLossTracker:
             components.catch_up.has_read_quorum  # Before it, a re-imaged store looks like a new one.
             and state.incarnation == self._incarnation
             and self._last_base_round < context.ledger.settled.oldest_base_round
-            and not components.vector_store.has_lost_update()
-            and not any(entry.is_unreadable for entry in components.vector_store.entries.values())
+            and not components.vector_store.list_unreadable_keys()
         )
         # A store that replaced a drained one has no lease. It takes a copy only once a quorum has registered it.
         removed = (item.member.id for item in _list_recent_former_members(context.ledger))

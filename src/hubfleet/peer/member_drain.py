@@ -72,11 +72,11 @@ async def serve_preparation(
         is_reliable = drain.is_durable
     elif request.step == Step.REPLACE_COPIES:
         pending = await drain.replace_copies(frozenset(change.removed))
-    unreadable = [entry for entry in pending if entry.is_unreadable]
+    unreadable_keys = components.vector_store.list_unreadable_keys()
     return PreparationState(
-        len(pending) - len(unreadable),
-        _list_keys(components.vector_store.list_complete(VectorKind.UPDATE)),
-        _list_keys(unreadable),
+        sum(not entry.is_unreadable for entry in pending),
+        (*_list_keys(components.vector_store.list_complete(VectorKind.UPDATE)), *unreadable_keys),
+        tuple(unreadable_keys),
         (*tracker.list_lossy_peers(), *(() if is_reliable else (context.peer_id,))),
     ), b""
 
@@ -230,8 +230,9 @@ class MemberDrain:
         base_rounds = get_expiring_base_rounds(ledger, self._get_max_staleness())
         held_keys = {key for state in states.values() for key in state.held_keys}
         keys = [key for key in held_keys if key[1] in base_rounds and ledger.settled.is_open(key)]
+        leaving_states = [states[item] for item in self._change.removed if item in states]
         unreadable_keys = {
-            key for item in self._change.removed if item in states for key in states[item].unreadable_keys
+            key for state in leaving_states for key in state.unreadable_keys if ledger.settled.is_open(key)
         }
         for state in states.values():  # A key is not lost if another holder can read it.
             unreadable_keys -= set(state.held_keys).difference(state.unreadable_keys)

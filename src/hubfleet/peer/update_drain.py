@@ -88,7 +88,8 @@ class UpdateDrain:
             # An own update that is being written may still be acknowledged. A staying owner that sends a copy
             # later has the other one, and such copies would keep arriving in every round.
             is_held = entry.is_complete or owner == self._context.peer_id
-            is_needed = is_new or owner in leaving or owner not in self._context.roster.by_id
+            is_reloaded = entry.other_holder is None
+            is_needed = is_new or is_reloaded or owner in leaving or owner not in self._context.roster.by_id
             if entry.kind == VectorKind.UPDATE and is_held and is_needed and entry not in lease.copy_tasks:
                 copying = self._vector_store.run_while_present(entry, self._drain_entry(entry, leaving))
                 lease.copy_tasks[entry] = self._context.tasks.spawn(copying)
@@ -197,7 +198,7 @@ class UpdateDrain:
 
     async def _serve_copy_request(self, sender: int, request: EnsureOtherCopy, payload: Buffer) -> Reply:
         entry = self._vector_store.find_update(request.update_id)
-        if entry is None:
+        if entry is None or not await self._vector_store.is_stored(entry):
             return False, b""
         copying = self._repair.ensure_other_copy(entry, request.excluded)
         return await self._vector_store.run_while_present(entry, copying) is not None, b""
