@@ -12,8 +12,7 @@ The hand-over verified the rounds for which the placement names the box. On real
 | Let the holders remember their substitutes | A holder that was off, or has restarted, does not know them. |
 | Verify the rounds whose ring entry, now or at any time since the round, is at most 64 peers before the box | Chosen, since substitutes come from those 64. It is every round for up to 64 boxes, and 1.6% for 4,000 (computed). |
 
-In a larger fleet this misses a copy that a refused removal has pinned elsewhere, or a surplus copy that the growth of the ring has moved beyond 64 peers.
-Such a copy is the last intact one only if all 5 holders have undetected damage.
+In a larger fleet this missed some copies, so [every round is now verified](removal-missed-distant-copies.md).
 
 - **A holder that cannot verify.** Random seeds found a peer with unreadable files or a wrong SHA-256, which fetched a round for ever while the change waited.
   A fetch now ends with a verification, and a failure counts as a write error. A holder is also replaced if its reads are being retried, or if it cannot fetch from a peer that has verified the round.

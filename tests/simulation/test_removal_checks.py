@@ -5,7 +5,6 @@ from contextlib import contextmanager
 
 import pytest
 
-from hubfleet.distribution.placement import Placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import operator, store
@@ -20,7 +19,6 @@ from tests.simulation.test_archive_repair import (
     run_fleet,
 )
 from tests.simulation.test_membership import commit_change, submit_change
-from tests.unit.core.builders import create_roster
 
 
 def get_refusal(simulation, via, **fields):
@@ -88,17 +86,6 @@ def test_interrupted_drain_is_resumed_only_while_its_verifications_are_recent(is
 
         first_count = simulation.call_peer(via, lambda peer: advance_to_count(peer, 0))
         assert first_count in (range(13) if is_prompt else range(20, 99))
-
-
-def test_dead_box_of_a_large_fleet_has_a_small_share_of_the_rounds_verified():
-    placement, rounds = Placement(create_roster(*[10] * 400)), range(10_000)
-    may_have_copy = placement.build_copy_filter([7])
-
-    selected = set(filter(may_have_copy, rounds))
-
-    assert len(selected) < 0.03 * len(rounds)
-    # With every other peer off, peer 7 is a holder of each round for which it can be one.
-    assert selected == {number for number in rounds if placement.select_holders(number, (7).__eq__)}
 
 
 @contextmanager

@@ -207,7 +207,6 @@ def test_removal_finishes_if_a_holder_reaches_the_staying_peers_only_through_two
         commit_change(simulation, others[0], removed=[owner, bridge])
 
 
-@pytest.mark.xfail(reason="only rounds within MAX_CANDIDATE_COUNT ring entries are verified")
 def test_last_intact_copy_far_from_its_ring_entry_is_not_removed(monkeypatch):
     """A shorter reach at the removal stands in for a ring that has grown past MAX_CANDIDATE_COUNT peers."""
 

@@ -172,16 +172,14 @@ class ArchiveDrain:
         await run_concurrently(map(ask_peer, peer_ids))
 
     def _list_rounds_at_risk(self, first_round: int) -> list[int]:
-        """Return the rounds with too few copies or no holders yet, or that an unreachable leaving peer may have."""
-        absent = self._leaving & self._unreachable
-        min_count = self._placement.copy_count if absent else MIN_COPY_COUNT
-        may_have_copy = self._placement.build_copy_filter(absent)
+        """Return the rounds with too few copies or no holders yet. An unreachable leaving peer may have any round."""
+        has_absent_peer = not self._leaving.isdisjoint(self._unreachable)
         return [
             number
             for number in range(first_round, self._last_round + 1)
-            if len(self._stored_by.get(number, ())) < min_count
+            if has_absent_peer
+            or len(self._stored_by.get(number, ())) < MIN_COPY_COUNT
             or not self._is_left_to_holders(number)
-            or (absent and may_have_copy(number))
         ]
 
     def _select_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:

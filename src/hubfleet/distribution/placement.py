@@ -2,7 +2,7 @@
 
 import bisect
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import chain, islice, product
 
 from hubfleet.ledger.ranking import mix_seed
@@ -115,29 +115,6 @@ class Placement:
             for entry_id in reversed(entry_ids):
                 yield from islice(self._iterate_site_firsts(self._iterate_from(entry_id)), self.copy_count)
                 yield from islice(self._iterate_from(entry_id), self.copy_count)
-
-    def build_copy_filter(self, peer_ids: Collection[int]) -> Callable[[int], bool]:
-        """Return a predicate for the rounds of which one of peer_ids may be, or have been, a holder or a substitute."""
-        ring, peer_ids = self._ring, frozenset(peer_ids)
-        indices = {
-            (self._find_index(peer_id) - distance) % len(ring)
-            for peer_id in peer_ids
-            for distance in range(MAX_CANDIDATE_COUNT)
-        }
-        indices.update(
-            index for index, item in enumerate(ring) if not peer_ids.isdisjoint(self._holders[item])
-        )
-
-        def may_have_copy(round_number: int) -> bool:
-            id_count = self._roster.get_epoch(round_number).id_count
-            return any(
-                self._find_index(entry_id) in indices
-                for entry_ids in self._iterate_entry_ids(round_number)
-                # The earlier ids stopped being the entry before the round existed.
-                for entry_id in entry_ids[bisect.bisect_left(entry_ids, id_count) - 1 :]
-            )
-
-        return may_have_copy
 
     def _is_fully_loaded(self, peer_id: int) -> bool:
         is_limited = len(self._ring) > MAX_LOAD_FACTOR * ARCHIVE_COPY_COUNT
