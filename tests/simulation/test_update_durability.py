@@ -1,12 +1,15 @@
 """The copies of an acknowledged update at the real model size: their repair, their hand-over and their cost."""
 
 import contextlib
+import errno
 
 import pytest
 
+from hubfleet.aggregation import routes
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site, store
 from simulator.large_fleet import scale_flow_control
+from tests.simulation.test_membership import commit_change
 
 FAST_SITE = Site(3, uplink_mbit=1000.0, downlink_mbit=1000.0)
 
@@ -114,3 +117,51 @@ def test_leaving_peer_makes_the_second_copy_if_its_holder_reaches_only_it():
         simulation.run_until(lambda: list_holders(others, update_id), 200, "the second staying copy")
 
         assert request.error is None and simulation.history.latest_round == 1
+
+
+@pytest.mark.parametrize("is_removed", [False, True], ids=["re-imaged", "removed"])
+def test_update_of_a_destroyed_site_is_reported_as_lost(is_removed, monkeypatch):
+    monkeypatch.setattr(routes, "STANDBY_COUNT", 1)  # The usual candidates then omit some members.
+    with run_fleet() as simulation:
+        site, via = simulation.hosts[:3], simulation.hosts[-1]
+        update_id = find_update(simulation, site[0])
+        simulation.workload.is_submitting = False
+
+        def get_state():
+            view = simulation.call_peer(via, lambda peer: peer.get_update(update_id))
+            return view.state, view.holders, view.is_lost
+
+        for host in site:
+            host.wipe_disk()
+        assert get_state() == ("deferred", [], False)  # A power loss looks the same.
+
+        if is_removed:
+            commit_change(simulation, via, removed=site, abandoned_update_owners=(0, 1, 2))
+        else:
+            simulation.start_all()
+        simulation.run_for(60.0)
+        assert get_state() == ("deferred", [], True)
+
+        for host in simulation.list_other_hosts([via]):
+            host.pause()
+            assert not get_state()[2]
+            host.resume()
+
+
+def test_update_with_an_unreadable_copy_is_not_reported_as_lost():
+    with run_fleet() as simulation:
+        owner, *others = simulation.hosts
+        update_id = find_update(simulation, owner)
+        (holder,) = list_holders(others, update_id)
+        holder.wipe_disk()
+        holder.start()
+        simulation.partition([owner], others)
+        owner.corrupt_reads(errno.EIO, store.VECTOR_PREFIXES)
+        simulation.run_for(10.0)
+        for cut_id in simulation.network.get_cut_ids():
+            simulation.heal_partition(cut_id)
+        simulation.run_for(30.0)
+
+        view = simulation.call_peer(others[-1], lambda peer: peer.get_update(update_id))
+
+        assert (view.state, view.holders, view.is_lost) == ("deferred", [], False)

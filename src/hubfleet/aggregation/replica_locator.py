@@ -6,6 +6,7 @@ from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
+from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey, parse_update_key
 from hubfleet.ledger.roster import PeerId
 from hubfleet.runtime.buffers import Buffer
@@ -14,6 +15,7 @@ from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
 REPLICA_COUNT = 2  # Promise P3.
+MAX_CONCURRENT_QUERIES = 64
 FAN_OUT_HEARTBEATS = 0.5
 """Once a candidate for a copy is silent for this long, all others are asked at once, so that their timeouts overlap."""
 
@@ -28,6 +30,8 @@ class ReplicaState(Message, frozen=True):
     has_copy: bool = False
     other_holder: PeerId | None = None
     """The peer that the answering peer last knew to have another copy."""
+    has_data: bool = False
+    """Without has_copy: the answering peer has an unreadable or partial copy, or a sum that contains the update."""
 
 
 class ReplicaLocator:
@@ -53,19 +57,35 @@ class ReplicaLocator:
         states = await run_concurrently(map(query_peer, peer_ids))
         return {peer_id: state for peer_id, state in zip(peer_ids, states, strict=True) if state}
 
-    async def find_holders(self, update_id: str, key: UpdateKey) -> list[int]:
-        """Return the peers that confirm a durable copy. The search ends once REPLICA_COUNT are known."""
+    async def find_holders(self, update_id: str, key: UpdateKey) -> tuple[list[int], bool]:
+        """Return the peers that confirm a durable copy, and whether every member confirms that it has no data.
+
+        The search ends once REPLICA_COUNT holders are known. It extends to all members only while none may have data.
+        """
+        members = self._context.roster.by_id
         queried: set[int] = set()
         holders: list[int] = []
-        for candidates in self._iterate_candidate_groups(key):
+        empty_peers: set[int] = set()
+
+        async def query_candidates(candidates: list[int]) -> None:
             while peer_ids := [item for item in candidates if item not in queried]:
                 queried.update(peer_ids)
                 states = await self.query_peers(peer_ids, update_id)
-                holders += [peer_id for peer_id, state in states.items() if state.has_copy]
+                holders.extend(peer_id for peer_id, state in states.items() if state.has_copy)
+                empty_peers.update(item for item, state in states.items() if state == ReplicaState(True))
                 candidates = [item.other_holder for item in states.values() if item.other_holder is not None]
+
+        for candidates in self._iterate_candidate_groups(key):
+            await query_candidates(candidates)
             if len(holders) >= REPLICA_COUNT:
                 break
-        return holders
+        live_peers = self._context.ledger.record.live_peers
+        remaining = sorted(members.keys() - queried, key=lambda item: (has_bit(live_peers, item), item))
+        for start in range(0, len(remaining), MAX_CONCURRENT_QUERIES):
+            if not empty_peers.issuperset(queried.intersection(members)):
+                break
+            await query_candidates(remaining[start : start + MAX_CONCURRENT_QUERIES])
+        return holders, not holders and empty_peers.issuperset(members)
 
     def _iterate_candidate_groups(self, key: UpdateKey) -> Iterator[list[int]]:
         yield [key[0]]
@@ -76,4 +96,6 @@ class ReplicaLocator:
         entry, key = self._vector_store.find_update(request.update_id), parse_update_key(request.update_id)
         if entry and await self._vector_store.is_stored(entry):
             return ReplicaState(True, True, entry.other_holder), b""
-        return ReplicaState(key is not None and self._context.ledger.settled.is_open(key)), b""
+        if key is None or not self._context.ledger.settled.is_open(key):
+            return ReplicaState(False), b""
+        return ReplicaState(True, has_data=self._vector_store.has_data(key)), b""

@@ -179,6 +179,11 @@ class VectorStore:
         keys = (parse_update_key(name) for name in dict.fromkeys(names) if name not in loaded)
         return [key for key in keys if key and self._context.ledger.settled.is_open(key)]
 
+    def has_data(self, key: UpdateKey) -> bool:
+        """Return whether any file holds an update of key: whole or partial, alone or in a sum, readable or not."""
+        is_in_entry = any(key in entry.manifest.keys for entry in self.entries.values())
+        return is_in_entry or key in self.list_unreadable_keys()
+
     def is_open(self, manifest: Manifest) -> bool:
         """Return whether every update of manifest can still be included."""
         return all(map(self._context.ledger.settled.is_open, manifest.keys))

@@ -100,9 +100,10 @@ class Updates:
         if key is None or key[0] not in ledger.roster.all_by_id:
             raise NotFoundError("no update can have this id")
         if ledger.settled.is_open(key):
-            holders = ledger.roster.list_names(await self._locator.find_holders(update_id, key))
+            holder_ids, is_lost = await self._locator.find_holders(update_id, key)
             if self._context.ledger.settled.is_open(key):
-                return UpdateView(self._context.ledger.round, "deferred", holders=holders)
+                holders = self._context.roster.list_names(holder_ids)
+                return UpdateView(self._context.ledger.round, "deferred", holders=holders, is_lost=is_lost)
         return await self._outcomes.find_outcome(update_id, key)
 
 

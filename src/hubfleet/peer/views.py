@@ -117,6 +117,8 @@ class UpdateView(msgspec.Struct, frozen=True, omit_defaults=True):
     round: int | None = None
     reason: str | None = None
     holders: list[str] | None = None
+    is_lost: bool = False
+    """The update is deferred, and every member has answered that it has no data of it."""
 
 
 class MemberView(msgspec.Struct, frozen=True):
