@@ -16,6 +16,8 @@ class RosterVersion:
     pruned_round_count: int = 0
     abandoned_owners: frozenset[str] = frozenset()
     """The names of the peers whose unsettled updates the operator accepted to lose through this change."""
+    lost_copies: frozenset[tuple[Host, str]] = frozenset()
+    """The host and the path of each file that a fault had removed when the change was signed."""
 
     @cached_property
     def names(self) -> frozenset[str]:

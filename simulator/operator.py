@@ -109,6 +109,12 @@ class Operator:
             hosts,
             settings or fleet.settings,
             pruned_round_count=pruned_round_count or fleet.membership.versions[-1].pruned_round_count,
+            lost_copies=frozenset(
+                (host, path)
+                for host in fleet.all_hosts
+                for path in host.destroyed_paths
+                if not host.disk.files.find_inode(path)
+            ),
             abandoned_owners=frozenset(fleet.all_hosts[item].name for item in change.abandoned_update_owners),
         )
         fleet.record_event(

@@ -13,7 +13,7 @@ from simulator.config import add_spares, generate_config
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
 from simulator.faults.founding import found_without_minority
-from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_weights
+from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_weights, get_copy_weights
 from simulator.faults.links import drop_large_frames
 from simulator.faults.restores import erase_majority
 from simulator.faults.retention import RetentionFaults
@@ -27,6 +27,8 @@ ABSENT_FOUNDER_PROBABILITY = 0.15
 ERASED_MAJORITY_PROBABILITY = 0.15
 SMALL_DISK_PROBABILITY = 0.2
 MAX_DEFERRED_ROUNDS = 2
+FIRST_COPY_FAULT_SEED = 700_000_000
+"""Lower seeds lack the faults of get_copy_weights, so that fixed seeds keep their schedules."""
 
 
 @dataclass(frozen=True)
@@ -84,12 +86,15 @@ def run_seed(
         context = FaultContext(simulation)
         retention = RetentionFaults(context, simulation.operator)
         injectors = [FaultInjector(context, FAULT_WEIGHTS | {retention.limit_disk_space: 1}, fault_names)]
+        changes = None
         if config.spare_site_indexes:
             change_context = FaultContext(simulation, "changes")
-            weights = get_change_weights(
-                ChangeFaults(change_context, simulation.operator), retention, has_maintenance
-            )
+            changes = ChangeFaults(change_context, simulation.operator)
+            weights = get_change_weights(changes, retention, has_maintenance)
             injectors.append(FaultInjector(change_context, weights, fault_names))
+        if fault_names or seed >= FIRST_COPY_FAULT_SEED:
+            copy_context = FaultContext(simulation, "copies")
+            injectors.append(FaultInjector(copy_context, get_copy_weights(changes), fault_names))
         if has_black_holes:
             simulation.network.has_large_handshakes = simulation.create_rng("handshakes").random() < 0.5
             injectors.append(FaultInjector(FaultContext(simulation, "black holes"), {drop_large_frames: 1}))

@@ -23,10 +23,12 @@ class RemovalChecker(Checker):
         ]
 
     def _is_lost_by_removal(self, update_id: str, acknowledgement: Acknowledgement) -> bool:
-        """A damaged copy is an excuse: a peer that cannot be reached does not say that it has the last one."""
+        """A damaged copy is an excuse, unless it was gone before the removal was signed."""
         submission, path = acknowledgement.submission, store.get_update_path(update_id)
         holders = [host for host in self.fleet.all_hosts if path in host.synced_paths]
-        if any(host.is_enrolled or path in host.destroyed_paths for host in holders):
+        damaged = [host for host in holders if path in host.destroyed_paths]
+        holders = [host for host in holders if host not in damaged]
+        if any(host.is_enrolled for host in holders) or (damaged and not holders):
             return False
         membership = self.fleet.membership
         removal = next(
@@ -34,8 +36,16 @@ class RemovalChecker(Checker):
             for index, version in enumerate(membership.versions)
             if all(set(holders).isdisjoint(later.hosts) for later in membership.versions[index:])
         )
-        is_accepted = any(submission.peer in version.abandoned_owners for version in membership.versions)
-        is_accepted |= any(host.name in removal.abandoned_owners for host in holders)
+        if any((host, path) not in removal.lost_copies for host in damaged):
+            return False
+        previous = membership.get_version(removal.first_round - 1)
+        # The refusal names a silent holder itself, and the owner of a copy that its holder cannot read.
+        is_accepted = all(
+            host.name in removal.abandoned_owners
+            or (host.has_had_hardware_fault and submission.peer in removal.abandoned_owners)
+            for host in holders
+            if host in previous.hosts
+        )
         return not is_accepted and removal.first_round <= membership.get_last_round(submission.base_round)
 
 

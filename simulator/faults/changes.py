@@ -6,8 +6,9 @@ from typing import Any
 import msgspec
 
 from hubfleet.ledger.change import Change, SignedChange
+from hubfleet.peer.update_drain import MARKER_PATH
 from simulator import store
-from simulator.faults import links, processes
+from simulator.faults import disks, links, processes
 from simulator.faults.context import FaultContext, Steps
 from simulator.fleet import Fleet
 from simulator.host import Host
@@ -76,6 +77,41 @@ class ChangeFaults:
         if is_partitioned:
             fleet.heal_partition(cut_id)
         yield from processes.restart_hosts(context, absent)
+
+    def interrupt_removal(self, context: FaultContext) -> Steps:
+        """Remove most hosts, and cut them off from the others for some rounds once their drain has begun."""
+        fleet = context.fleet
+        leaving = context.sample_hosts(len(fleet.hosts) - MIN_MEMBER_COUNT)
+        staying = fleet.list_other_hosts(leaving)
+        if leaving and self._submit_now(removed=leaving):
+            yield from processes.wait_until(context, lambda: leaving[0].disk.files.find_inode(MARKER_PATH))
+            cut_id = fleet.partition(leaving, staying)
+            yield context.rng.uniform(2, 8) * context.round_time
+            fleet.heal_partition(cut_id)
+
+    def remove_partner_of_reimaged_host(self, context: FaultContext) -> Steps:
+        """Two isolated hosts may acknowledge updates. One is re-imaged, before or while the other is removed."""
+        fleet, rng = context.fleet, context.rng
+        reimaged, dead = pair = [*dict.fromkeys(context.select_site() + context.sample_hosts(2))][:2]
+        cut_id = fleet.partition(pair, fleet.list_other_hosts(pair))
+        yield context.round_time
+        dead.lose_power()
+        if is_removed_first := rng.random() < 0.3:
+            self._remove_enrolled_host(dead)
+            yield rng.uniform(0, 5 * context.heartbeat)
+        if disks.can_destroy_disk(fleet, reimaged):
+            rng.choice((reimaged.wipe_disk, reimaged.restore_unused_bundle))()
+        fleet.heal_partition(cut_id)
+        reimaged.start()
+        yield context.draw_duration()
+        if not is_removed_first:
+            self._remove_enrolled_host(dead)
+        yield 10 * context.heartbeat + context.draw_duration()
+        dead.start()
+
+    def _remove_enrolled_host(self, host: Host) -> None:
+        if host.is_enrolled:
+            self._submit_now(removed=[host])
 
     def replace_members(self, context: FaultContext) -> Steps:
         targets = context.select_targets()[:2]

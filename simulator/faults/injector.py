@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Collection
 
-from simulator.faults import disks, founding, hardware, links, processes, restores
+from simulator.faults import disks, failed_disks, founding, hardware, links, processes, restores
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
 from simulator.faults.retention import RetentionFaults
@@ -58,10 +58,17 @@ def get_change_weights(
     } | (maintenance if has_maintenance else {})
 
 
+def get_copy_weights(faults: ChangeFaults | None) -> dict[Fault, float]:
+    """Return the faults that are aimed at the last copies of rounds and updates."""
+    weights: dict[Fault, float] = {failed_disks.fail_disks: 2, failed_disks.fail_disk_of_isolated_holder: 2}
+    if faults:
+        weights |= {faults.interrupt_removal: 3, faults.remove_partner_of_reimaged_host: 3}
+    return weights
+
+
 def list_fault_names() -> list[str]:
-    names = [
-        fault.__name__ for fault in (*FAULT_WEIGHTS, restores.erase_majority, founding.found_without_minority)
-    ]
+    faults = *FAULT_WEIGHTS, *get_copy_weights(None), restores.erase_majority, founding.found_without_minority
+    names = [fault.__name__ for fault in faults]
     return sorted(
         names + [name for name in (*vars(ChangeFaults), *vars(RetentionFaults)) if not name.startswith("_")]
     )

@@ -45,7 +45,9 @@ def parse_options(refusal: str) -> list[str]:
 def remove_with_accepted_loss(fleet: Fleet, via: str, *names: str) -> None:
     """Remove names one by one, and require that each command is first refused."""
     for name in names:
-        options = parse_options(get_refusal(fleet, via, "members", "remove", name))
+        refusal = get_refusal(fleet, via, "members", "remove", name)
+        assert f"{name} may have acknowledged updates" in refusal
+        options = parse_options(refusal)
         assert options == ["--accept-update-loss", name]
         run_command(fleet, via, "members", "remove", name, *options)
 
@@ -112,13 +114,16 @@ def test_pair_in_different_sites_is_refused_when_removed_by_separate_commands(
 ) -> None:
     workload = create_workload(7, 7, collect_timeout=NO_COLLECT_TIMEOUT)
     fleet = workload.fleet
-    owner, holder, via, *_ = fleet.names
+    owner, holder, via, *_, last = fleet.names
     workload.run_rounds()
     defer_update(workload, owner, holder, 1)
     # The update has 100 more rounds, but would have had 288.
     assert "may have acknowledged" in get_refusal(fleet, via, "members", "update", "--max-staleness", 100)
 
     remove_with_accepted_loss(fleet, via, owner, holder)
+    fleet.kill(last)
+    assert f"since {owner}, {holder} did not answer" in get_refusal(fleet, via, "members", "remove", last)
+    remove_with_accepted_loss(fleet, via, last)
 
 
 def test_pair_that_has_just_failed_is_refused_when_removed_by_separate_commands(

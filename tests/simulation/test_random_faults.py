@@ -5,11 +5,14 @@ import re
 
 import pytest
 
+from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.distribution import latest_model
+from hubfleet.distribution.archive_drain import ArchiveDrain, DrainReport
 from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.integrity.checksum import Projector
 from hubfleet.integrity.faults import FaultTable
+from hubfleet.peer.absent_holders import CopyLossTracker
 from hubfleet.peer.member_drain import MemberDrain
 from hubfleet.peer.peer import Peer
 from hubfleet.storage import durable
@@ -87,6 +90,30 @@ def plant_removal_without_drain(monkeypatch):
     monkeypatch.setattr(MemberDrain, "is_needed", lambda drain, round_number: False)
 
 
+def plant_unread_updates(monkeypatch):
+    monkeypatch.setattr(VectorStore, "_read_device_block", lambda *args: None)
+
+
+def plant_trust_in_reimaged_holders(monkeypatch):
+    monkeypatch.setattr(CopyLossTracker, "list_lossy_peers", lambda tracker: ())
+
+
+def plant_trust_in_an_old_round_list(monkeypatch):
+    async def keep_round_list(drain):
+        pass
+
+    advance = ArchiveDrain.advance
+
+    async def advance_until_complete(drain, roster):
+        if drain._last_round < 0 or drain.has_pending_rounds:
+            return await advance(drain, roster)
+        return DrainReport(0, [], [])
+
+    monkeypatch.setattr(ArchiveDrain, "advance", advance_until_complete)
+    monkeypatch.setattr(ArchiveDrain, "list_again", keep_round_list)
+    monkeypatch.setattr(ArchiveDrain, "is_complete", lambda drain, change_round: True)
+
+
 @pytest.mark.parametrize(
     ("plant_bug", "fault_name", "message_pattern"),
     [
@@ -101,6 +128,9 @@ def plant_removal_without_drain(monkeypatch):
         (plant_stable_path_linked_to_the_store, "overwrite_stable_path", "P2|fencing"),
         (plant_deletion_to_free_space, "shrink_disks", "P2 .* removes archive/"),
         (plant_removal_without_drain, "remove_holders", "removal"),
+        (plant_unread_updates, "fail_disk_of_isolated_holder", "P3 .* is not replaced"),
+        (plant_trust_in_reimaged_holders, "remove_partner_of_reimaged_host", "removal"),
+        (plant_trust_in_an_old_round_list, "interrupt_removal", "P2"),
     ],
 )
 def test_random_fault_exposes_the_planted_bug(monkeypatch, plant_bug, fault_name, message_pattern):

@@ -1,10 +1,14 @@
 """`hubfleet recover` with survivors that are damaged, behind, or connected only through other peers."""
 
+import itertools
+import random
+
 import pytest
 
 from hubfleet.errors import ConflictError, UnavailableError
 from simulator import store
 from tests.simulation.test_recovery import (
+    SEED_COUNT,
     collect_status,
     freeze_survivors,
     get_vote,
@@ -244,3 +248,71 @@ def test_update_of_a_saved_round_stays_committed_while_the_recovery_is_withheld(
         assert (source.ledger.round, source.get_status().round) == (saved_round + 1, None)
         view = simulation.call_peer(source, lambda peer: peer.get_update(update_id))
         assert (view.state, view.round) == ("committed", saved_round)
+
+
+def damage_survivor(host, rng):
+    """Return whether host can still replay its state, without which a recovery may be refused."""
+    paths = [path for path, inode in host.disk.files.get_files().items() if inode.data]
+    kind = rng.choice(("latest model", "some files", "state", "wipe"))
+    if kind == "wipe":
+        host.wipe_disk()
+    elif kind == "latest model":
+        damage_model(host, host.ledger.round)
+    else:
+        damaged_paths = [store.STATE_PATH] if kind == "state" else rng.sample(paths, 3)
+        for path in damaged_paths:
+            host.flip_bit(path)
+        return {store.STATE_PATH, store.CHANGES_PATH}.isdisjoint(damaged_paths)
+    return True
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_recovery_with_random_damage_and_link_outages_keeps_what_any_survivor_has(seed):
+    rng = random.Random(seed)
+    with open_simulation(*rng.choice([[1] * 9, (6, 4, 1), (3, 3, 3)]), seed=seed) as simulation:
+        survivors = rng.sample(simulation.hosts, rng.randint(3, simulation.quorum_size - 1))
+        commit_without(simulation, survivors[: rng.randrange(len(survivors))], rng.randint(1, 6))
+        if rng.random() < 0.5:
+            simulation.run_until(lambda: any(map(get_vote, simulation.hosts)), 600, "a vote")
+        for host in simulation.list_other_hosts(survivors):
+            host.lose_power()
+        damaged = rng.sample(survivors, rng.randint(0, len(survivors) - 1))
+        are_states_intact = all([damage_survivor(host, rng) for host in damaged])  # noqa: C419
+        center = rng.choice(survivors)  # It keeps a direct connection to every survivor.
+        for pair in itertools.combinations(survivors, 2):
+            if center not in pair and rng.random() < 0.3:
+                simulation.partition(pair[:1], pair[1:])
+        for host in survivors:
+            if rng.random() < 0.5:
+                host.kill()
+            host.start()
+        simulation.run_for(30.0)
+        reported = dict(simulation.history.views)
+        recorded_rounds = [
+            number
+            for number in reported
+            if any(store.has_durable_record(host.disk.files, number) for host in survivors)
+        ]
+        stored_rounds = [
+            number
+            for number in recorded_rounds
+            for host in survivors
+            if store.has_durable_record(host.disk.files, number)
+            and store.has_durable_model(host.disk.files, number, reported[number].model_hash)
+        ]
+
+        for via in (rng.choice(survivors), center):
+            try:
+                draft = recover_fleet(simulation, via)
+                break
+            except ConflictError as error:
+                refusal = str(error)
+        else:
+            assert not are_states_intact and "has stored round" in refusal, refusal
+            return
+
+        assert draft.survivor_count == len(survivors)
+        views = verify_history(simulation, survivors, draft)
+        assert views.keys() >= set(stored_rounds)
+        for number in views.keys() & recorded_rounds:
+            assert views[number].record_hash == reported[number].record_hash

@@ -120,11 +120,56 @@ def test_second_dead_box_needs_the_option_until_the_first_can_share_no_open_upda
         first.kill()
         round_number = commit_change(simulation, via, removed=[first])
         second.kill()
-        assert "since p1" in get_refusal(simulation, via, removed=[second])
+        refusal = get_refusal(simulation, via, removed=[second])
+        assert "since p1" in refusal and refusal.endswith("--accept-update-loss p2")
 
         simulation.wait_for_round(round_number + settings.max_staleness, [via])
 
         commit_change(simulation, via, removed=[second])
+
+
+def test_dead_boxes_are_removed_one_after_another_without_an_option_a_staleness_window_apart():
+    settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=2)
+    with test_membership.run_fleet(3, 3, 3, settings=settings) as simulation:
+        via, *others = simulation.hosts
+        for host in others[:3]:
+            host.kill()
+            round_number = commit_change(simulation, via, removed=[host])
+            simulation.wait_for_round(round_number + settings.max_staleness, simulation.hosts)
+
+
+def test_box_that_missed_a_removal_needs_no_option_once_it_has_run_for_a_staleness_window():
+    settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=6)
+    with test_membership.run_fleet(3, 3, 3, settings=settings) as simulation:
+        via, first, second = simulation.hosts[:3]
+        first.kill()
+        second.kill()
+        assert get_refusal(simulation, via, removed=[first]).endswith("--accept-update-loss p1")
+        commit_change(simulation, via, removed=[first], abandoned_update_owners=(first.id,))
+        test_membership.run_rounds(simulation, 2)
+        assert get_refusal(simulation, via, removed=[second]).endswith("--accept-update-loss p2")
+
+        second.start()
+        test_membership.run_rounds(simulation, 4)
+        second.kill()
+
+        commit_change(simulation, via, removed=[second])
+
+
+def test_boxes_that_were_off_for_a_whole_staleness_window_are_still_named():
+    settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=4)
+    with test_membership.run_fleet(*[1] * 7, settings=settings) as simulation:
+        via, *dead = simulation.hosts[:4]
+        for host in dead:
+            host.kill()
+        test_membership.run_rounds(simulation, 2 * settings.max_staleness)
+
+        assert get_refusal(simulation, via, removed=dead[:2]).endswith("--accept-update-loss p1,p2")
+        for host in dead[:2]:
+            assert get_refusal(simulation, via, removed=dead[:2], abandoned_update_owners=(host.id,))
+        commit_change(simulation, via, removed=dead[:2], abandoned_update_owners=(1, 2))
+        test_membership.run_rounds(simulation, settings.max_staleness)
+        commit_change(simulation, via, removed=dead[2:])
 
 
 def test_dead_box_is_removed_without_an_option_after_a_running_one():
@@ -154,6 +199,18 @@ def test_box_that_never_started_is_removed_without_an_option():
         simulation.run_until(lambda: request.round, 120, "the commit of the change")
 
         commit_change(simulation, via, removed=simulation.hosts[-1:])
+
+
+def test_box_that_never_started_is_named_beside_a_dead_one():
+    with test_membership.run_fleet(3, 3, spares=(0,), is_audited=False) as simulation:
+        via, dead = simulation.hosts[:2]
+        request = submit_change(simulation, via, added_count=1)
+        simulation.run_until(lambda: request.round, 120, "the commit of the change")
+        dead.kill()
+        leaving = [dead, simulation.hosts[-1]]
+
+        assert get_refusal(simulation, via, removed=leaving).endswith("--accept-update-loss p1,p6")
+        commit_change(simulation, via, removed=leaving, abandoned_update_owners=(1, 6))
 
 
 def test_drained_peer_is_no_second_holder_for_a_staying_owner():
@@ -222,3 +279,20 @@ def test_two_wiped_peers_do_not_acknowledge_with_each_other_alone():
 
         with pytest.raises(UnavailableError, match="has not joined"):
             simulation.call_peer(pair[0], lambda peer: peer.submit_update(0, 1, vector))
+
+
+def test_two_fenced_peers_that_have_joined_do_not_acknowledge_with_each_other_alone():
+    with run_idle_fleet(2, 3, 3) as simulation:
+        pair = simulation.hosts[:2]
+        for host in pair:
+            host.wipe_disk()
+            host.start()
+        simulation.run_until(
+            lambda: all(host.peer.components.catch_up.has_joined for host in pair), 60, "the registration"
+        )
+        simulation.partition(pair, simulation.list_other_hosts(pair))
+        assert all(host.get_status().fence_reason for host in pair)
+        base_round, vector = pair[0].ledger.round, bytes(4 * simulation.config.coordinate_count)
+
+        with pytest.raises(UnavailableError, match="no second peer"):
+            simulation.call_peer(pair[0], lambda peer: peer.submit_update(base_round, 1, vector))

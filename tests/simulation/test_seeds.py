@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from simulator.runner import run_seed
+from simulator.runner import FIRST_COPY_FAULT_SEED, run_seed
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 SMALL_PEER_RANGE = (5, 9)
@@ -73,3 +73,8 @@ def test_seed_that_found_a_defect_has_no_violation(seed, change_probability):
     assert (
         run_seed(seed, change_probability=change_probability, maintenance_probability=0.0).violation is None
     )
+
+
+@pytest.mark.parametrize("seed", range(FIRST_COPY_FAULT_SEED, FIRST_COPY_FAULT_SEED + 12))
+def test_seed_with_failed_disks_and_disturbed_removals_has_no_violation(seed):
+    assert run_seed(seed).violation is None, f"replay with: python -m simulator replay {seed} --log"

@@ -139,7 +139,9 @@ def test_update_of_a_destroyed_site_is_reported_as_lost(is_removed, monkeypatch)
             commit_change(simulation, via, removed=site, abandoned_update_owners=(0, 1, 2))
         else:
             simulation.start_all()
-        simulation.run_for(60.0)
+        simulation.run_for(
+            700.0
+        )  # The hubs keep the first chunks of the site's batch for one commit interval.
         assert get_state() == ("deferred", [], True)
 
         for host in simulation.list_other_hosts([via]):
