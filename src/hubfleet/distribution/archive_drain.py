@@ -56,7 +56,6 @@ class ArchiveDrain:
         context: PeerContext,
         history: History,
         holders: ArchiveHolders,
-        placement: Placement,
         disseminator: ModelDisseminator,
         is_left_to_holders: Callable[[int], bool],
         skipped: frozenset[int],
@@ -66,7 +65,6 @@ class ArchiveDrain:
         self._context = context
         self._history = history
         self._holders = holders
-        self._placement = placement
         self._disseminator = disseminator
         self._last_round = -1
         """The latest round that the peers have listed."""
