@@ -18,6 +18,7 @@ from tests.simulation.test_archive_repair import (
     has_intact_model,
     run_fleet,
 )
+from tests.simulation.test_failed_disks import fail_reads_and_writes, hang_disk
 from tests.simulation.test_membership import commit_change, submit_change
 
 
@@ -296,3 +297,13 @@ def test_two_fenced_peers_that_have_joined_do_not_acknowledge_with_each_other_al
 
         with pytest.raises(UnavailableError, match="no second peer"):
             simulation.call_peer(pair[0], lambda peer: peer.submit_update(base_round, 1, vector))
+
+
+@pytest.mark.parametrize("fail_disk", [hang_disk, fail_reads_and_writes])
+@pytest.mark.parametrize("has_updates", [True, False])
+def test_box_with_a_failed_disk_is_removed_without_an_option(fail_disk, has_updates):
+    with test_membership.run_fleet(3, 3, 3) if has_updates else run_idle_fleet(3, 3, 3) as simulation:
+        via, *_, failed = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))
+        fail_disk(failed)
+
+        commit_change(simulation, via, removed=[failed])

@@ -141,6 +141,8 @@ class VectorStore:
         self.changed = Signal()
         self._unloaded_names: dict[str, None] = {}
         """The files of open updates that are no entries, since they could not be read or looked damaged."""
+        self._hung_timers: set[asyncio.TimerHandle] = set()
+        """One for each call of run_on_disk that has exceeded the disk timeout."""
         self._previous_ledger = context.ledger
         self._context = context
         self.layout = layout
@@ -387,14 +389,31 @@ class VectorStore:
         return get_time() < self._space_error_time + timeout
 
     async def run_on_disk(self, function: Callable[[], ResultT]) -> ResultT:
-        """Like Disk.run. If function takes long, a write of the state file shows whether the disk hangs."""
-        timer = asyncio.get_running_loop().call_later(
-            self._context.settings.failure_timeout, self._probe_disk
-        )
+        """Like Disk.run. If function takes long, a write of the state file shows whether the disk hangs.
+
+        After the disk timeout, no update counts as readable.
+        """
+        loop, settings = asyncio.get_running_loop(), self._context.settings
+
+        def mark_hung() -> None:
+            self._hung_timers.add(hang_timer)
+            for entry in self.list_complete(VectorKind.UPDATE):
+                entry.is_unreadable = True
+            self.changed.notify()
+
+        probe_timer = loop.call_later(settings.failure_timeout, self._probe_disk)
+        hang_timer = loop.call_later(compute_disk_timeout(settings), mark_hung)
         try:
             return await self._context.disk.run(function)
         finally:
-            timer.cancel()
+            self._hung_timers.discard(hang_timer)
+            probe_timer.cancel()
+            hang_timer.cancel()
+
+    def check_responsive(self) -> None:
+        """Raise TimeoutError while a call of run_on_disk has exceeded the disk timeout."""
+        if self._hung_timers:
+            raise TimeoutError("a disk operation has exceeded the disk timeout")
 
     def _verify_chunks(self, entry: Entry, chunks: range) -> None:
         """Read back those of chunks that are whole, so that a wrong or unreadable one is never confirmed. Blocks."""
@@ -437,26 +456,16 @@ class VectorStore:
             entries = [entry for entry in self.entries.values() if entry.is_durable]
             await asyncio.sleep(UPDATE_CHECK_HEARTBEATS * context.heartbeat_interval)
             for entry in filter(self.contains, entries):
-                timer = asyncio.get_running_loop().call_later(
-                    compute_disk_timeout(context.settings), self._mark_updates_unreadable
-                )
                 try:
                     await self.run_on_disk(partial(self._read_device_block, entry, index))
                 except OSError as error:
                     self._handle_read_error(entry, error)
                 else:
                     entry.is_unreadable = False
-                finally:
-                    timer.cancel()
 
     def _read_device_block(self, entry: Entry, index: int) -> None:
         self._context.disk.evict_cache(entry.path)
         self._read_blocks(entry, range(index, index + 1))
-
-    def _mark_updates_unreadable(self) -> None:
-        for entry in self.list_complete(VectorKind.UPDATE):
-            entry.is_unreadable = True
-        self.changed.notify()
 
     def _handle_read_error(self, entry: Entry, error: OSError) -> None:
         if self.contains(entry):

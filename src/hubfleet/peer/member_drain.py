@@ -44,7 +44,7 @@ class PrepareChange(Message, frozen=True):
 
 class PreparationState(Message, frozen=True):
     pending_count: int
-    """The number of updates that are not copied yet. 1 if the peer has another roster version."""
+    """The number of updates that are not copied yet, and of unfinished writes. 1 if the peer has another roster version."""
     held_keys: tuple[UpdateKey, ...] = ()
     unreadable_keys: tuple[UpdateKey, ...] = ()
     """The updates that the peer cannot read, and so cannot copy. They are not in pending_count."""
@@ -65,16 +65,17 @@ async def serve_preparation(
         raise RefusedError(str(error)) from error
     if context.roster.version != change.base_version:
         return PreparationState(1), b""  # Asked again until one of the two peers has caught up.
+    components.vector_store.check_responsive()  # The refusal makes this peer count as unreachable.
     pending: list[Entry] = []
-    is_reliable = True
+    is_reliable, is_writing_marker = True, False
     if request.step == Step.DRAIN:
         pending = await drain.renew_lease(lease_id, frozenset(change.removed))
-        is_reliable = drain.is_durable
+        is_reliable, is_writing_marker = drain.is_durable, drain.is_writing_marker
     elif request.step == Step.REPLACE_COPIES:
         pending = await drain.replace_copies(frozenset(change.removed))
     unreadable_keys = components.vector_store.list_unreadable_keys()
     return PreparationState(
-        sum(not entry.is_unreadable for entry in pending),
+        sum(not entry.is_unreadable for entry in pending) + is_writing_marker,
         (*_list_keys(components.vector_store.list_complete(VectorKind.UPDATE)), *unreadable_keys),
         tuple(unreadable_keys),
         (*tracker.list_lossy_peers(), *(() if is_reliable else (context.peer_id,))),

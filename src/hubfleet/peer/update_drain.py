@@ -59,7 +59,7 @@ class UpdateDrain:
         self._leases: dict[Hashable, _Lease] = {}
         self._replacement_tasks: dict[tuple[Entry, frozenset[int]], asyncio.Task[int | None]] = {}
         self._has_marker = False
-        self._marker_lock = asyncio.Lock()
+        self._marker_task: asyncio.Task[None] | None = None
         context.messenger.serve(EnsureOtherCopy, self._serve_copy_request)
 
     @property
@@ -70,6 +70,10 @@ class UpdateDrain:
     def is_durable(self) -> bool:
         """Whether the drain continues after a restart."""
         return self._has_marker
+
+    @property
+    def is_writing_marker(self) -> bool:
+        return self._marker_task is not None and not self._marker_task.done()
 
     async def load(self) -> None:
         """Raises OSError."""
@@ -93,9 +97,8 @@ class UpdateDrain:
             if entry.kind == VectorKind.UPDATE and is_held and is_needed and entry not in lease.copy_tasks:
                 copying = self._vector_store.run_while_present(entry, self._drain_entry(entry, leaving))
                 lease.copy_tasks[entry] = self._context.tasks.spawn(copying)
-        await self._update_marker()
-        if lease.copy_tasks:  # Return early if the copies finish within heartbeat_interval.
-            await asyncio.wait(lease.copy_tasks.values(), timeout=self._context.heartbeat_interval)
+        tasks = [self._start_marker_update(), *lease.copy_tasks.values()]
+        await asyncio.wait(tasks, timeout=self._context.heartbeat_interval)
         return [entry for entry, task in lease.copy_tasks.items() if not task.done()]
 
     async def replace_copies(self, leaving: frozenset[int]) -> list[Entry]:
@@ -126,7 +129,7 @@ class UpdateDrain:
         if lease := self._leases.pop(lease_id, None):
             for task in lease.copy_tasks.values():
                 task.cancel()
-            self._context.tasks.spawn(self._update_marker())
+            self._start_marker_update()
             self.changed.notify()
 
     def _start_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> _Lease:
@@ -150,17 +153,21 @@ class UpdateDrain:
         if self._leases.get(lease_id) is lease:
             self.end_lease(lease_id)
 
+    def _start_marker_update(self) -> asyncio.Task[None]:
+        if self._marker_task is None or self._marker_task.done():
+            self._marker_task = self._context.tasks.spawn(self._update_marker())
+        return self._marker_task
+
     async def _update_marker(self) -> None:
         """A failure is ignored, since a peer must be removable when its disk fails."""
-        disk = self._context.disk
-        async with self._marker_lock:
-            if (is_active := self.is_active) != self._has_marker:
-                with suppress(OSError):
-                    if is_active:
-                        await disk.run(lambda: replace_file(disk, MARKER_PATH, b""))
-                    else:
-                        await disk.run(lambda: disk.remove(MARKER_PATH))
-                    self._has_marker = is_active
+        disk, run_on_disk = self._context.disk, self._vector_store.run_on_disk
+        with suppress(OSError):
+            while (is_active := self.is_active) != self._has_marker:
+                if is_active:
+                    await run_on_disk(lambda: replace_file(disk, MARKER_PATH, b""))
+                else:
+                    await run_on_disk(lambda: disk.remove(MARKER_PATH))
+                self._has_marker = is_active
 
     async def _drain_entry(self, entry: Entry, leaving: frozenset[int]) -> None:
         """Only the first copy crosses this site's uplink. Its holder makes the second, if it can."""
