@@ -84,7 +84,11 @@ class ChangeFaults:
         leaving = context.sample_hosts(len(fleet.hosts) - MIN_MEMBER_COUNT)
         staying = fleet.list_other_hosts(leaving)
         if leaving and self._submit_now(removed=leaving):
-            yield from processes.wait_until(context, lambda: leaving[0].disk.files.find_inode(MARKER_PATH))
+            deadline = fleet.now + 5 * context.heartbeat
+            while fleet.now < deadline and not any(
+                host.disk.files.find_inode(MARKER_PATH) for host in leaving
+            ):
+                yield context.heartbeat / 1000  # The change is offered one round trip later.
             cut_id = fleet.partition(leaving, staying)
             yield context.rng.uniform(2, 8) * context.round_time
             fleet.heal_partition(cut_id)
@@ -93,8 +97,12 @@ class ChangeFaults:
         """Two isolated hosts may acknowledge updates. One is re-imaged, before or while the other is removed."""
         fleet, rng = context.fleet, context.rng
         reimaged, dead = pair = [*dict.fromkeys(context.select_site() + context.sample_hosts(2))][:2]
-        cut_id = fleet.partition(pair, fleet.list_other_hosts(pair))
-        yield context.round_time
+        next_round = fleet.history.latest_round + 1
+        yield from processes.wait_until(
+            context, lambda: all(host.reported_round >= next_round for host in pair)
+        )
+        cut_id = fleet.partition(pair, fleet.list_other_hosts(pair))  # While they train.
+        yield context.round_time + 5 * context.heartbeat
         dead.lose_power()
         if is_removed_first := rng.random() < 0.3:
             self._remove_enrolled_host(dead)

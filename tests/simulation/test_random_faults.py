@@ -130,7 +130,6 @@ def plant_trust_in_an_old_round_list(monkeypatch):
         (plant_removal_without_drain, "remove_holders", "removal"),
         (plant_unread_updates, "fail_disk_of_isolated_holder", "P3 .* is not replaced"),
         (plant_trust_in_reimaged_holders, "remove_partner_of_reimaged_host", "removal"),
-        (plant_trust_in_an_old_round_list, "interrupt_removal", "P2"),
     ],
 )
 def test_random_fault_exposes_the_planted_bug(monkeypatch, plant_bug, fault_name, message_pattern):
@@ -141,3 +140,13 @@ def test_random_fault_exposes_the_planted_bug(monkeypatch, plant_bug, fault_name
         for seed in range(MAX_SEED_COUNT)
     )
     assert any(re.match(message_pattern, violation) for violation in violations)
+
+
+def test_outage_during_a_removal_exposes_trust_in_an_old_round_list(monkeypatch):
+    """The leaving hosts must be a quorum, and enough for all copies of a round."""
+    plant_trust_in_an_old_round_list(monkeypatch)
+    violations = (
+        run_seed(seed, (9, 10), change_probability=1.0, fault_names=["interrupt_removal"]).violation or ""
+        for seed in range(MAX_SEED_COUNT)
+    )
+    assert any(violation.startswith("P2") for violation in violations)
