@@ -195,7 +195,6 @@ def test_store_that_no_quorum_has_registered_takes_no_copy():
             acknowledge_update(simulation, owner)
 
 
-@pytest.mark.xfail(reason="no copy of an update is forwarded, so the drain waits for a round")
 def test_removal_finishes_if_a_holder_reaches_the_staying_peers_only_through_two_leaving_ones():
     with run_idle_fleet(2, 1, 3, 3) as simulation:
         holder, owner, bridge, *others = simulation.hosts

@@ -114,6 +114,13 @@ class HolderClient:
             self._routes.suspect(holder, TimeoutError(), start_time)
         return result or await self.copy_vector(vector, kind, others)
 
+    async def forward_update(self, vector: Vector, holder: int) -> None:
+        """Copy an update to holder, through other peers if no direct connection opens. Raises OSError."""
+        link = self._context.transfer_engine.get_uplink(holder)
+        await self._transfers.push_vector(
+            vector, holder, VectorKind.UPDATE, self._create_progress(), link, may_forward=True
+        )
+
     def _create_progress(self) -> Progress:
         return Progress(
             len(self._transfers.geometry.chunks), get_time(), self._context.settings.progress_window

@@ -69,6 +69,7 @@ class ReplicaRepair:
             for group in (known_holders, *self._routes.list_standby_groups(*update.key, excluded))
         ]
         is_standby = False
+        failed: dict[int, None] = {}
         async with aclosing(self._query_groups(groups, update.id)) as answers:
             async for states in answers:
                 if not all(state.is_open for state in states.values()):
@@ -76,14 +77,18 @@ class ReplicaRepair:
                 holder = next((peer_id for peer_id, state in states.items() if state.has_copy), None)
                 if holder is None and may_copy and is_standby:
                     # An owner does not relay its own update, so a copy there would add no path to the hubs.
-                    holder = await self._copy_to_first(
-                        entry, [item for item in states if item != update.peer]
-                    )
+                    candidates = [item for item in states if item != update.peer]
+                    holder = await self._copy_to_first(entry, candidates)
+                    failed |= dict.fromkeys(candidates)
                 if holder is not None:
                     entry.other_holder = holder
                     return holder
                 is_standby = True
-        return None
+        # A forwarded copy crosses several links, so it comes after every direct one.
+        holder = await self._copy_to_first(entry, list(failed), may_forward=True)
+        if holder is not None:
+            entry.other_holder = holder
+        return holder
 
     async def _query_groups(
         self, groups: list[list[int]], update_id: str
@@ -116,13 +121,18 @@ class ReplicaRepair:
                 await finished.wait_until(is_done)
             yield {item: states[item] for item in group if item in states}
 
-    async def _copy_to_first(self, entry: Entry, peer_ids: list[int]) -> int | None:
-        update_id = entry.manifest.updates[0].id
+    async def _copy_to_first(
+        self, entry: Entry, peer_ids: list[int], may_forward: bool = False
+    ) -> int | None:
+        update_id, vector = entry.manifest.updates[0].id, Vector.from_entries([entry])
         for index, peer_id in enumerate(peer_ids):
             try:
-                holder, _ = await self._holder_client.copy_vector(
-                    Vector.from_entries([entry]), VectorKind.UPDATE, peer_ids[index:]
-                )
+                if may_forward:
+                    await self._holder_client.forward_update(vector, holder := peer_id)
+                else:
+                    holder, _ = await self._holder_client.copy_vector(
+                        vector, VectorKind.UPDATE, peer_ids[index:]
+                    )
             except OSError as error:
                 logger.debug("peer %d does not take a copy of update %s: %s", peer_id, update_id, error)
             else:

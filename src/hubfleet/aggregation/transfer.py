@@ -112,7 +112,13 @@ class Transfers:
         return self.measured_uplink_seconds > limit_seconds
 
     async def push_vector(
-        self, vector: Vector, target: int, kind: VectorKind, progress: Progress, pacer: Pacer
+        self,
+        vector: Vector,
+        target: int,
+        kind: VectorKind,
+        progress: Progress,
+        pacer: Pacer,
+        may_forward: bool = False,
     ) -> list[UpdateKey]:
         """Return once target has stored vector, or with the keys for which it declines a batch. Raises OSError."""
         missing = set(self.geometry.chunks)
@@ -121,11 +127,14 @@ class Transfers:
             missing.difference_update(chunks)
             progress.set_remaining_count(len(missing), get_time())
 
-        while not ((reply := await self._send_offer(vector, target, kind)).is_complete or reply.conflicts):
+        while True:
+            reply = await self._send_offer(vector, target, kind, may_forward)
+            if reply.is_complete or reply.conflicts:
+                break
             missing_count, start_time = len(missing), get_time()
             try:
                 if await self._send_chunks(
-                    vector, target, kind, [*self.geometry.chunks], confirm_chunks, reply, pacer
+                    vector, target, kind, [*self.geometry.chunks], confirm_chunks, reply, pacer, may_forward
                 ):
                     break
                 raise RefusedError(f"peer {target} lost blocks that it had received")
@@ -143,7 +152,10 @@ class Transfers:
 
         on_change receives chunks, and whether target has them. It may have lost some that it had confirmed.
         """
-        geometry, reply = self.geometry, await self._send_offer(vector, target, VectorKind.SHARD)
+        geometry, reply = (
+            self.geometry,
+            await self._send_offer(vector, target, VectorKind.SHARD, may_forward=True),
+        )
         absent = 0 if reply.is_complete else ~decode_bitmap(reply.present_blocks)
         missing = [
             index for index in chunks if absent & make_bitmap(geometry.get_blocks(range(index, index + 1)))
@@ -152,7 +164,14 @@ class Transfers:
         on_change(set(chunks).difference(missing), True)
         link = self._context.transfer_engine.get_uplink(target)
         await self._send_chunks(
-            vector, target, VectorKind.SHARD, missing, lambda run: on_change(run, True), reply, link
+            vector,
+            target,
+            VectorKind.SHARD,
+            missing,
+            lambda run: on_change(run, True),
+            reply,
+            link,
+            may_forward=True,
         )
 
     async def _send_chunks(
@@ -164,6 +183,7 @@ class Transfers:
         on_confirmed: Callable[[range], None],
         reply: OfferReply,
         pacer: Pacer,
+        may_forward: bool,
     ) -> bool:
         """Send the blocks of chunks that reply lacks. Return whether target has then stored the whole vector."""
         context, geometry, engine = self._context, self.geometry, self._context.transfer_engine
@@ -187,9 +207,8 @@ class Transfers:
                         : geometry.get_size(blocks)
                     ]
                 request = WriteBlocks(manifest.id, kind, blocks.start, len(blocks), is_quantized)
-                # Any other vector can go to another peer instead of being forwarded.
                 is_stored |= await engine.send_payload(
-                    pacer, target, request, bool, payload, may_forward=is_shard
+                    pacer, target, request, bool, payload, may_forward=may_forward
                 )
                 if kind != VectorKind.UPDATE:
                     self.progress.note_progress(manifest.base_round)
@@ -213,7 +232,9 @@ class Transfers:
         is_quantized = may_quantize and self._encoder.is_eight_bit_batch(vector)
         return await self._encoder.build_rounded_manifest(vector) if is_quantized else vector.manifest
 
-    async def _send_offer(self, vector: Vector, target: int, kind: VectorKind) -> OfferReply:
+    async def _send_offer(
+        self, vector: Vector, target: int, kind: VectorKind, may_forward: bool
+    ) -> OfferReply:
         """An offer is repeated every heartbeat, so its signatures, and an update's checksum, travel only once."""
         self._check_branch()
         is_shard = kind == VectorKind.SHARD
@@ -221,7 +242,7 @@ class Transfers:
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
             offer = Offer(manifest, kind, self._is_fenced())
-            reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=is_shard)
+            reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward)
             self.progress.holder_counts[manifest.base_round][target] = reply.progress_count
             return reply
 
