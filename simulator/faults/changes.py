@@ -83,7 +83,14 @@ class ChangeFaults:
         fleet = context.fleet
         leaving = context.sample_hosts(len(fleet.hosts) - MIN_MEMBER_COUNT)
         staying = fleet.list_other_hosts(leaving)
-        if leaving and self._submit_now(removed=leaving):
+        # With the loss of updates accepted, the command goes on when the leaving hosts fall silent.
+        owners = tuple(sorted(host.id for host in leaving)) if context.rng.random() < 0.7 else ()
+        # Overlapping cuts would leave no quorum, and so no rounds during the outage.
+        if (
+            leaving
+            and not fleet.network.get_cut_ids()
+            and self._submit_now(removed=leaving, abandoned_update_owners=owners)
+        ):
             deadline = fleet.now + 5 * context.heartbeat
             while fleet.now < deadline and not any(
                 host.disk.files.find_inode(MARKER_PATH) for host in leaving
