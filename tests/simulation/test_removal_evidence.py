@@ -5,6 +5,7 @@ import pytest
 from hubfleet.distribution import placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
+from hubfleet.peer.absent_holders import INCARNATION_PATH
 from simulator import store
 from simulator.history import Submission
 from tests.simulation import test_removal_checks
@@ -215,3 +216,20 @@ def test_last_intact_copy_far_from_its_ring_entry_is_not_removed(monkeypatch):
 
     monkeypatch.setattr(test_removal_checks, "get_refusal", get_refusal_with_short_reach)
     test_removal_checks.test_stopped_substitute_with_the_last_intact_copy_is_not_removed()
+
+
+def test_store_of_an_earlier_release_counts_as_replaced_for_one_staleness_window():
+    """Such a store has incarnation 0 and no file with its first round, whether or not it replaced a wiped one."""
+    settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=4)
+    with run_fleet(3, 3, 3, settings=settings) as simulation:
+        via, upgraded, dead = simulation.hosts[:3]
+        upgraded.kill()
+        upgraded.disk.files.remove(INCARNATION_PATH)
+        upgraded.start()
+        run_rounds(simulation, 1)
+        dead.kill()
+
+        assert "since p1" in get_refusal(simulation, via, removed=[dead])
+
+        run_rounds(simulation, settings.max_staleness + 1)
+        commit_change(simulation, via, removed=[dead])

@@ -31,13 +31,18 @@ class CopyLossTracker:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
         self._context = components.context
-        self._incarnation = 0
+        self._incarnation: int | None = None
         self._last_base_round = -1
         """No store of this peer before _incarnation has held an update with a higher base round."""
 
     async def run(self) -> None:
-        """Store the round in which each incarnation began. Without the file, the next start assumes a later round."""
+        """Store the round in which each incarnation began. Without the file, the next start assumes a later round.
+
+        That includes incarnation 0, which a store from an earlier release has even if it replaced a wiped one.
+        """
         context, state, catch_up = self._context, self._components.state, self._components.catch_up
+        if state.is_unused:
+            await self._store_marker(0, -1)
         while True:
             await catch_up.changed.wait_until(
                 lambda: catch_up.has_read_quorum and state.incarnation not in (None, self._incarnation)
@@ -65,6 +70,7 @@ class CopyLossTracker:
         context, components, state = self._context, self._components, self._components.state
         is_intact = (
             components.catch_up.has_read_quorum  # Before it, a re-imaged store looks like a new one.
+            and state.incarnation is not None
             and state.incarnation == self._incarnation
             and self._last_base_round < context.ledger.settled.oldest_base_round
             and not components.vector_store.list_unreadable_keys()
