@@ -44,7 +44,7 @@ class PrepareChange(Message, frozen=True):
 
 class PreparationState(Message, frozen=True):
     pending_count: int
-    """The number of updates that are not copied yet, and of unfinished writes. 1 if the peer has another roster version."""
+    """The number of uncopied updates and unfinished marker writes. 1 if the peer has another roster version."""
     held_keys: tuple[UpdateKey, ...] = ()
     unreadable_keys: tuple[UpdateKey, ...] = ()
     """The updates that the peer cannot read, and so cannot copy. They are not in pending_count."""
