@@ -9,7 +9,9 @@ from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.overlay.lazy_broadcast import LazyBroadcast
 from hubfleet.overlay.links import Links
+from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.channel import Channel, Message
+from hubfleet.transport.messenger import Reply
 
 LAZY_ADVERT_HEARTBEATS = 0.5
 LAGGING_ROUND_COUNT = 3
@@ -31,6 +33,10 @@ class Advert(Message, frozen=True):
         }
 
 
+class GetAdvert(Message, frozen=True):
+    """Answered with the receiver's Advert."""
+
+
 class AdvertExchange:
     def __init__(self, context: PeerContext, links: Links, on_advert: Callable[[], None]) -> None:
         """on_advert is called after each advert of a neighbour."""
@@ -38,15 +44,28 @@ class AdvertExchange:
         self._on_received = on_advert
         self._advert = Advert(())
         self._neighbours: dict[Channel, dict[ModelKey, int]] = {}
+        self.remote_sources: dict[int, dict[ModelKey, int]] = {}
+        """The adverts of peers that are no neighbours, which RemoteSourceSearch polls."""
         self._broadcast = LazyBroadcast(context, links, LAZY_ADVERT_HEARTBEATS)
         context.messenger.subscribe(Advert, self._on_advert)
+        context.messenger.serve(GetAdvert, self._serve_advert)
         links.up_callbacks.append(self._on_link_up)
         links.down_callbacks.append(self._on_link_down)
 
     def list_sources(self, round_number: int, sha256: bytes) -> dict[int, int]:
-        """Return the chunk bitmap of each neighbour that offers this model."""
+        """Return the chunk bitmap of each neighbour or remote source that offers this model."""
         key = round_number, sha256[:MODEL_KEY_SIZE]
-        return {channel.peer_id: models[key] for channel, models in self._neighbours.items() if key in models}
+        remote = {peer_id: models[key] for peer_id, models in self.remote_sources.items() if key in models}
+        return remote | {
+            channel.peer_id: models[key] for channel, models in self._neighbours.items() if key in models
+        }
+
+    def set_remote_sources(self, adverts: dict[int, Advert]) -> None:
+        self.remote_sources = {peer_id: advert.decode_chunks() for peer_id, advert in adverts.items()}
+        self._on_received()
+
+    async def _serve_advert(self, sender: int, request: GetAdvert, payload: Buffer) -> Reply:
+        return self._advert, b""
 
     def publish(self, models: dict[ModelKey, bytes | None]) -> None:
         """models maps each round and SHA-256 to an encoded chunk bitmap, or to None for all chunks."""

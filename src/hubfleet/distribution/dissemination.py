@@ -19,6 +19,7 @@ from hubfleet.distribution.download import Download
 from hubfleet.distribution.import_policy import find_upstream
 from hubfleet.distribution.model_buffer import ModelBuffer
 from hubfleet.distribution.rebuild import WrongModelError, find_wrong_chunks, is_valid_delta, rebuild_model
+from hubfleet.distribution.remote_source import RemoteSourceSearch
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.target import Target
 from hubfleet.integrity.checksum import Projector
@@ -83,6 +84,7 @@ class ModelDisseminator:
         self._unheld_commit_count = 0
         """How often the ledger has advanced since this peer last held its latest round."""
         self._adverts = AdvertExchange(context, links, self._on_advert)
+        self._remote_search = RemoteSourceSearch(context, links, self._adverts, lambda: self._download)
         self.server = ChunkServer(context, self._adverts, store)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         store.changed.subscribe(self._on_store_changed)
@@ -174,6 +176,7 @@ class ModelDisseminator:
         while True:
             if (target := self._choose_target()) is None:
                 self._download = None
+                self._remote_search.update_polling()
                 self._release_buffers()
                 await self._changed.wait(self.server.retention_seconds if self._cached else math.inf)
                 continue
@@ -185,6 +188,7 @@ class ModelDisseminator:
                 self.server.advertise()
                 await (self._finish_delta if target.parent else self._finish_model)(target, download.buffer)
             else:
+                self._remote_search.update_polling()
                 self._request_chunks(download)
                 await self._changed.wait(self._context.heartbeat_interval / 4)
             del download
@@ -240,7 +244,9 @@ class ModelDisseminator:
             current = next((item for item in targets if item.key == download.target.key), None)
             # After an outage, an outdated model would double the time to the latest one (promise P4).
             committed = None if download.was_cut_off else self._find_committed(download.target)
-            if committed and download.is_receiving(self._links.get_peer_ids()):
+            if committed and download.is_receiving(
+                [*self._links.get_peer_ids(), *self._adverts.remote_sources]
+            ):
                 return committed
             if download.buffer.chunks and (resumed := committed or current):
                 targets.insert(0, resumed)
@@ -322,6 +328,8 @@ class ModelDisseminator:
             for hub, chunks in target.shards.items():
                 sources[hub] = sources.get(hub, 0) | chunks
                 avoided.discard(hub)
+        if self._adverts.remote_sources or download.has_stalled(now):
+            download.forwarded_sources = sources.keys() - self._links.get_peer_ids()
         download.was_cut_off |= not self._links.has_quorum_contact()
         policy.has_only_path = self._links.may_have_only_path()
         local, remote = policy.split_sources(sources, missing, avoided, now)

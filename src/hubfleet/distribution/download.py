@@ -50,6 +50,8 @@ class Download:
         """Whether this peer heard no quorum at some time since the latest chunk arrived."""
         self.failing_sources: set[int] = set()
         """Those whose latest request was refused, has failed or is overdue."""
+        self.forwarded_sources: set[int] = set()
+        """Those that are asked through other peers if they cannot be dialled."""
         self._on_progress = on_progress
         self._priority = Priority.CATCH_UP if is_catch_up else Priority.ROUND
         self._context = context
@@ -202,10 +204,12 @@ class Download:
         self._context.tasks.spawn(fetch_chunks())
 
     async def _fetch(self, source: int, request: ReadModel) -> OSError | None:
-        context = self._context
+        context, may_forward = self._context, source in self.forwarded_sources
         try:
             extra_timeout = SLOW_SOURCE_TIMEOUT_FACTOR * context.settings.request_timeout
-            _, data = await context.messenger.call(source, request, bool, extra_timeout=extra_timeout)
+            _, data = await context.messenger.call(
+                source, request, bool, may_forward=may_forward, extra_timeout=extra_timeout
+            )
             if self.buffer.write(request, data):
                 self.policy.note_progress(source, get_time())
                 self._progress_time, self.was_cut_off = get_time(), False
@@ -214,7 +218,9 @@ class Download:
                 self._on_progress()
             else:
                 if not request.is_delta:
-                    await context.messenger.call(source, VerifyRound(request.round), bool)
+                    await context.messenger.call(
+                        source, VerifyRound(request.round), bool, may_forward=may_forward
+                    )
                 self._delay_source(source, context.settings.failure_timeout)
         except OSError as error:
             delay = BUSY_RETRY_DELAY if isinstance(error, BusyError) else context.heartbeat_interval
