@@ -44,12 +44,16 @@ groups:
           summary: Old rounds lack their archive copies.
 
       - alert: HubfleetUpdateExpired
-        expr: sum by (job) (hubfleet_expired_updates) > 0
+        expr: sum by (job) (hubfleet_expired_updates) > 0 or max by (job) (hubfleet_fleet_has_expired_update) > 0
         labels: {severity: critical, promise: P3}
         annotations:
           summary: An acknowledged update expired before any round included it.
+      # A peer that is cut off does not see the rounds that its updates miss.
       - alert: HubfleetUpdateAging
-        expr: hubfleet_held_update_staleness_rounds > hubfleet_max_staleness_rounds / 2
+        expr: >
+          hubfleet_held_update_staleness_rounds > hubfleet_max_staleness_rounds / 2
+          or job:hubfleet_round:max - on (job) group_right hubfleet_round + hubfleet_held_update_staleness_rounds
+            > hubfleet_max_staleness_rounds / 2 and hubfleet_held_updates > 0
         for: 5m
         labels: {severity: warning, promise: P3}
         annotations:

@@ -1,6 +1,7 @@
 """`hubfleet audit` against real peers."""
 
 import json
+import shutil
 import subprocess
 import sys
 
@@ -39,3 +40,22 @@ def test_audit_passes_on_a_healthy_fleet_and_fails_without_holders(create_worklo
 
     assert result.returncode != 0
     assert "no peer reports a round" in result.stderr
+
+
+def test_directory_whose_api_address_another_peer_uses_is_skipped(create_workload, tmp_path):
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet, (removed, other) = workload.fleet, workload.fleet.names[:2]
+    workload.run_rounds(2)
+    directory = tmp_path / "former"
+    shutil.copytree(fleet.get_peer_directory(removed), directory, ignore=shutil.ignore_patterns("data"))
+    config_path = directory / "peer.toml"
+    config_path.write_text(
+        config_path.read_text().replace(fleet.clients[removed].address, fleet.clients[other].address)
+    )
+
+    result = run_audit_command(
+        f"--peer-directory={directory}", f"--peer-directory={fleet.get_peer_directory(other)}", "--json"
+    )
+
+    assert result.returncode == 0, result
+    assert json.loads(result.stdout)["skipped_peers"] == {removed: f"peer {other} answers at its address"}

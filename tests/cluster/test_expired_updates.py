@@ -35,6 +35,7 @@ def test_site_that_was_off_reports_its_expired_update_and_not_the_included_one(
     fleet.start(*others)
     workload.wait_until_voting(*others)
     workload.run_rounds(6)
+    assert read_metric(fleet.clients[others[0]], "fleet_has_expired_update") == 0
 
     fleet.start(owner, holder)
 
@@ -48,6 +49,8 @@ def test_site_that_was_off_reports_its_expired_update_and_not_the_included_one(
         lambda: f"updates expired on: {owner}, {holder}" in observer.get_health().problems, "it is shown"
     )
     assert list_rejections(fleet, others[0]) == [(expired_id, "expired")]
+    for name in others:
+        wait_until(lambda: read_metric(fleet.clients[name], "fleet_has_expired_update"), "all export it")  # noqa: B023
 
     fleet.kill(owner, holder)
     fleet.start(owner)

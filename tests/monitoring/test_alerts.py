@@ -66,6 +66,16 @@ CASES = {
     ),
     "unarchived": ({"hubfleet_unarchived_rounds": 1}, {}, ["RoundsUnarchived"]),
     "expired": ({"hubfleet_expired_updates": 1}, {}, ["UpdateExpired"]),
+    "expired on a peer that is not scraped": (
+        {"hubfleet_fleet_has_expired_update": 1},
+        {},
+        ["UpdateExpired"],
+    ),
+    "aging on an isolated peer": (
+        ISOLATED | {"hubfleet_held_updates": 1, "hubfleet_held_update_staleness_rounds": 0},
+        {},
+        ["UpdateAging"],
+    ),
     "aging": ({"hubfleet_held_update_staleness_rounds": 6}, {}, ["UpdateAging"]),
     "rollback": ({"hubfleet_round": [*list_rounds()[:-1], 2]}, {}, ["RoundDecreased"]),
     "no catch-up": ({"hubfleet_round": list_rounds(2)}, {}, ["PeerBehind"]),

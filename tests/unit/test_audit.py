@@ -96,6 +96,7 @@ class FakeClient(AdminClient):
             raise UnavailableError("connection refused")
         view = self.rounds[-1]
         return SimpleNamespace(
+            peer=self.name,
             membership="member",
             state="active",
             denial_reason=None,
@@ -117,8 +118,14 @@ class FakeClient(AdminClient):
         return model
 
 
+def audit_clients(clients, **options):
+    for name, client in clients.items():
+        client.name = name
+    return run_audit(clients, **options)
+
+
 def list_failed_checks(*clients: FakeClient, **options: int) -> set[str]:
-    report = run_audit(dict(zip(MEMBERS, clients, strict=False)), **options)
+    report = audit_clients(dict(zip(MEMBERS, clients, strict=False)), **options)
     return {violation.check for violation in report.violations}
 
 
@@ -161,7 +168,7 @@ def test_pruned_rounds_are_not_requested() -> None:
     client.models[2] = b"damaged"
     client.commit_change(4, pruned_round_count=3)
 
-    report = run_audit({"a": client})
+    report = audit_clients({"a": client})
 
     assert (report.first_round, report.record_count, report.violations) == (3, 3, [])
 
@@ -170,7 +177,7 @@ def test_peer_that_is_catching_up_from_a_pruned_round_is_skipped(monkeypatch: py
     behind = FakeClient()
     monkeypatch.setattr(behind, "get_round", Mock(side_effect=PrunedError("pruned")))
 
-    report = run_audit({"a": FakeClient(), "b": behind})
+    report = audit_clients({"a": FakeClient(), "b": behind})
 
     assert (report.skipped_peers, report.violations) == ({"b": "pruned"}, [])
 
@@ -219,7 +226,7 @@ def test_violations_beyond_the_limit_are_only_counted(monkeypatch: pytest.Monkey
     client = FakeClient()
     client.holders = []
 
-    report = run_audit({"a": client})
+    report = audit_clients({"a": client})
 
     assert (len(report.violations), report.omitted_violation_count) == (2, 3)
 

@@ -1,5 +1,6 @@
 """The Prometheus metrics of one peer. Gauges and counters are read from the peer when they are scraped."""
 
+import math
 from collections.abc import Callable, Iterator
 from typing import get_args, get_type_hints
 
@@ -11,9 +12,11 @@ from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.api.monitoring.diagnosis import is_locked_out, list_absent_sites
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import StatusView
+from hubfleet.runtime.tasks import get_time
 
 _STATES = get_args(get_type_hints(StatusView)["state"])
 _ROLES = ("coordinator", "hub", "relay")
+_EXPIRY_NOTICE_SECONDS = 300.0  # It spans several scrapes, and the first heartbeats of a ballot.
 _FINGERPRINT_HEX_DIGITS = 12  # 48 bits, which a float64 sample holds exactly.
 _SECONDS_BUCKETS = (0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 120, 180, 300, 360, 600, 1800, 3600)
 
@@ -46,6 +49,12 @@ class PeerMetrics(Collector):
         # A series must exist at 0 for increase() to see its first step.
         for reason in ("expired", "other"):
             self.rejected_updates.labels(reason)
+        self._expiry_notice_time = -math.inf
+        peer.components.follower.heartbeat_received.subscribe(self._record_expiry_notice)
+
+    def _record_expiry_notice(self) -> None:
+        if (heartbeat := self._peer.components.follower.heartbeat) and heartbeat.has_expired_update:
+            self._expiry_notice_time = get_time()
 
     def collect(self) -> Iterator[Metric]:
         status, traffic = self._peer.get_status(), self._peer.get_traffic()
@@ -65,6 +74,11 @@ class PeerMetrics(Collector):
             ("trainer_failing", "1 if the trainer last failed.", self._get_trainer_error() is not None),
             ("held_updates", "Unsettled updates on this disk.", status.held_update_count),
             ("expired_updates", "Held updates found expired in the last hour.", status.expired_update_count),
+            (
+                "fleet_has_expired_update",
+                "1 if a peer that the coordinator hears has found an update expired in the last hour.",
+                get_time() - self._expiry_notice_time < _EXPIRY_NOTICE_SECONDS,
+            ),
             ("enrolled_peers", "Peers in the roster.", status.peer_count),
             ("quorum_peers", "Peers needed to commit a round.", status.quorum_size),
             ("heard_peers", "Peers that recently answered the coordinator.", status.heard_peer_count),

@@ -88,6 +88,8 @@ def _ask_peers(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[st
     def ask_peer(name: str) -> None:
         try:
             status = clients[name].get_status()
+            if status.peer != name:  # A later member may have the address of a removed one.
+                raise UnavailableError(f"peer {status.peer} answers at its address")
             if status.fork:
                 forks[name] = status.fork
             if status.membership == "removed" or status.denial_reason:

@@ -220,11 +220,19 @@ def _fetch_updates(
     client: AdminClient, state: UpdateState | None, first_round: int | None, last_round: int | None
 ) -> Iterator[tuple[str, UpdateOutcome, IncludedUpdate | None]]:
     """Yield the id, the state and the entry in its round, if any, of at least the updates in state."""
+    # These come first, so that an update which is settled meanwhile is in a round that is read afterwards.
+    deferred_ids = {
+        update_id: None
+        for update_id in (client.list_held_updates() if state in (None, UpdateState.DEFERRED) else ())
+        if client.get_update_status(update_id).state == "deferred"
+    }
     if state != UpdateState.DEFERRED:
         for view in _fetch_rounds(client, first_round, last_round):
             for update in view.updates:
+                deferred_ids.pop(update.update_id, None)
                 yield update.update_id, UpdateOutcome(UpdateState.COMMITTED, view.round), update
             for rejection in view.rejected:
+                deferred_ids.pop(rejection.update_id, None)
                 yield (
                     rejection.update_id,
                     UpdateOutcome(UpdateState.REJECTED, view.round, rejection.reason),
@@ -238,6 +246,7 @@ def _fetch_updates(
             # A holder may return long after the expiry, so only an explicit range of rounds leaves one out.
             expiry_round = roster.get_last_round(key[1])
             if (first_round or 0) <= expiry_round and (last_round is None or expiry_round <= last_round):
+                deferred_ids.pop(expiry.update_id, None)
                 yield (
                     expiry.update_id,
                     UpdateOutcome(UpdateState.REJECTED, expiry_round, expiry.reason)
@@ -245,7 +254,5 @@ def _fetch_updates(
                     else UpdateOutcome(UpdateState.UNKNOWN, None, expiry.reason),
                     None,
                 )
-    if state in (None, UpdateState.DEFERRED):
-        for update_id in client.list_held_updates():
-            if client.get_update_status(update_id).state == "deferred":
-                yield update_id, UpdateOutcome(UpdateState.DEFERRED), None
+    for update_id in deferred_ids:
+        yield update_id, UpdateOutcome(UpdateState.DEFERRED), None

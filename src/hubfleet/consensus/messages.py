@@ -77,6 +77,8 @@ class Heartbeat(Message, frozen=True):
     """See Plan.excluded_peers."""
     slow_peers: bytes = b""
     """Bitmap of the peers whose site has needed a backup in this round. They withdraw from the next elections."""
+    has_expired_update: bool = False
+    """A peer has reported Condition.EXPIRED_UPDATE to this ballot. Only monitoring reads it."""
 
     def __post_init__(self) -> None:
         if len(set(self.hubs)) < len(self.hubs):

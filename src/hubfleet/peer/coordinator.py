@@ -4,6 +4,8 @@ import asyncio
 import logging
 import math
 
+import msgspec
+
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.reduction import GetMembers, Members, Shard
@@ -101,7 +103,9 @@ class Coordinator:
                         case EncodedRecord():
                             components.records.add_candidate(action)
                         case Heartbeat():
-                            follower.send_heartbeat(action)
+                            follower.send_heartbeat(
+                                msgspec.structs.replace(action, has_expired_update=self._has_expired_update())
+                            )
                         case Outcome():
                             return action
                 if self.round.phase != Phase.REDUCE:
@@ -116,6 +120,9 @@ class Coordinator:
                 task.cancel()
             self._is_running = False
             self.changed.notify()
+
+    def _has_expired_update(self) -> bool:
+        return any(condition == Condition.EXPIRED_UPDATE for _, condition, _ in self.notice_times)
 
     def _cancel_shard_requests(self) -> None:
         while self._shard_requests:
