@@ -39,6 +39,11 @@ def _compute_median(intervals: Iterable[Interval]) -> Interval:
     return Interval(statistics.median_low(lows), statistics.median_high(highs))
 
 
+def _bound_median_ratio(ratio: int, peer_count: int) -> Interval:
+    """An uneven fleet widens a multiple of the median, by at most a tenth of its size and at most to its square."""
+    return Interval(ratio, ratio * min(max(1, peer_count / 10), ratio))
+
+
 class Table:
     """The first and the latest non-zero count or norm of each enrolled peer."""
 
@@ -117,15 +122,28 @@ class NormLimit:
         table.advance_round(members, values)
         if not table.latest:
             return
-        # An empty round also updates the peak, from the remembered norms.
         median_count, peak_count = CLIP_THRESHOLDS[self.kind]
+        base_count = CLIP_THRESHOLDS["parameters"][0]
+        median_counts = [
+            median_count / base_count * item for item in _bound_median_ratio(base_count, len(table.latest))
+        ]
+        sender_counts = [
+            len(
+                {
+                    peer
+                    for peer, value, is_included in values
+                    if is_included and value > self.peak[1] * (1 + NORM_TOLERANCE)
+                }
+            ),
+            len({peer for peer, value, _ in values if value > self.peak[0] * (1 - NORM_TOLERANCE)}),
+        ]
         median, first_median = (
             _compute_median(table.latest.values()),
             _compute_median(map(table.first.get, table.latest)),
         )
         previous_peak = [max(bounds) for bounds in zip(self.peak, first_median, strict=True)]
         for index in (0, 1):  # The strictest reading, and the most permissive one.
-            is_held = median[index] < median_count * previous_peak[1 - index] and all(
+            is_held = median[index] < median_counts[1 - index] * previous_peak[1 - index] and all(
                 _is_imbalanced(
                     {peer: norms[peer] for peer in norms.keys() & members},
                     table.first,
@@ -136,13 +154,14 @@ class NormLimit:
             )
             norms = sorted((interval[index] for interval in table.latest.values()), reverse=True)
             if len(norms) > len(members) // 2 and not is_held:
-                majority_norm = min(norms[len(members) // 2], 2 * self.peak[index] or math.inf)
+                growth = 1 + min(1, sender_counts[index] / (len(members) // 2 + 1))
+                majority_norm = min(norms[len(members) // 2], growth * self.peak[index] or math.inf)
                 self.peak[index] = max(self.peak[index], majority_norm)
             peak = max(previous_peak[index], self.peak[index] if index else 0)
             self.target[index] = max(median[index], peak)
             self.threshold[index] = min(
-                max(median_count * median[index], peak_count * peak),
-                max(median_count * peak, 2 * median[index]) if is_held else math.inf,
+                max(median_counts[index] * median[index], peak_count * peak),
+                max(median_counts[index] * peak, 2 * median[index]) if is_held else math.inf,
             )
 
 
@@ -156,12 +175,16 @@ def _create_floors(settings: Settings) -> dict[str, Floor]:
     return {kind: Floor(kind_values, value_count) for kind, kind_values in values.items()}
 
 
-def _list_capped_counts(sample_count: int, counts: list[int], median: Interval) -> list[int]:
+def _list_capped_counts(sample_count: int, counts: list[int], median: Interval, peer_count: int) -> list[int]:
     """Return the allowed `capped_sample_count` for each reading of the median."""
     results = []
-    for limit in (MAX_COUNT_MEDIANS * value for value in median):
-        uncapped_sum = sum(count for count in counts if count <= limit)
-        results.append(sample_count if sample_count <= limit else min(limit, uncapped_sum or limit))
+    for value in median:
+        for ratio in _bound_median_ratio(MAX_COUNT_MEDIANS, peer_count):
+            cap, uncapped_sum = (
+                MAX_COUNT_MEDIANS * value,
+                sum(count for count in counts if count <= ratio * value),
+            )
+            results.append(sample_count if sample_count <= ratio * value else min(cap, uncapped_sum or cap))
     return results
 
 
@@ -186,13 +209,13 @@ def _list_clip_factors(
 
 
 def _find_round_errors(
-    history: History, record: dict, count_median: Interval, limits: dict[str, NormLimit]
+    history: History, record: dict, count_median: Interval, peer_count: int, limits: dict[str, NormLimit]
 ) -> Iterator[str]:
     sites, shared_factors, wrong_factors = history.settings.assign_sites(), set(), []
     counts = [update["sample_count"] for update in record["updates"]]
     for update in record["updates"]:
         key, factor = get_update_key(update), update["clip_factor"]
-        allowed = _list_capped_counts(update["sample_count"], counts, count_median)
+        allowed = _list_capped_counts(update["sample_count"], counts, count_median, peer_count)
         if not min(allowed) <= update["capped_sample_count"] <= max(allowed):
             yield f"{key} has capped_sample_count {update['capped_sample_count']}, expected {allowed}"
         low, high = _list_clip_factors(
@@ -232,5 +255,7 @@ def check_limits(history: History) -> Iterator[str]:
             ]
             limit.advance_round(members, norms, counts)
         if counts.latest:
-            for error in _find_round_errors(history, record, _compute_median(counts.latest.values()), limits):
+            for error in _find_round_errors(
+                history, record, _compute_median(counts.latest.values()), len(counts.latest), limits
+            ):
                 yield f"in round {number}, {error}"

@@ -36,9 +36,13 @@ class LimitModel:
         uncapped = sum(
             item.sample_count for item in view.updates if item.capped_sample_count == item.sample_count
         )
+        # The limit of an uneven fleet is wider, by at most a tenth of its size.
+        widening = (
+            min(max(1, len({peer for peer, _ in history.submissions}) / 10), MAX_COUNT_RATIO) if pairs else 1
+        )
         for update, submission in pairs:
             if update.capped_sample_count == update.sample_count:
-                is_count_right = update.sample_count <= high
+                is_count_right = update.sample_count <= widening * high
             else:
                 min_cap, max_cap = (min(limit, uncapped or limit) for limit in (low, high))
                 is_count_right = (

@@ -8,7 +8,9 @@ from pathlib import Path
 
 import numpy as np
 
+from hubfleet.aggregation import admission
 from hubfleet.ledger import record
+from hubfleet.ledger.staleness import compute_coefficients
 from hubfleet.model.layout import Layout
 from hubfleet.service.process import run_peer
 
@@ -51,6 +53,11 @@ def run_faulty_peer(peer_directory: Path, workload: Mapping[str, str]) -> None:
         is_wrong = has_fault("chunk digest") and bytes(data) in computed_models
         return [*digests[:-1], flip_bit(digests[-1])] if is_wrong else digests
 
+    def weight_wrongly(*arguments):
+        factor = 4 if has_fault("coefficients") else 1
+        return [(factor * first, factor * second) for first, second in compute_coefficients(*arguments)]
+
+    admission.compute_coefficients = weight_wrongly
     Layout.sum_weighted, Layout.apply_delta = sum_wrongly, apply_wrongly
     record.compute_block_digests = digest_wrongly
     for name, module in list(sys.modules.items()):

@@ -20,6 +20,8 @@ from tests.cluster.workload import NO_COLLECT_TIMEOUT, Workload, create_tensors,
         ("coordinator", "sha256", 5),
         ("coordinator", "chunk digest", 5),
         ("coordinator", "applied twice", 4),
+        ("coordinator", "coefficients", 3),
+        ("coordinator", "coefficients", 5),
         ("hub", "zeros", 4),
     ],
 )

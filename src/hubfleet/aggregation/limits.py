@@ -22,10 +22,14 @@ from hubfleet.model.layout import Layout
 
 MAX_COUNT_RATIO = 100
 MAX_MEDIAN_RATIO = 15.0
+REFERENCE_PEER_COUNT = 10
+"""The size of the fleet for which those two ratios were measured. See _compute_median_ratio."""
+SPREAD_EXPONENT = 8
+"""For log-normal values, the median deviation to this power is 5.4 standard deviations."""
 MAX_PEAK_RATIO = 4.0
 """A box that meets a new class takes steps as large as the fleet's first ones, however small the median is now."""
 MAX_PEAK_GROWTH = 2.0
-"""Per round. The peak never falls, so one round of fleet-wide divergence must not set it."""
+"""Per round in which a majority exceeds the peak. That never falls, so one diverged round must not set it."""
 FLOOR_MAGNITUDES = 2.0
 """A clipped norm keeps this many model magnitudes, since a fleet that starts converged has no large peak."""
 MAX_FLOOR_FACTOR = 0.5
@@ -82,6 +86,22 @@ def _get_item(items: Sequence[_Item], index: int, default: _Item) -> _Item:
     return items[index] if index < len(items) else default
 
 
+def _compute_median_ratio(values: Collection[float], min_ratio: float) -> float:
+    """Return the largest ordinary multiple of the median of values, from min_ratio to its square.
+
+    A large, uneven fleet has a long tail, which the deviations of its majority predict. Values that are beyond
+    min_ratio do not count for that, and one peer never gets more weight than in a fleet of REFERENCE_PEER_COUNT.
+    """
+    if len(values) <= REFERENCE_PEER_COUNT:
+        return min_ratio
+    median = statistics.median_low(values)
+    central = [value for value in values if median / min_ratio <= value <= median * min_ratio]
+    median = statistics.median_low(central)
+    deviation = statistics.median_low(max(value / median, median / value) for value in central)
+    max_ratio = min_ratio * min(min_ratio, len(values) / REFERENCE_PEER_COUNT)
+    return max(min_ratio, min(max_ratio, math.prod([deviation] * SPREAD_EXPONENT)))
+
+
 class Limits:
     """The limits of one round."""
 
@@ -100,7 +120,8 @@ class Limits:
             dict(enumerate(history.sample_counts)), [update.sample_count for update, _ in self._updates]
         )
         counts: list[float] = [*self._counts.values()] or [math.inf]
-        self.max_sample_count = MAX_COUNT_RATIO * statistics.median(counts)
+        self.max_sample_count = _compute_median_ratio(counts, MAX_COUNT_RATIO) * statistics.median(counts)
+        self._capped_count = MAX_COUNT_RATIO * statistics.median(counts)
         self._usual_count = statistics.median_low(counts)
         self._norm_limits = [self._compute_norm_limit(index, value_count) for index in range(len(NORM_KINDS))]
 
@@ -130,21 +151,26 @@ class Limits:
         values = self._merge_values(previous_values, [norm if norm <= max_norm else 0.0 for norm in norms])
         descending = sorted(values.values(), reverse=True)
         median = statistics.median_low(descending or [math.inf])
+        median_ratio = _compute_median_ratio(descending, MAX_MEDIAN_RATIO)
         # The peak needs a majority, which may never train, or only after convergence.
         known = decode_table(_get_item(history.first_norm_tables, index, b""))
         first_values = {peer: known.get(peer, value) for peer, value in values.items()}
         early_norm = max(peak, statistics.median_low(first_values.values() or [0.0]))
         # A minority that is clipped at held_threshold cannot raise the median that far.
-        held_threshold = kind.tolerance * MAX_MEDIAN_RATIO * early_norm
+        held_threshold = kind.tolerance * median_ratio * early_norm
         is_held = median < held_threshold and all(
             is_imbalanced(table, first_values, self._counts) for table in (values, previous_values)
         )
         if not is_held and len(descending) > (majority_index := len(self._peer_ids) // 2):
-            peak = max(peak, min(descending[majority_index], MAX_PEAK_GROWTH * peak or math.inf))
+            # Remembered norms are no new evidence, or each empty round would repeat a diverged one.
+            pairs = zip(self._updates, norms, strict=True)
+            sender_count = len({item.update.peer for item, norm in pairs if peak < norm <= max_norm})
+            growth = 1 + (MAX_PEAK_GROWTH - 1) * min(1.0, sender_count / (majority_index + 1))
+            peak = max(peak, min(descending[majority_index], growth * peak or math.inf))
             early_norm = max(early_norm, peak)
         if not peak:
             max_norm = kind.max_unconfirmed_rms * math.sqrt(value_count)
-        threshold = kind.tolerance * max(MAX_MEDIAN_RATIO * median, MAX_PEAK_RATIO * early_norm)
+        threshold = kind.tolerance * max(median_ratio * median, MAX_PEAK_RATIO * early_norm)
         if is_held:
             threshold = min(threshold, max(held_threshold, MAX_GROWTH_RATIO * median))
         magnitude = _get_item(history.model_magnitudes, index, 0.0)
@@ -212,7 +238,7 @@ class Limits:
         counts = [update.sample_count for batch in batches for update, _ in batch]
         # A second mistaken count must not raise the cap of the first.
         others_count = sum(count for count in counts if count <= self.max_sample_count)
-        cap = min(self.max_sample_count, others_count or math.inf)
+        cap = min(self._capped_count, others_count or math.inf)
         adjustments = []
         for batch in batches:
             factor = min(map(self.compute_clip_factor, batch))

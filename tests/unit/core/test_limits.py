@@ -3,6 +3,7 @@
 import dataclasses
 import math
 import random
+import statistics
 
 import msgspec
 import numpy as np
@@ -104,9 +105,42 @@ def test_large_heterogeneous_fleet_loses_no_update_and_has_a_small_history():
             for peer in range(1, 4000)
         ]
         limited = fleet.commit(fleet.create_manifest(0, 1000), *manifests)
-        assert "rejected" not in limited.values()
-        assert limited[0][1] < 0.002 and len(limited) < 0.025 * 4000
+        assert limited.keys() == {0} and limited[0][1] < 0.002
     assert len(msgspec.msgpack.encode(fleet.ledger.record.size_history)) < 8 * 4000
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_fleet_of_400_with_a_long_tail_of_counts_caps_only_a_mistaken_count(seed):
+    fleet, rng = Fleet(400), random.Random(seed)
+    counts = [10**9, *(1 + int(rng.lognormvariate(5, 2)) for _ in range(399))]
+    limited = fleet.commit(*map(fleet.create_manifest, range(400), [1] * 400, counts))
+    assert limited == {0: (100 * statistics.median(counts), 1)}
+
+
+@pytest.mark.parametrize("others", [1e-9, 1 / 14, 1, 14, 1e3])
+def test_minority_cannot_widen_the_limits_of_a_large_even_fleet(others):
+    fleet, sizes = Fleet(400), [1] * 201 + [others] * 198
+    counts = [math.ceil(100 * size) for size in sizes]
+    assert fleet.commit(*map(fleet.create_manifest, range(400), [*sizes, 16], [*counts, 100]))[399][1] < 1
+    assert fleet.commit(fleet.create_manifest(399, 1, 10_001)).keys() == {399}
+
+
+@pytest.mark.parametrize("factor", [1e3, 1e6])
+def test_large_minority_of_a_large_uneven_fleet_is_clipped(factor):
+    fleet, rng = Fleet(400), random.Random(0)
+    norms = [factor * rng.uniform(1, 2) for _ in range(160)] + [
+        rng.lognormvariate(0, 1.2) for _ in range(240)
+    ]
+    assert fleet.commit_norms(norms).keys() == set(range(160))
+
+
+@pytest.mark.parametrize(("peer_count", "max_ratio"), [(10, 100), (40, 400), (2000, 10_000)])
+def test_widest_limit_of_a_count_follows_the_size_of_the_fleet(peer_count, max_ratio):
+    fleet = Fleet(peer_count)
+    counts = [(10, 100, 1000)[(peer + 2) % 3] for peer in range(peer_count)]
+    fleet.commit(*map(fleet.create_manifest, range(peer_count), [1] * peer_count, counts))
+    assert fleet.commit(fleet.create_manifest(0, 1, 100 * max_ratio)) == {}
+    assert fleet.commit(fleet.create_manifest(0, 1, 100 * max_ratio + 1)) == {0: (10_000, 1)}
 
 
 def test_stale_update_with_the_norm_of_its_base_round_is_not_limited():
@@ -166,6 +200,11 @@ def test_minority_cannot_raise_the_limit_through_the_damage_that_it_does(faulty_
         assert abs(error) < 15
 
 
+@pytest.mark.xfail(strict=True, reason="the norms are also those of a fleet that raises its learning rate")
+def test_large_minority_that_grows_slowly_cannot_raise_the_limit_through_its_damage():
+    test_minority_cannot_raise_the_limit_through_the_damage_that_it_does(4, 1.05)
+
+
 @pytest.mark.parametrize("growth", [1.2, 3, 10])
 def test_fleet_with_uneven_norms_may_raise_its_learning_rate(growth):
     fleet = Fleet()
@@ -211,6 +250,24 @@ def test_one_diverged_round_does_not_disable_the_limit():
     for norm in (1, 1e9):
         fleet.commit_norms([norm] * 10)
     assert fleet.commit_norms([100] + [1] * 9) == {0: 2}
+
+
+@pytest.mark.parametrize("norms", [{}, {0: 1, 1: 1}], ids=["empty", "ordinary"])
+def test_peak_does_not_grow_while_most_peers_are_silent_after_a_diverged_round(norms):
+    fleet = Fleet()
+    for norm in (1, 1e9):
+        fleet.commit_norms([norm] * 10)
+    for _ in range(40):
+        fleet.commit_norms(norms)
+    assert fleet.commit_norms([100] + [1] * 9) == {0: 2}
+
+
+def test_peak_follows_a_fleet_whose_peers_take_turns():
+    fleet = Fleet()
+    for norm in [1] + [100] * 10 + [1e-3]:
+        for peer in range(10):
+            fleet.commit_norms({peer: norm})
+    assert fleet.commit_norms({0: 300}) == {}
 
 
 def test_converged_fleet_accepts_a_step_as_large_as_its_first():
