@@ -74,6 +74,5 @@ CPU time on one core of a loaded 32-core VM, range of 5 runs.
 With the simulator's default faults, 211 seeds of 5 to 10 peers named a faulty peer in 60, and never one that had no fault of its disk or arithmetic.
 
 ## What is not detected
-- An error below the tolerance, as in the second table.
 - A wrong delta at its owner, before it is measured. That is a [faulty update](faulty-updates.md).
-- A wrong coefficient at the coordinator, since the sum and its checksum use the same one. A voter would need every batch's checksum, which is 1.2 MB per record at 300 sites.
+- [Errors below the tolerance](errors-in-few-values.md) and [wrong coefficients](unchecked-weights.md) have checks of their own.

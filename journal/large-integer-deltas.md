@@ -3,5 +3,5 @@
 - **Found by** an independent test of the clients: a uint64 set to 0xf000000000000000 committed as 0x7ffffffffffff800.
 - **Cause.** `compute_delta` clipped to int64, since a delta file allowed only integer dtypes for an integer tensor.
 - **Fix.** Such a delta stays float64, which a peer accepts for a 64-bit integer tensor if its values are integral and one reaches 2^63.
-- **Cost and limits.** Older peers refuse such a delta. Still open: the float64 mean of equal deltas above 2^50 can be off by a few units. An exact mean needs a wider vector format, which was not attempted.
+- **Cost and limits.** Older peers refuse such a delta. The mean of equal deltas is in [inexact-integer-mean.md](inexact-integer-mean.md).
 - **Test.** tests/unit/model/test_extreme_tensors.py

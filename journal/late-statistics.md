@@ -56,7 +56,7 @@ as a count of tensors and a share of the model's values:
 
 Known limits:
 
-- A nameless variance that is all zeros in round 0 is missed, since nothing tells it from a bias.
+- A nameless variance that is all zeros in round 0 is [missed unless it follows its mean](nameless-zero-statistics.md).
 - Nameless tensors that are equal in round 0 get the same kind, in case they are tied. One that equals a named tensor gets its kind only if it is not constant, since a new scale equals a new variance.
 - A site that is always late, while others are not, is not represented in the statistics.
 

@@ -579,13 +579,13 @@ def test_only_the_trainer_imports_from_the_repository():
 @pytest.mark.parametrize(
     ("round_fields", "rounding", "is_violation"),
     [
-        ({"updates": []}, 1.0029, False),
-        ({"updates": []}, 1.0031, True),
+        ({"updates": []}, 1.0, False),
+        ({"updates": []}, 1.0029, True),
         ({}, 1.0029, True),
         ({"updates": [], "is_recovered": True}, 1.0029, True),
     ],
 )
-def test_empty_round_raises_the_peak_to_the_remembered_norm(round_fields, rounding, is_violation):
+def test_empty_round_does_not_raise_the_peak_to_the_remembered_norm(round_fields, rounding, is_violation):
     violations = find_violations(
         set_rms("abcde", 4, 0.08),
         set_fields("round", {"round": 6}, **round_fields),
