@@ -88,3 +88,43 @@ def test_repairs_fill_an_idle_link_with_one_copy_each_and_a_short_queue(repair_c
         assert port.received.byte_count - first_byte_count < 1.1 * model_count * MODEL_BYTES
         assert seconds < 1.4 * model_count * compute_transfer_seconds(30)
         assert sum(queue_lengths) / len(queue_lengths) < 4
+
+
+def test_repairs_of_a_whole_site_do_not_delay_a_new_round():
+    site_size, model_bytes, model_seconds = 20, 4.2e6, 39
+    config = FleetConfig(
+        (Site(site_size, 100.0, 8 * model_bytes / 1e6 / model_seconds), *[Site(7, 100.0, 100.0)] * 3),
+        Settings(round_period=100.0, collect_timeout=10.0),
+        irregular_update_probability=0.0,
+        scaled_model_bytes=model_bytes,
+        chunk_count=16,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        site, others = simulation.hosts[:site_size], simulation.hosts[site_size:]
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        for host in site:
+            host.lose_power()
+        simulation.wait_for_round(3, others)
+        for host in site:
+            host.start()
+            host.peer.components.archive._copies._add_job = ignore_job
+        simulation.wait_for_round(3, site)
+        repairs = start_repairs(simulation, site, 2)
+
+        simulation.wait_for_round(4)
+
+        assert simulation.wait_for_round(4, site) <= 60
+        assert not any(repair.done() for repair in repairs)
+
+
+def test_repair_continues_if_the_peer_that_reads_for_the_site_is_paused():
+    with run_fleet_with_lost_round(4) as (simulation, site):
+        simulation.wait_for_round(3, site)
+        repairs = start_repairs(simulation, site[1:], 2)
+        simulation.run_for(5.0)
+
+        site[0].pause()
+
+        simulation.run_until(lambda: all(repair.done() for repair in repairs), 200, "the repairs")
+        assert all(repair.result() for repair in repairs)

@@ -66,13 +66,13 @@ def init_fleet(
     except OSError as error:
         raise ConfigurationError(f"cannot sync the fleet in {output_directory}: {error.strerror}") from error
     typer.echo(f"Created a fleet in {output_directory} (peers: {len(rows)}, sites: {len(roster.by_site)}).")
+    layout, free_bytes = Layout(extract_header(model_data)), shutil.disk_usage(output_directory).free
     typer.echo(
-        f"Link bound: {compute_link_bound(roster, len(model_data)):.2f} s per round "
+        f"Link bound: {compute_link_bound(roster, max(layout.model_size, layout.vector_size)):.2f} s per round "
         f"({len(model_data) / 1e6:.1f} MB model, {roster.hub_count} hubs)."
     )
-    layout, free_bytes = Layout(extract_header(model_data)), shutil.disk_usage(output_directory).free
     typer.echo(describe_archive_growth(roster, layout.model_size, layout.vector_size, free_bytes))
-    for warning in iterate_warnings(roster, len(model_data)):
+    for warning in iterate_warnings(roster, layout.model_size, layout.vector_size):
         typer.echo(f"Warning: {warning}.")
     typer.echo(f"Copy {output_directory / 'peers'}/NAME to each box and start it with `hubfleet run`.")
     typer.echo(f"Keep {output_directory / 'admin'} private and backed up. No peer needs it.")

@@ -60,6 +60,16 @@ class AdvertExchange:
             channel.peer_id: models[key] for channel, models in self._neighbours.items() if key in models
         }
 
+    def list_site_downloads(self) -> set[int]:
+        """Return the rounds of which a neighbour in this site has a part of a model or delta."""
+        return {
+            round_number
+            for channel, models in self._neighbours.items()
+            if self._context.is_in_site(channel.peer_id)
+            for (round_number, _), chunks in models.items()
+            if chunks != ALL_CHUNKS
+        }
+
     def set_remote_sources(self, adverts: dict[int, Advert]) -> None:
         self.remote_sources = {peer_id: advert.decode_chunks() for peer_id, advert in adverts.items()}
         self._on_received()

@@ -27,6 +27,7 @@ class ChunkServer:
         self._shard: tuple[int, int, Buffer] | None = None
         self._advert_timer = Debouncer(self.advertise)
         self._served_times: dict[int, float] = {}
+        self._delta_read_times: dict[ModelKey, float] = {}
         context.messenger.serve(ReadModel, self._serve_chunks, UPLOAD_SLOT_COUNT, sheds_load=True)
 
     def publish_shard(self, round_number: int, offset: int, data: Buffer) -> None:
@@ -46,11 +47,22 @@ class ChunkServer:
         return round_number in self._served_times
 
     def release_buffers(self, newest: ModelKey) -> None:
-        """Keep only the delta newest, and those that a slow neighbour is reading."""
+        """Keep only the delta newest, and the other one that a slow neighbour has read last.
+
+        The reader of any further delta turns to the latest model, which is served from the disk.
+        """
+        oldest_time = get_time() - self.retention_seconds
+        read_times = {
+            key: time
+            for key, time in self._delta_read_times.items()
+            if key in self.buffers and time > oldest_time
+        }
+        last_read = max(read_times.keys() - {newest}, key=lambda key: (read_times[key], key), default=None)
+        self._delta_read_times = read_times
         self.buffers = {
             key: buffer
             for key, buffer in self.buffers.items()
-            if buffer.is_delta and (key == newest or self.is_being_served(key[0]))
+            if buffer.is_delta and key in (newest, last_read)
         }
         if self._shard and self._shard[0] < newest[0] and not self.is_being_served(self._shard[0]):
             self._shard = None
@@ -72,6 +84,11 @@ class ChunkServer:
                 models[round_number, sha256] = None
         self._adverts.publish(models)
 
+    def correct_adverts(self) -> None:
+        """Tell every neighbour at once what is no longer offered."""
+        self.advertise()
+        self._adverts.repeat_advert()
+
     def _read_memory(self, request: ReadModel) -> Buffer | None:
         buffer = self.buffers.get((request.round, request.sha256))
         if buffer and (data := buffer.read(request)) is not None:
@@ -85,8 +102,7 @@ class ChunkServer:
     async def _serve_chunks(self, sender: int, request: ReadModel, payload: Buffer) -> Reply:
         if (data := self._read_memory(request)) is None:
             if not self._store.has_model(request.round, request.sha256):
-                self.advertise()
-                self._adverts.repeat_advert()
+                self.correct_adverts()
                 raise RefusedError(f"these chunks of round {request.round} are not here")
             self._store.check_responsive()
             data = await self._store.read_model_range(
@@ -94,5 +110,7 @@ class ChunkServer:
             )
         if request.round < self.held_round or request.is_behind:
             self._served_times[request.round] = get_time()
+            if request.is_delta:
+                self._delta_read_times[request.round, request.sha256] = get_time()
         self.catch_up_served_bytes += len(data) * request.is_catch_up
         return True, data

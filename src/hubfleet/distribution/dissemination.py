@@ -80,6 +80,8 @@ class ModelDisseminator:
         """The model that was stored last."""
         self._failed_delta: ModelKey | None = None
         """The latest delta from which this peer has computed another model than that of its record."""
+        self._abandoned_chunks: dict[ModelKey, int] = {}
+        """Two peers must not keep returning to each other's parts of a model that no source has any longer."""
         self._next_check_time = self._save_time = -math.inf
         self._unheld_commit_count = 0
         """How often the ledger has advanced since this peer last held its latest round."""
@@ -214,18 +216,19 @@ class ModelDisseminator:
                 Target(ledger.round + 1, delta, state.draft.hubs, ledger.record.live_peers, None, parent)
             )
         for record in filter(None, (candidate, ledger.record)):
-            if not self._store.has_model(record.round, record.body.model.sha256):
-                delta_target = Target.from_record(
-                    record,
-                    self._find_parent(record.round)
-                    if is_valid_delta(self._projector, record.body.delta)
-                    else None,
-                )
-                targets += (
-                    [delta_target] if delta_target.parent and delta_target.key != self._failed_delta else []
-                )
-                targets.append(Target.from_record(record))
+            targets += self._list_record_targets(record)
         return targets
+
+    def _list_record_targets(self, record: EncodedRecord) -> list[Target]:
+        """With narrow dtypes the delta is larger than the model, so it is used only if the site has enough of it."""
+        if self._store.has_model(record.round, record.body.model.sha256):
+            return []
+        parent = (
+            self._find_parent(record.round) if is_valid_delta(self._projector, record.body.delta) else None
+        )
+        model, delta = Target.from_record(record), Target.from_record(record, parent)
+        is_smaller = delta.count_missing_bytes(self._get_site_chunks(delta)) <= model.manifest.size
+        return [delta, model] if parent and is_smaller and delta.key != self._failed_delta else [model]
 
     def _find_parent(self, round_number: int) -> ModelManifest | None:
         ledger = self._context.ledger
@@ -239,6 +242,8 @@ class ModelDisseminator:
 
     def _choose_target(self) -> Target | None:
         """Finish the download in progress, so that a slow peer gets anywhere at all; else take the newest."""
+        if shared := self._find_site_target():
+            return shared
         targets, download = self._list_targets(), self._download
         if download:
             current = next((item for item in targets if item.key == download.target.key), None)
@@ -251,26 +256,65 @@ class ModelDisseminator:
             if download.buffer.chunks and (resumed := committed or current):
                 targets.insert(0, resumed)
         for target in targets:
-            buffer = self.server.buffers.get(target.key)
-            chunks = buffer.chunks if buffer else 0
+            chunks = self._get_chunks(target)
             missing = (1 << len(target.manifest.chunk_digests)) - 1 & ~chunks
             if not missing or self._has_local_copy(target):
                 return target
-            sources = self._adverts.list_sources(*target.key).values()
+            sources = self._adverts.list_sources(*target.key)
             # Neighbours with the same chunks may be about to get more, but may also all wait for each other.
             is_advancing = download and chunks and not download.policy.is_starved(get_time())
-            if any(sources) and (is_advancing or any(available & missing for available in sources)):
+            if download and target.round < self._context.ledger.round and download.last_source not in sources:
+                is_advancing = False  # Its supplier has turned to a newer round.
+            if any(sources.values()) and (is_advancing or any(item & missing for item in sources.values())):
                 return target
         return targets[0] if targets else None
+
+    def _find_site_target(self) -> Target | None:
+        """Return the import in this site that is nearest to its end, unless this peer already has chunks of it.
+
+        Peers that lag become free at different times. If each took the newest round, all would share one link.
+        """
+        download = self._download
+        own = download.target if download and download.buffer.chunks else None
+        ranks: dict[ModelKey, tuple[int, int]] = {}
+        targets = [] if own is None else [own]
+        for round_number in sorted(self._adverts.list_site_downloads()):
+            if commit := self._store.find_cached_commit(round_number):
+                for target in (
+                    self._list_record_targets(commit.record) if round_number > self.held_round else ()
+                ):
+                    if self._get_site_chunks(target) & ~self._abandoned_chunks.get(target.key, 0):
+                        targets.append(target)
+        for target in targets:
+            chunks = self._get_site_chunks(target)
+            missing_bytes = target.count_missing_bytes(chunks)
+            # What the site already has can wait for the end of this peer's import.
+            if chunks and (missing_bytes or own is None or target.key == own.key):
+                ranks[target.key] = missing_bytes, -target.round
+        best = min(
+            (item for item in targets if item.key in ranks), key=lambda item: ranks[item.key], default=None
+        )
+        return None if best is own else best
+
+    def _get_chunks(self, target: Target) -> int:
+        buffer = self.server.buffers.get(target.key)
+        return buffer.chunks if buffer else 0
+
+    def _get_site_chunks(self, target: Target) -> int:
+        """Return the bitmap of the chunks that this peer has, or that a neighbour in its site offers."""
+        chunks = self._get_chunks(target)
+        for peer_id, offered in self._adverts.list_sources(*target.key).items():
+            chunks |= offered if self._context.is_in_site(peer_id) else 0
+        return chunks
 
     def _find_committed(self, target: Target) -> Target | None:
         """Return target with its record, if that is committed and its model is newer than any on this disk."""
         commit = self._store.find_cached_commit(target.round)
-        if commit is None or commit.round <= self.held_round or target.key == self._failed_delta:
+        if commit is None or commit.round <= self.held_round:
             return None
-        committed = Target.from_record(commit.record, target.parent and self._find_parent(target.round))
-        is_stored = self._store.has_model(commit.round, commit.record.body.model.sha256)
-        return committed if committed.key == target.key and not is_stored else None
+        return next(
+            (item for item in self._list_record_targets(commit.record) if item.key == target.key), None
+        )
 
     def _has_local_copy(self, target: Target) -> bool:
         sha256 = target.manifest.sha256
@@ -288,8 +332,13 @@ class ModelDisseminator:
 
     async def _start_download(self, target: Target) -> Download:
         context, abandoned_policy = self._context, self._download.policy if self._download else None
+        abandoned = {self._download.target.key: self._download.buffer.chunks} if self._download else {}
         self._download, buffer = None, self.server.buffers.get(target.key)
         self._release_buffers()  # Before the next one is allocated.
+        if any(abandoned.values()):
+            known = self._abandoned_chunks | abandoned
+            self._abandoned_chunks = {key: item for key, item in known.items() if key[0] > self.held_round}
+            self.server.correct_adverts()  # Its neighbours in the site may be waiting for further chunks.
         self._store.pinned_round = target.round
         if buffer is None:
             model = (

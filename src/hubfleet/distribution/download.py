@@ -45,7 +45,7 @@ class Download:
         self.is_catch_up = is_catch_up
         self.is_behind = is_behind
         """Whether this peer lacks the previous round. Unlike is_catch_up, it also applies to a candidate."""
-        self.policy = ImportPolicy(context.roster, context.member, target, is_catch_up)
+        self.policy = ImportPolicy(context.roster, context.member, target, is_catch_up, is_behind)
         self.was_cut_off = False
         """Whether this peer heard no quorum at some time since the latest chunk arrived."""
         self.failing_sources: set[int] = set()
@@ -60,7 +60,7 @@ class Download:
         self._has_stalled = False
         self._requested = 0
         self._overdue_count = 0
-        self._last_source: int | None = None
+        self.last_source: int | None = None
         """The sender of the latest chunk."""
         self._duplicates = DuplicatePolicy()
         self._request_counts: Counter[int] = Counter()
@@ -121,7 +121,7 @@ class Download:
                 key=lambda item: (
                     self._estimate_delay(item),
                     -rare[item].bit_count(),
-                    item != self._last_source,
+                    item != self.last_source,
                 ),
             )
             self._start_request(source, rare[source] or sources[source] & needed, pacer)
@@ -214,7 +214,7 @@ class Download:
                 self.policy.note_progress(source, get_time())
                 self._progress_time, self.was_cut_off = get_time(), False
                 self.failing_sources.discard(source)
-                self._last_source = source
+                self.last_source = source
                 self._on_progress()
             else:
                 if not request.is_delta:

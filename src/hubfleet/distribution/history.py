@@ -5,6 +5,7 @@ import contextlib
 import copy
 import math
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
 from itertools import chain, islice
 from typing import TypeVar
 
@@ -16,6 +17,7 @@ from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.download import BUSY_RETRY_DELAY, MAX_CHUNK_SECONDS, VerifyRound
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
+from hubfleet.distribution.repair_proxy import RepairProxy
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import has_bit
@@ -27,7 +29,7 @@ from hubfleet.runtime.lru_cache import LruCache
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import BusyError, Message, RefusedError, ResponseT
 from hubfleet.transport.messenger import Reply
-from hubfleet.transport.pacer import TARGET_DELAY, Priority
+from hubfleet.transport.pacer import TARGET_DELAY
 
 ResultT = TypeVar("ResultT")
 
@@ -76,6 +78,9 @@ class History:
         self._cache = LruCache[int, Commit](CACHE_BYTES, lambda commit: len(commit.record.data))
         """Clients query the updates of a round one by one, and each query reads the same record."""
         self._verification_lock = asyncio.Lock()
+        # The stated rates may be wrong, and each retry of a repair would use the link that new rounds need.
+        read_for_repair = partial(self._read_from_holder, min_timeout=MAX_CHUNK_SECONDS)
+        self._repair_proxy = RepairProxy(context, read_for_repair, disseminator.wait_for_download)
         context.messenger.serve(GetCommit, self._serve_commit)
         context.messenger.serve(ConfirmRound, self._serve_confirmation, VERIFY_SLOT_COUNT)
         context.messenger.serve(VerifyRound, self._serve_verification, VERIFY_SLOT_COUNT)
@@ -220,34 +225,30 @@ class History:
         uplink_rate = self._context.roster.all_by_id.get(source, member).uplink_bytes_per_second
         return min(uplink_rate, member.downlink_bytes_per_second)
 
+    async def _read_from_holder(self, holder: int, request: ReadModel, min_timeout: float = 0.0) -> Buffer:
+        # Every peer of this site may be reading, and every upload slot of the holder may be taken.
+        reader_count = max(len(self._context.site_peer_ids), UPLOAD_SLOT_COUNT)
+        extra_timeout = max(min_timeout, reader_count * request.size / self.get_link_rate(holder))
+        return (await self.call(holder, request, bool, extra_timeout))[1]
+
     async def _copy_chunks(
         self, round_number: int, buffer: ModelBuffer, holder: int, is_repair: bool
     ) -> None:
         """Request one chunk at a time until buffer is complete. Raises OSError."""
         context = self._context
         chunk_seconds = buffer.manifest.chunk_size / self.get_link_rate(holder)
-        # Every peer of this site may be reading, and every upload slot of the holder may be taken.
-        extra_timeout = chunk_seconds * max(len(context.site_peer_ids), UPLOAD_SLOT_COUNT)
-        if is_repair:
-            # The stated rates may be wrong, and each retry would use the link that new rounds need.
-            extra_timeout = max(extra_timeout, MAX_CHUNK_SECONDS)
         while not buffer.is_complete:
-            if is_repair:
-                await self._disseminator.wait_for_download()  # Another peer of this site may be importing it.
             request = buffer.build_request(round_number, buffer.chunks.bit_length(), 1)
-            link = context.transfer_engine.get_downlink(holder)
-            async with (
-                link.reserve(request.size, Priority.ARCHIVE) if is_repair else contextlib.nullcontext()
-            ):
-                start_time = get_time()
-                _, data = await self.call(holder, request, bool, extra_timeout)
+            if is_repair:
+                await self._disseminator.wait_for_download()
+                seconds, data = await self._repair_proxy.read_chunk(holder, request)
+            else:
+                seconds, data = 0.0, await self._read_from_holder(holder, request)
             if not buffer.write(request, data):
                 await self.call(holder, VerifyRound(round_number), bool)
                 raise RefusedError(f"peer {holder} sent a damaged chunk of round {round_number}")
             # The elapsed time includes any pause of this process, so it needs a bound.
-            queue_seconds = min(
-                get_time() - start_time - chunk_seconds - TARGET_DELAY / 2, context.settings.request_timeout
-            )
+            queue_seconds = min(seconds - chunk_seconds - TARGET_DELAY / 2, context.settings.request_timeout)
             if is_repair and queue_seconds > 0 and not buffer.is_complete:
                 # Without jitter, the repairs on one link would pause and resume in lockstep.
                 await asyncio.sleep(REPAIR_BACKOFF_FACTOR * queue_seconds * context.rng.uniform(0, 2))

@@ -98,16 +98,20 @@ def _iterate_parents(roster: Roster, roots: Sequence[Member], order: Sequence[Me
 
 
 class ImportPolicy:
-    def __init__(self, roster: Roster, member: Member, target: Target, is_catch_up: bool) -> None:
+    def __init__(
+        self, roster: Roster, member: Member, target: Target, is_catch_up: bool, is_behind: bool = False
+    ) -> None:
         self._roster = roster
         self._site_peers = frozenset(roster.by_site.get(member.site, ()))
         hubs = self._site_peers.intersection(
             target.hubs if target.parent else ()
         )  # A hub imports for its site.
+        # With short rounds, each one would add an importer before the first has a chunk of a whole model to share.
+        rank_round = 0 if is_behind else target.round
         rank = (
             0
             if member.id in hubs
-            else bool(hubs) + get_site_rank(roster, member, target.round, target.live_peers)
+            else bool(hubs) + get_site_rank(roster, member, rank_round, target.live_peers)
         )
         self.is_importer = rank == 0
         self.has_only_path = False

@@ -35,6 +35,12 @@ class Target:
         )
         return {hub: (1 << shard.stop) - (1 << shard.start) for hub, shard in shards.items()}
 
+    def count_missing_bytes(self, chunks: int) -> int:
+        """Return the size of what the bitmap chunks lacks. A shorter last chunk may count as a whole one."""
+        manifest = self.manifest
+        missing_count = ((1 << len(manifest.chunk_digests)) - 1 & ~chunks).bit_count()
+        return min(manifest.size, missing_count * manifest.chunk_size)
+
     @property
     def key(self) -> tuple[int, bytes]:
         return self.round, self.manifest.sha256

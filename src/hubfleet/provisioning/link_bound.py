@@ -33,14 +33,17 @@ def compute_link_bound(roster: Roster, model_size: int) -> float:
     return model_size * (collect_seconds + dissemination_seconds)
 
 
-def find_slow_sites(roster: Roster, model_size: int) -> list[SlowSite]:
-    """Return the sites that cannot keep up with the rounds or meet promise P4, slowest first."""
+def find_slow_sites(roster: Roster, model_size: int, vector_size: int = 0) -> list[SlowSite]:
+    """Return the sites that cannot keep up with the rounds or meet promise P4, slowest first.
+
+    An update has vector_size bytes if that exceeds model_size. A site that lags downloads the model, not the delta.
+    """
     settings = roster.settings
     # A round lasts at least round_period, and a site that has not contributed extends it to collect_timeout.
     round_seconds = max(settings.round_period, settings.collect_timeout)
     slow_sites = []
     for link in _get_site_links(roster):
-        upload = _compute_upload_seconds(link, model_size)
+        upload = _compute_upload_seconds(link, max(model_size, vector_size))
         download = model_size / link.downlink_bytes_per_second
         misses_round = upload > settings.collect_timeout or upload + download > round_seconds
         misses_catch_up = download > CATCH_UP_SECONDS
