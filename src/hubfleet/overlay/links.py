@@ -68,7 +68,7 @@ class Links:
         """When a link to a specific peer was last requested. A non-gateway keeps it for REDRAW_HEARTBEATS."""
         context.messenger.subscribe(Link, self._on_link)
         context.messenger.subscribe(PartitionGossip, self._on_gossip)
-        context.messenger.subscribe(Unlink, lambda channel, _: self._remove(channel))
+        context.messenger.subscribe(Unlink, self._on_unlink)
         context.messenger.close_callbacks.append(self._remove)
 
     def get_peer_ids(self) -> list[int]:
@@ -123,10 +123,7 @@ class Links:
             if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
                 redraw_time = get_time()
                 self._start_dial(is_in_site=context.rng.random() < 0.25 or not targets[False][0])
-            if (
-                context.roster.version
-                and get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval
-            ):
+            if get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval:
                 search_time = get_time()
                 self._dial_in_turn(self._search.list_absent_peers(), SEARCH_WIDTH)
             if context.is_stopped_by_fork:
@@ -274,6 +271,13 @@ class Links:
         if message.is_throttled is not None:
             channel.is_throttled = message.is_throttled
             channel.flush_notifications()
+
+    def _on_unlink(self, channel: Channel, message: Unlink) -> None:
+        """A member that has found this peer retires the link in time, although it may be the only path."""
+        was_last = list(self.channels) == [channel]
+        self._remove(channel)
+        if was_last and self._retry_times.get(channel.peer_id, -math.inf) <= get_time():
+            self.add_link(channel.peer_id)
 
     def _on_gossip(self, channel: Channel, gossip: PartitionGossip) -> None:
         if self._scan.is_running:

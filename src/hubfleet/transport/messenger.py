@@ -87,6 +87,7 @@ class Messenger:
         self._pool: dict[int, Channel] = {}
         self._dials: dict[int, tuple[asyncio.Task[Channel | None], float]] = {}
         self._unreachable: set[int] = set()
+        self._failed_dials: set[int] = set()
         self._subscriptions: dict[
             str, tuple[msgspec.msgpack.Decoder[Any], Callable[[Channel, Any], None]]
         ] = {}
@@ -275,7 +276,7 @@ class Messenger:
         if peer_id == self._peer_id:
             reply: Reply = await self._services[type(request).__name__].handler(peer_id, request, payload)
             return reply
-        if not may_forward or await self._is_reachable(peer_id):
+        if not may_forward or await self._is_reachable(peer_id) or self._find_fallback_link(peer_id):
             return await self._call_directly(peer_id, request, response_type, payload, extra_timeout)
         if self._get_address(peer_id) is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
@@ -302,14 +303,24 @@ class Messenger:
             except TimeoutError:
                 self._unreachable.add(peer_id)
                 raise
-        channel = self._find_pooled(peer_id) or await asyncio.shield(self._start_dial(peer_id)[0])
-        if channel is None:
+        if not (channel := self._find_pooled(peer_id)):
+            dial, _ = self._start_dial(peer_id)
+            channel = self._find_fallback_link(peer_id) or await asyncio.shield(dial)
+        if (channel := channel or self._find_fallback_link(peer_id)) is None:
             raise ConnectionError(f"cannot connect to peer {peer_id}")
         return await channel.call(request, response_type, timeout, payload)
 
     def _find_pooled(self, peer_id: int) -> Channel | None:
         channel = self._pool.get(peer_id)
         return channel if channel and channel.is_open and not channel.has_timed_out else None
+
+    def _find_fallback_link(self, peer_id: int) -> Channel | None:
+        """Return a link to a peer that cannot be dialled. Otherwise links carry no payloads, which delay heartbeats."""
+        for channel in self._channels.values() if peer_id in self._failed_dials else ():
+            is_usable = channel.is_open and not channel.has_timed_out and self.black_holes.is_trusted(channel)
+            if channel.peer_id == peer_id and channel.is_link and is_usable:
+                return channel
+        return None
 
     def _start_dial(self, peer_id: int) -> tuple[asyncio.Task[Channel | None], float]:
         """Return the dial in progress to peer_id, and its start time."""
@@ -322,10 +333,12 @@ class Messenger:
             channel = self._pool[peer_id] = await self.open_channel(peer_id)
         except OSError:
             self._unreachable.add(peer_id)
+            self._failed_dials.add(peer_id)
             return None
         finally:
             del self._dials[peer_id]
         self._unreachable.discard(peer_id)
+        self._failed_dials.discard(peer_id)
         return channel
 
     async def _is_reachable(self, peer_id: int) -> bool:
@@ -346,7 +359,7 @@ class Messenger:
 
     async def _serve_forward(self, sender: int, forward: Forward, payload: Buffer) -> Reply:
         if forward.target != self._peer_id:
-            if not await self._is_reachable(forward.target):
+            if not (await self._is_reachable(forward.target) or self._find_fallback_link(forward.target)):
                 return await self._call_next_hop(forward, payload)
             return await self._call_directly(
                 forward.target, forward, ForwardReply, payload, forward.extra_timeout
