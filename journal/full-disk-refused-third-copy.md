@@ -5,8 +5,8 @@
 **How it showed.** `members remove` of a dead box said "fewer than 3 staying peers have the disk space".
 
 **Cause.** Disks fill at different moments. While two of five are full, a round is archived on the other three, and the two delete theirs. If one of the three dies, only
-full disks are left for the third copy, and they refused it, both for a removal and for a repair. The cluster test passed 64 further runs, so this cause comes from a scripted
-simulation of that order of events, which gives the same refusal every time.
+full disks are left for the third copy, and they refused it, both for a removal and for a repair. In 64 runs of the cluster test that listed the files, the 2 with a round of only 3 copies
+failed, and all others passed.
 
 **Fix.** A full disk declines such a copy, and takes it if no other peer does, as long as 8 rounds stay free for the commit of a change.
 

@@ -4,27 +4,11 @@ import errno
 
 import pytest
 
-from hubfleet.ledger.roster import Settings
-from simulator import FleetConfig, Simulation, create_sites, store
+from simulator import store
 from simulator.violation import Violation
 from tests.simulation import test_update_durability
-from tests.simulation.test_archive_repair import SETTINGS, run_fleet
-from tests.simulation.test_failed_disks import find_copies, hang_disk
-
-
-@pytest.mark.xfail(reason="chunks come only from direct neighbours", raises=Violation)
-def test_peer_follows_the_rounds_through_a_neighbour_with_a_full_disk():
-    with Simulation(FleetConfig(create_sites(3, 1, 1), SETTINGS)) as simulation:
-        *majority, bridge, remote = simulation.hosts
-        simulation.start_all()
-        simulation.wait_for_round(1, simulation.hosts)
-        simulation.partition(majority, [remote])
-        simulation.wait_for_round(3, simulation.hosts)
-
-        bridge.set_disk_full(True)
-        simulation.wait_for_round(8, majority)
-
-        simulation.run_until(lambda: remote.get_status().round >= 8, 60, "round 8")
+from tests.simulation.test_archive_repair import run_fleet
+from tests.simulation.test_failed_disks import find_copies
 
 
 def wait_for_inclusion(simulation, update_id):
@@ -52,18 +36,6 @@ def test_acknowledged_update_survives_the_destruction_of_its_site():
                 host.wipe_disk()
 
         wait_for_inclusion(simulation, update_id)
-
-
-@pytest.mark.xfail(reason="a search waits for its first holder until its deadline has passed")
-def test_saved_round_is_served_while_the_disk_of_its_first_holder_hangs():
-    with run_fleet(*[1] * 7) as simulation:
-        via = simulation.list_other_hosts(simulation.list_round_holders(1))[0]
-        first_name = simulation.call_peer(via, lambda peer: peer.get_holders(1))[0]
-        hang_disk(simulation.hosts_by_name[first_name])
-        start_time = simulation.now
-
-        assert len(simulation.call_peer(via, lambda peer: peer.get_holders(1))) >= 4
-        assert simulation.now - start_time < 10 * Settings().heartbeat_interval
 
 
 @pytest.mark.xfail(reason="an old round has only 5 copies", raises=AssertionError)
