@@ -203,3 +203,25 @@ def test_last_copy_counts_again_once_it_is_readable(simulation, code, is_restart
 
     others = simulation.list_other_hosts([owner])
     simulation.run_until(lambda: list_holders(others, update_id), 90, "a new copy")
+
+
+def test_failed_removal_of_a_settled_update_is_retried(simulation, monkeypatch):
+    update_id, owner, _ = find_copies(simulation)
+    path = store.get_update_path(update_id)
+
+    def fail_for_update(operation):
+        def run_operation(source, *arguments):
+            if source == path:
+                raise OSError(errno.EIO, "Input/output error", path)
+            operation(source, *arguments)
+
+        return run_operation
+
+    with monkeypatch.context() as patches:
+        for name in ("rename", "remove"):
+            patches.setattr(owner.disk, name, fail_for_update(getattr(owner.disk, name)))
+        simulation.wait_for_round(2, simulation.hosts)
+        simulation.run_for(10.0)
+        assert owner.disk.files.find_inode(path)
+
+    simulation.run_until(lambda: not owner.disk.files.find_inode(path), 60, "the removal of the file")

@@ -141,6 +141,8 @@ class VectorStore:
         self.changed = Signal()
         self._unloaded_names: dict[str, None] = {}
         """The files of open updates that are no entries, since they could not be read or looked damaged."""
+        self._undeleted_entries: dict[Entry, None] = {}
+        """Removed entries whose files could not be deleted yet."""
         self._hung_timers: set[asyncio.TimerHandle] = set()
         """One for each call of run_on_disk that has exceeded the disk timeout."""
         self._previous_ledger = context.ledger
@@ -564,21 +566,30 @@ class VectorStore:
             async with entry.lock:  # Waits for a write in progress.
                 pass
         # The name of an unsettled update may be taken by a new copy at any moment, so that file stays.
-        paths = [
-            entry.path
+        obsolete = [
+            entry
             for entry in entries
             if entry.path.endswith(TEMPORARY_SUFFIX) or not self.is_open(entry.manifest)
         ]
 
-        def remove_files() -> None:
-            for path in paths:
+        def remove_files() -> dict[Entry, OSError]:
+            errors = {}
+            for entry in obsolete:
                 # Only a file whose fsync has succeeded is reused.
-                (self._context.disk if path.endswith(TEMPORARY_SUFFIX) else self._spare_files).remove(path)
+                is_temporary = entry.path.endswith(TEMPORARY_SUFFIX)
+                try:
+                    (self._context.disk if is_temporary else self._spare_files).remove(entry.path)
+                except OSError as error:
+                    errors[entry] = error
+            return errors
 
-        try:
-            await self._context.disk.run(remove_files)
-        except OSError as error:
-            logger.warning("cannot remove a vector: %s", error)
+        errors = await self._context.disk.run(remove_files)
+        for entry in entries:
+            if entry not in errors:
+                self._undeleted_entries.pop(entry, None)
+            elif entry not in self._undeleted_entries:
+                logger.warning("cannot remove a vector: %s", errors[entry])
+                self._undeleted_entries[entry] = None
 
     async def run(self) -> None:
         """Remove what is settled, and what its sender has abandoned."""
@@ -600,6 +611,8 @@ class VectorStore:
                     if _is_expendable(item) and item.used_time < oldest_time
                 ]
             )
+            if self._undeleted_entries:
+                await self._remove_files(list(self._undeleted_entries))
 
     def _on_ledger_changed(self) -> None:
         self._commit_time = get_time()
