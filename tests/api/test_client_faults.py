@@ -1,12 +1,13 @@
 """Client against a server that is silent, or that fails once."""
 
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from hubfleet import Client
-from hubfleet.errors import UnavailableError
+from hubfleet.errors import ConfigurationError, UnavailableError
 
 
 @pytest.fixture
@@ -72,3 +73,24 @@ def test_error_that_arrives_before_the_body_is_sent_is_raised(listener):
         listener.close()
 
         assert future.exception(60).http_status == 401
+
+
+def test_upload_that_keeps_progressing_outlasts_the_request_timeout(listener):
+    client, body_size = Client(f"127.0.0.1:{listener.getsockname()[1]}", request_timeout=4), 2**26
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(client.submit_update, bytes(body_size), base_round=0, sample_count=1, timeout=10)
+        with listener.accept()[0] as connection, connection.makefile("rb") as stream:
+            while stream.readline().strip():
+                pass
+            for _ in range(64):
+                time.sleep(0.1)
+                assert len(stream.read(body_size // 64)) == body_size // 64
+            connection.sendall(encode_response(202, '{"update_id": "id"}'))
+
+        assert future.result(60) == "id"
+
+
+def test_token_of_two_lines_is_refused_without_being_printed():
+    with pytest.raises(ConfigurationError, match="one line") as caught:
+        Client("127.0.0.1:1", "secret\n# comment")
+    assert "secret" not in str(caught.value)

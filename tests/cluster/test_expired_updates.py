@@ -2,6 +2,8 @@
 
 import re
 
+import numpy as np
+
 from hubfleet.api.client import Client
 from testbed.fleet import Fleet
 from tests.cluster.admin_commands import parse_lines, run_as_admin, run_through_peer
@@ -111,3 +113,16 @@ def test_committed_update_is_not_reported_as_expired_after_a_prune(create_worklo
     assert read_metric(fleet.clients[owner], "expired_updates") == 0
     rows = parse_lines(run_through_peer(fleet, owner, "updates", "--json"))
     assert [row["state"] for row in rows if row["update_id"] == update_id] == ["unknown"]
+
+
+def test_repeated_submission_of_a_rejected_update_is_counted_once(create_workload: WorkloadFactory) -> None:
+    workload = create_workload(collect_timeout=1.0)
+    client = workload.fleet.clients[workload.fleet.names[0]]
+    base_round = client.get_status().round
+    delta = {name: np.full_like(tensor, 1e30) for name, tensor in create_tensors(0).items()}
+    for _ in range(3):
+        update_id = client.submit_update(delta, base_round=base_round, sample_count=1)
+        wait_until(lambda: client.get_update_status(update_id).state == "rejected", "the rejection")  # noqa: B023
+        client.wait_for_round(client.get_status().round + 2, 120)
+
+    assert read_metric(client, 'rejected_updates_total{reason="other"}') == 1

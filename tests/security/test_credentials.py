@@ -217,3 +217,9 @@ def test_failed_replacement_of_a_bind_mount_leaves_the_peer_able_to_start(
         replace_credentials(directory, peers[1].read_keyring().credentials)
 
     assert open_keyring(directory).credentials.certificate == certificate
+
+
+def test_client_restricts_the_mode_of_the_token(peers):
+    peers[0].token_path.chmod(0o644)
+    peers[0].read_token()
+    assert stat.S_IMODE(peers[0].token_path.stat().st_mode) == 0o600

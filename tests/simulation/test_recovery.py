@@ -137,6 +137,7 @@ def test_training_continues_from_an_older_model_if_the_latest_is_damaged_everywh
             ):
                 if host.disk.files.find_inode(path):
                     host.flip_bit(path)
+            host.overwrite_stable_path(b"damaged")
             host.start()
         simulation.run_for(20.0)
 

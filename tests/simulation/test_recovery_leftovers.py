@@ -16,7 +16,6 @@ from tests.simulation.test_recovery import (
 from tests.simulation.test_recovery_survivors import commit_without, damage_model, restart_survivors
 
 
-@pytest.mark.xfail(reason="the published model is not read")
 def test_published_model_replaces_the_damaged_copy_of_the_latest_round():
     with open_simulation(*[1] * 7) as simulation:
         holder, *stale = survivors = simulation.hosts[:3]
@@ -99,3 +98,23 @@ def test_old_round_whose_surviving_copies_are_damaged_is_listed_as_missing():
             damage_model(host, 2)
 
         assert 2 in collect_status(simulation, survivors[0]).plan.missing_rounds
+
+
+def test_survivor_that_the_kept_round_removes_does_not_prove_the_history_complete():
+    with open_simulation(*[1] * 9) as simulation:
+        survivors, lost = simulation.hosts[:4], simulation.hosts[4:]
+        for host in survivors:
+            host.peer.components.context.may_adopt = lambda ledger: ledger.roster.version == 0
+        simulation.operator.submit(lost[0], simulation.operator.sign_change(lost[0], removed=survivors[:1]))
+
+        def has_voted_for_removal():
+            record = survivors[1].peer.components.state.saved.acceptor.decode_voted_record()
+            return record and record.body.change
+
+        simulation.run_until(has_voted_for_removal, 600, "a survivor's vote")
+        restart_survivors(simulation, survivors)
+
+        draft = RecoveryDraft(collect_status(simulation, survivors[1]), [])
+
+        assert len(draft.parent.roster.members) == 8
+        assert not draft.is_history_complete

@@ -82,6 +82,7 @@ def test_newest_intact_model_is_used_if_the_latest_is_damaged_while_its_holder_r
         latest_round = commit_without(simulation, stale, 12)
         restart_survivors(simulation, [holder])
         damage_model(holder, latest_round)
+        holder.overwrite_stable_path(b"damaged")
         for host in stale:
             host.start()
         simulation.run_for(30.0)

@@ -23,13 +23,15 @@ from hubfleet.model.files import decode_file, encode_parts
 from hubfleet.model.header import Array
 from hubfleet.model.recycling import BufferRecycler
 from hubfleet.peer.views import OverlayView, RoundView, UpdateView
-from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.provisioning.peer_directory import PeerDirectory, check_token
 from hubfleet.runtime.buffers import Buffer
 
 REQUEST_TIMEOUT_SECONDS = 120.0
 _LONG_POLL_SECONDS = 30.0
 _DEADLINE_MARGIN_SECONDS = 5.0
 """How long after the timeout of a call its last attempt may wait for the peer."""
+_SEND_BYTES = 2**18
+"""The timeout of a socket covers one whole sendall, so a body is sent in slices."""
 _RETRIED_STATUSES = frozenset({408, 429, 503})
 _MIN_RETRY_DELAY_SECONDS = 0.05
 _MAX_RETRY_DELAY_SECONDS = 2.0
@@ -57,6 +59,7 @@ class Client:
         self, address: str, token: str | None = None, request_timeout: float = REQUEST_TIMEOUT_SECONDS
     ) -> None:
         self.address = address.removeprefix("http://").removesuffix("/")
+        check_token((token or "").strip(), "token")
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._request_timeout = request_timeout
         self._model_buffers = BufferRecycler()
@@ -227,7 +230,9 @@ class Client:
             is_local = ipaddress.ip_address(connection.sock.getpeername()[0]).is_loopback
             # A peer that refuses a request closes without reading its whole body, and its answer is still readable.
             with suppress(BrokenPipeError, ConnectionResetError):
-                connection.request(method, target, parts, self._headers | length_header)
+                connection.request(
+                    method, target, _slice_parts(parts) if parts else None, self._headers | length_header
+                )
             with self._get_response(connection) as response:
                 # http.client takes the end of the stream for the end of the header.
                 if response.length is None and not response.chunked and not response.peek(1):
@@ -244,6 +249,12 @@ class Client:
             raise UnavailableError(f"cannot reach the peer's API at {self.address}: {error}") from None
         finally:
             connection.close()
+
+
+def _slice_parts(parts: Sequence[Buffer]) -> Iterator[memoryview]:
+    for part in parts:
+        for offset in range(0, len(part), _SEND_BYTES):
+            yield memoryview(part)[offset : offset + _SEND_BYTES]
 
 
 def _verify_model(model_file: Buffer, round_number: int, model_hash: str) -> None:

@@ -8,10 +8,12 @@ recovery has abandoned moves them aside, and catches up.
 
 import asyncio
 import logging
+from contextlib import suppress
 
 import msgspec
 
 from hubfleet.context import NO_TIMELINE_ID
+from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Checkpoint
 from hubfleet.ledger.ledger import Ledger
@@ -171,7 +173,20 @@ class RecoveryParticipant:
         return report, b""
 
     async def _verify_model(self, record: EncodedRecord) -> bool:
-        return await self._components.store.verify_model(record.round, record.body.model.sha256)
+        """Return whether the store has the model, if necessary after restoring it from the published copy."""
+        store, disk, manifest = self._components.store, self._context.disk, record.body.model
+        if await store.verify_model(record.round, manifest.sha256):
+            return True
+
+        def read_published() -> bytes | None:
+            model = disk.read(LATEST_MODEL_PATH, 0, manifest.size + 1)
+            return model if manifest.matches(model) else None
+
+        with suppress(OSError):
+            if (model := await disk.run(read_published)) is not None:
+                await store.save_model(record.round, manifest.sha256, model)
+                return await store.verify_model(record.round, manifest.sha256)
+        return False
 
     async def _find_newest_records(self, ledger: Ledger) -> tuple[EncodedRecord, EncodedRecord | None]:
         """Return the newest committed record in ledger or on disk, and the newest one whose model is intact."""

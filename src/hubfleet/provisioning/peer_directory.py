@@ -61,12 +61,12 @@ class PeerDirectory:
             return msgspec.convert(tomllib.loads(self.config_path.read_text("utf-8-sig")), PeerConfig)
 
     def read_token(self) -> str:
+        restrict_secret_mode(self.token_path)
         with _translate_errors(self.token_path):
             token = self.token_path.read_text("utf-8-sig").strip()
         if not token:
             raise ConfigurationError(f"{self.token_path} is empty")
-        if not (token.isascii() and token.isprintable()):
-            raise ConfigurationError(f"{self.token_path} must be one line of printable ASCII characters")
+        check_token(token, str(self.token_path))
         return token
 
     def read_keyring(self) -> CertificateKeyring:
@@ -96,6 +96,12 @@ class PeerDirectory:
             yield
         finally:
             os.close(descriptor)
+
+
+def check_token(token: str, source: str) -> None:
+    """Raise ConfigurationError without the token, which the error of an invalid HTTP header would print."""
+    if not (token.isascii() and token.isprintable()):
+        raise ConfigurationError(f"{source} must be one line of printable ASCII characters")
 
 
 def restrict_secret_mode(path: Path) -> None:

@@ -57,7 +57,9 @@ class RecoveryDraft:
         self.parent = parent = Ledger.from_genesis(recovery_status.genesis)
         self.edit = edit = RosterEdit(parent.roster)
         survivors = set(recovery_status.plan.survivors)
-        self._intact_count = len(survivors.intersection((preview or recovery_status).plan.intact))
+        self._intact_count = len(
+            survivors.intersection((preview or recovery_status).plan.intact, parent.roster.by_id)
+        )
         keeps_roster = recovery_status.plan.fork is not None and parent.roster.is_quorum(
             make_bitmap(survivors)
         )

@@ -12,6 +12,7 @@ from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time, run_concurrently
 
 _ARRIVAL_HISTORY_LENGTH = 64
+_REJECTION_HISTORY_LENGTH = 1024
 
 logger = logging.getLogger(__name__)
 
@@ -25,6 +26,8 @@ class UpdateTracker:
         self._submit_times: dict[str, float] = {}
         self._arrivals: deque[tuple[int, float]] = deque(maxlen=_ARRIVAL_HISTORY_LENGTH)
         """Each round that the peer reported, with the time."""
+        self._rejected_ids: deque[str] = deque(maxlen=_REJECTION_HISTORY_LENGTH)
+        """A client may submit a rejected update again."""
         self._round_arrived = asyncio.Event()
         peer.acknowledgement_callbacks.append(self._add_update)
         peer.components.expiry_log.expired.subscribe(metrics.rejected_updates.labels("expired").inc)
@@ -34,7 +37,8 @@ class UpdateTracker:
         await run_concurrently([self._record_arrivals(), self._settle_updates()])
 
     def _add_update(self, update_id: str, submit_time: float) -> None:
-        self._submit_times.setdefault(update_id, submit_time)
+        if update_id not in self._rejected_ids:
+            self._submit_times.setdefault(update_id, submit_time)
 
     async def _record_arrivals(self) -> None:
         round_number = -1
@@ -66,6 +70,7 @@ class UpdateTracker:
             self._peer.components.expiry_log.report_expiry(update_id)
         elif update.round is None or update.state == "rejected":
             del self._submit_times[update_id]
+            self._rejected_ids.append(update_id)
             self._metrics.rejected_updates.labels("other").inc()
             fields = {"event": "update_rejected", "update_id": update_id, "reason": update.reason}
             logger.warning("update %s is rejected: %s", update_id, update.reason, extra=fields)
