@@ -9,6 +9,9 @@ majority of the old release. A search for the same mistake found that `start` fo
 **Fix.** Both commands use `survey_members`. A member that completes a TLS handshake with an accepted certificate during the survey is running. If it sends no
 report when asked once more, the command refuses before it changes anything. Members that are known to be on another branch of a fork are exempt.
 
+A second independent test forked the history again once the running boxes had been replaced or moved, since their ids or addresses are not in the old roster.
+Both commands now also refuse for 60 s after a denial, or after a handshake in either direction with an id beyond the roster.
+
 **Cost.** A running box whose store is useless must be stopped first. There is no further timeout for members that are off.
 
 **Test.** `tests/cluster/test_locked_out_commands.py`.

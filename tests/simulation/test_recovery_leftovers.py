@@ -32,7 +32,8 @@ def test_published_model_replaces_the_damaged_copy_of_the_latest_round():
         assert views[latest_round + 1].model_hash == views[latest_round].model_hash
 
 
-def test_update_state_does_not_depend_on_a_missing_round_that_did_not_include_it():
+@pytest.mark.parametrize("has_silent_member", [False, True])
+def test_update_state_does_not_depend_on_a_missing_round_that_did_not_include_it(has_silent_member):
     with open_simulation(*[1] * 7) as simulation:
         late_host, observer = simulation.hosts[:2]
         first_round = simulation.history.latest_round + 1
@@ -49,10 +50,12 @@ def test_update_state_does_not_depend_on_a_missing_round_that_did_not_include_it
         )
         for host in simulation.hosts:
             host.kill()
-            for number in (round_number - 1, round_number + 1):
+            for number in (update.base_round + 1, round_number - 1, round_number + 1):
                 for path in filter(host.disk.files.find_inode, store.get_record_paths(number)):
                     host.flip_bit(path)
         restart_survivors(simulation, simulation.hosts)
+        if has_silent_member:
+            simulation.hosts[-1].lose_power()
 
         view = simulation.call_peer(observer, lambda peer: peer.get_update(update.update_id))
 

@@ -126,7 +126,7 @@ class PeerComponents:
         self.locator = ReplicaLocator(context, routes, vector_store, self.history)
         self.replica_repair = ReplicaRepair(context, routes, vector_store, holder_client, self.locator)
         self.drain = UpdateDrain(context, vector_store, self.history, self.locator, self.replica_repair)
-        self.outcomes = UpdateOutcomes(context, store, self.history)
+        self.outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
         self.expiry_log = ExpiryLog(context, vector_store, self.history, self.outcomes)
 
         archive.confirmed_changed.subscribe(self.voter.report_changes)

@@ -17,7 +17,7 @@ from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.survey import check_all_running_answered, survey_members
+from hubfleet.peer.survey import check_all_running_answered, check_roster_is_current, survey_members
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.keyring import SIGNATURE_BYTES
@@ -80,6 +80,7 @@ class Founding:
         if self._is_running(reports):
             return StartStatus({})
         check_all_running_answered(self._context, unanswered)
+        check_roster_is_current(self._context)
         founders = {peer_id: report.process_id for peer_id, report in reports.items() if report.can_vote}
         self._check_founders(make_bitmap(founders))
         return StartStatus(founders)

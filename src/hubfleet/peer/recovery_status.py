@@ -23,7 +23,7 @@ from hubfleet.peer.recovery_plan import (
     create_plan,
     is_compatible,
 )
-from hubfleet.peer.survey import check_all_running_answered, survey_members
+from hubfleet.peer.survey import check_all_running_answered, check_roster_is_current, survey_members
 from hubfleet.runtime.tasks import get_time
 from hubfleet.runtime.text import format_list
 from hubfleet.transport.channel import Message, ResponseT
@@ -82,6 +82,8 @@ async def collect_recovery_status(
     if not ledger.roster.is_quorum(make_bitmap(plan.survivors if fork else plan.intact)):
         await _check_absent_peers(components, replies, request, start_time)
         check_all_running_answered(context, unanswered.difference(fork.unreachable if fork else ()))
+        if not fork:
+            check_roster_is_current(context)
     if plan.model_round is None:
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     received = await _call_survivor(

@@ -7,6 +7,7 @@ from hubfleet.context import PeerContext
 from hubfleet.errors import ConflictError
 from hubfleet.runtime.tasks import collect_responses, get_time
 from hubfleet.runtime.text import format_list
+from hubfleet.transport.admission import DENIAL_SECONDS
 
 MAX_CONCURRENT_REQUESTS = 256
 
@@ -34,6 +35,19 @@ async def survey_members(
     # A member may have started after the last attempt.
     reports |= await collect_responses(running, fetch_report, MAX_CONCURRENT_REQUESTS)
     return reports, set(running).difference(reports)
+
+
+def check_roster_is_current(context: PeerContext) -> None:
+    """Raise ConflictError if a running peer has a later roster, and so a later history."""
+    admission = context.messenger.admission
+    if unknown_ids := admission.list_unknown_peers():
+        evidence = f"the peer id {min(unknown_ids)} runs, and is not in this peer's roster"
+    elif not (evidence := admission.denial_reason or ""):
+        return
+    raise ConflictError(
+        f"a running peer has a later roster ({evidence}), and continuing without it could fork the history; "
+        f"ask that peer instead, or stop it and wait {DENIAL_SECONDS:g} s if its history is to be abandoned"
+    )
 
 
 def check_all_running_answered(context: PeerContext, unanswered: Collection[int]) -> None:

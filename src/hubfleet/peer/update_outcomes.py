@@ -5,7 +5,7 @@ answers with the keys that the record settles: 500 bytes for 4,000 updates, agai
 answers are cached, and only the record that settles the key is fetched.
 """
 
-import math
+from collections.abc import Callable
 from typing import TypeAlias
 
 from hubfleet.context import PeerContext
@@ -18,7 +18,7 @@ from hubfleet.ledger.round_ranges import contains_round, list_abandoned_ranges
 from hubfleet.peer.views import UpdateView
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.lru_cache import LruCache
-from hubfleet.runtime.tasks import get_time, run_concurrently
+from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
@@ -43,7 +43,14 @@ def build_key_index(record: EncodedRecord) -> KeyIndex:
 
 
 class UpdateOutcomes:
-    def __init__(self, context: PeerContext, store: RoundStore, history: History) -> None:
+    def __init__(
+        self,
+        context: PeerContext,
+        store: RoundStore,
+        history: History,
+        has_quorum_contact: Callable[[], bool],
+    ) -> None:
+        self._has_quorum_contact = has_quorum_contact
         self._context = context
         self._store = store
         self._history = history
@@ -58,7 +65,6 @@ class UpdateOutcomes:
         first_round, width, is_complete = max(start_round, oldest_round), 1, start_round >= oldest_round
         stop_round = min(ledger.round, ledger.roster.get_last_round(base_round)) + 1
         errors: list[UnavailableError] = []
-        deadline = math.inf
 
         async def fetch_index(round_number: int) -> KeyIndex | None:
             """Only one round settles a key, so an unavailable round matters only if no other has."""
@@ -68,8 +74,8 @@ class UpdateOutcomes:
                 errors.append(error)
                 return None
 
-        while first_round < stop_round and get_time() < deadline:
-            start_time = get_time()
+        # A cut-off peer would otherwise wait for the search of every round.
+        while first_round < stop_round and (not errors or self._has_quorum_contact()):
             rounds = range(first_round, min(first_round + width, stop_round))
             indexes = await run_concurrently(map(fetch_index, rounds))
             for round_number, index in zip(rounds, indexes, strict=True):
@@ -81,8 +87,6 @@ class UpdateOutcomes:
                         return UpdateView(ledger.round, "rejected", reason=reason)
                     return UpdateView(ledger.round, "committed", round=round_number)
             first_round, width = rounds.stop, min(2 * width, MAX_SCAN_WIDTH)
-            if errors:  # A cut-off peer would otherwise wait for the search of every round.
-                deadline = min(deadline, start_time + self._context.settings.request_timeout)
         if errors:
             raise errors[0]
         if not is_complete:

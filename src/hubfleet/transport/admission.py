@@ -80,6 +80,7 @@ class Admission:
         self._channels: dict[int, list[Channel]] = {}
         self._rate_limiter = RateLimiter(MESSAGES_PER_SECOND, MESSAGE_BURST_SIZE)
         self._unknown_channel: Channel | None = None
+        self._unknown_peer_times: dict[int, float] = {}
         self._proof_receivers: set[int] = set()
         self._denial: tuple[str, float] = "", -math.inf
 
@@ -89,12 +90,25 @@ class Admission:
         reason, time = self._denial
         return reason if get_time() - time < DENIAL_SECONDS else None
 
+    def record_unknown_peer(self, peer_id: int) -> None:
+        if self._directory.get_access(peer_id, 0) is Access.UNKNOWN:
+            self._unknown_peer_times[peer_id] = get_time()
+
+    def list_unknown_peers(self) -> list[int]:
+        """Return the ids that have proved a certificate within DENIAL_SECONDS, and are still beyond the roster."""
+        return [
+            peer_id
+            for peer_id, time in self._unknown_peer_times.items()
+            if get_time() - time < DENIAL_SECONDS and self._directory.get_access(peer_id, 0) is Access.UNKNOWN
+        ]
+
     def add_channel(self, channel: Channel) -> None:
         """At MAX_CONNECTIONS_PER_PEER, close the channel with the oldest received_time, which is probably dead."""
         channels = self._channels.setdefault(channel.peer_id, [])
         open_channels = [item for item in channels if item.is_open]
         channels.append(channel)
         if not self.check_channel(channel):
+            self.record_unknown_peer(channel.peer_id)
             return
         self.handshake_times[channel.peer_id] = get_time()
         if len(open_channels) >= MAX_CONNECTIONS_PER_PEER:

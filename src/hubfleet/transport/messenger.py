@@ -28,7 +28,7 @@ from hubfleet.transport.channel import (
 )
 from hubfleet.transport.forwarding import Forward, ForwardReply, ForwardSigner
 from hubfleet.transport.keyring import Keyring
-from hubfleet.transport.network import Connection, Network
+from hubfleet.transport.network import Connection, Network, WrongPeerError
 
 logger = logging.getLogger(__name__)
 
@@ -232,7 +232,11 @@ class Messenger:
         address = self._get_address(peer_id)
         if address is None:
             raise ConnectionError(f"peer {peer_id} is not enrolled")
-        channel = self.get_channel(await self._network.connect(peer_id, address, has_small_packets))
+        try:
+            channel = self.get_channel(await self._network.connect(peer_id, address, has_small_packets))
+        except WrongPeerError as error:
+            self.admission.record_unknown_peer(error.peer_id)
+            raise
         if not self.admission.check_channel(channel):
             raise ConnectionError(f"the roster does not accept the certificate of peer {peer_id}")
         return channel

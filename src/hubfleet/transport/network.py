@@ -9,6 +9,14 @@ MAX_HEADER_BYTES = 8 * 2**20
 MAX_PAYLOAD_BYTES = 4 * 2**20
 
 
+class WrongPeerError(ConnectionError):
+    """Another peer of this fleet answers at the dialled address."""
+
+    def __init__(self, message: str, peer_id: int) -> None:
+        super().__init__(message)
+        self.peer_id = peer_id
+
+
 class Connection(Protocol):
     """An ordered, reliable stream of frames to one authenticated peer."""
 
@@ -54,7 +62,7 @@ class Network(Protocol):
         """Dial address (host:port) and require the certificate of peer_id.
 
         With has_small_packets, both ends send packets that fit the smallest MTU.
-        Raises OSError on failure. The caller applies a timeout by cancellation.
+        Raises OSError on failure, such as WrongPeerError. The caller applies a timeout by cancellation.
         """
 
     async def probe_port(self, peer_id: int, address: str) -> None:

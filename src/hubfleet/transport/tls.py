@@ -16,7 +16,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
 from hubfleet.transport.keyring import Identity
-from hubfleet.transport.network import Connection, FrameHandler
+from hubfleet.transport.network import Connection, FrameHandler, WrongPeerError
 from hubfleet.transport.resolver import Resolver
 from hubfleet.transport.tls_connection import TLS_RECORD_BYTES, TlsConnection
 from hubfleet.transport.tls_identity import create_context, get_remote_identity
@@ -109,8 +109,9 @@ class TlsNetwork:
         try:
             identity = await self._authenticate(tls_socket)
             if identity.peer_id != peer_id:
-                raise ConnectionError(
-                    f"{address} has the certificate of peer {identity.peer_id}, not {peer_id}"
+                raise WrongPeerError(
+                    f"{address} has the certificate of peer {identity.peer_id}, not {peer_id}",
+                    identity.peer_id,
                 )
             return self._add_connection(tls_socket, identity, self._outbound)
         except BaseException as error:

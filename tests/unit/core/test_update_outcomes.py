@@ -39,7 +39,7 @@ def test_window_costs_less_than_two_records_and_is_fetched_once():
     history = RemoteHistory()
     ledger = SimpleNamespace(round=1000, roster=Roster((), Settings()))
     context = SimpleNamespace(ledger=ledger, messenger=SimpleNamespace(serve=lambda *arguments: None))
-    outcomes = UpdateOutcomes(context, SimpleNamespace(read_commit=read_no_commit), history)
+    outcomes = UpdateOutcomes(context, SimpleNamespace(read_commit=read_no_commit), history, lambda: True)
 
     def find_reason():
         return asyncio.run(outcomes.find_outcome(f"{ABSENT_PEER}-0-{'0' * 32}", (ABSENT_PEER, 0))).reason
