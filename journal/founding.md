@@ -52,10 +52,10 @@ One run with 1,000 peers took 1.7 s and 1.0 s.
 - **A generation that outlives its origin** forked in the first model. In the code only the origin counts the answers, so
   the model was wrong. The same trace suggests a real case with 5 peers or more: a peer that saves an entry loses its disk
   and rejoins before the others of that generation have saved it, and the registered peer is then re-imaged before any
-  record lists it. It needs two lost disks, one of them within a single generation. A second, confirming generation
-  would close it, and is not built.
+  record lists it. It needs two lost disks, one of them within a single generation. A [confirming generation](first-registration.md)
+  closes it.
 - **A store that is prepared for a move in the middle of its first registration,** then re-imaged, and later restored from
-  that copy, forks, since both stores have incarnation 0. The model moves only a registered store.
+  that copy, forks, since both stores have incarnation 0. The [activation](first-registration.md) closes it.
 
 ## What no protocol can do
 - If every store that knows of a started peer is lost, the remaining directories are exactly those of a new fleet. They

@@ -13,11 +13,4 @@ and three rounds got two models.
 
 **Test.** `test_source_of_a_move_that_an_older_release_prepared_is_fenced` in tests/simulation/test_stale_sources.py.
 
-## Still open: an original that a plain copy replaced under 0.2.4
-Both stores migrate with incarnation 0. None of these is built.
-
-| option | assessment |
-| --- | --- |
-| Every migrated store draws an incarnation | Each quorum read and each new link would carry 4,000 entries for good. |
-| Fence a store that migrates after a round of version 3 | It fences every box that was off during the upgrade, which can stall a connected majority. |
-| A bitmap in the registry that stands for incarnation 1, which a migrated store takes once incarnation 0 is registered | 500 bytes, and no false fence. It changes both formats. A stale copy that reaches only peers which missed the upgrade still passes, unless an upgrade needs more than a bare majority. |
+An original that a plain copy replaced has [another cause](migrated-twins.md).

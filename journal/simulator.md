@@ -78,7 +78,7 @@ to that release's interfaces, and its operator pruned only outside the staleness
 | 1 of 600 | A peer whose state file lagged described a stored round with an older roster. |
 | 1 of 1,000 | After a failed fsync of `archive/`, no prune removed that round's files. |
 | 1 of 1,000 | Ten rounds closed early for a change and left it out. Each postponed the next opening by a period, so a healthy fleet with the default settings stalled for 50 minutes. |
-| 2 of 5,000 | A peer wrote no state file after a late download, so a hard-link backup from before it came back unfenced. It now saves. A restore within that one write is still unseen; only delaying every report by the write would close it. |
+| 2 of 5,000 | A peer wrote no state file after a late download, so a hard-link backup from before it came back unfenced. It now saves. A restore within that one write was unseen until [every report waited for it](report-before-state-write.md). |
 | 1 of 1,000 | The working space of 16 rounds ignored a hub's slices: 45 models with 45 sites and one hub, and 15 with 300 sites and 20 hubs. |
 | seed 700693 | Two peers with a wrong SHA-256 restarted together and forgot their faults. Their objections deposed a healthy coordinator, which named itself as faulty. Both were fenced, since their stores failed the check at the start, and a fenced peer no longer objects. |
 | seed 13704790 | The same, with two faults that began in one round. Before it objects, a voter now repeats its check and runs it on the model that it holds. Two intermittent faults can still pass both at once: no model is wrong and no update is lost, but one healthy peer is named for 10 rounds. Waiting until the objections rule out a quorum would cover that, but only neighbours can object to a wrong chunk digest. |

@@ -29,6 +29,11 @@
 #define SPONSORS 0
 #endif
 
+/* The peers that a record lists as started, as a bit mask. They have no faults. 0 is a fleet from init. */
+#ifndef LISTED_PEERS
+#define LISTED_PEERS 0
+#endif
+
 #define NO_MUTATION 0
 #define UNUSED_QUORUM_FOUNDS 1
 #define OWN_ANSWER_COUNTS 2
@@ -40,6 +45,8 @@
 #define EARLY_REGISTRATION 8
 #define NEW_PROCESS_COUNTS 9
 #define REGISTRATION_WITHOUT_SPONSOR 10
+#define NO_CONFIRMATION 11
+#define NO_ACTIVATION 12
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -50,6 +57,7 @@
 #define FOUNDERS_ARE_DURABLE 2
 #define NO_COMMIT_WITH_ABSENT_PEER 3
 #define NO_VOTE_AFTER_MOVE 4
+#define ONE_VOTE_PER_PEER 5
 #ifndef PROPERTY
 #define PROPERTY ALL_SAFETY
 #endif
@@ -68,6 +76,10 @@
 #define CLAIMED 2
 #define FENCED 3
 
+/* Values of incarnation. The activation of the provisioned store is ordered like an incarnation. */
+#define ACTIVATED 1
+#define DRAWN 2
+
 typedef Peer {
     /* Durable state. */
     unsigned kind : 2;
@@ -78,6 +90,7 @@ typedef Peer {
     /* Volatile state. */
     bit is_registered;
     bit has_order;
+    bit has_written;                /* this process has saved the registry of the running generation */
     unsigned intact_answers : 5;
     unsigned other_answers : 5;
     unsigned new_processes : 5;     /* began after this quorum read, and have not answered it */
@@ -88,16 +101,17 @@ typedef Peer {
 Peer peers[5];
 byte incarnation;                   /* of the store of peer 0 */
 bit has_copy;                       /* a copy of peer 0, taken after prepare-move */
-byte copy_vote, copy_started;
+byte copy_vote, copy_started, copy_incarnation;
 bit is_prepared;
 
 /* The generation that writes a registry. */
 byte origin_peer, members, askers, writers, written_incarnation;
+byte confirming_writers;            /* the writers that have answered the following generation */
 
 byte voters[3];                     /* by value: every vote that was ever sent */
 byte ordered_peers, reimage_count, reboot_count;
 
-hidden byte agreement, founders_are_durable, witness_is_unreached, peer_index;
+hidden byte agreement, one_vote_per_peer, founders_are_durable, witness_is_unreached, peer_index;
 
 #define SELF peers[self]
 #define IS_CLAIMED(peer) (peers[peer].kind == CLAIMED)
@@ -120,7 +134,7 @@ inline reset_quorum_read(peer) {
 #define SUPERSEDES(peer) \
     (SELF.kind == UNUSED -> CONTAINS(peers[peer].started, self) : peers[peer].known_incarnation > incarnation)
 #define CAN_RECEIVE_ANSWER(peer) \
-    (SELF.kind <= MOVED && peer < PEER_COUNT && peers[peer].kind != FENCED \
+    (SELF.kind <= MOVED && peer < PEER_COUNT && peers[peer].kind != FENCED && (IS_CLAIMED(peer) || !LISTED_PEERS) \
      && !CONTAINS(SELF.intact_answers | SELF.other_answers, peer))
 
 inline receive_answer(peer) {
@@ -150,7 +164,7 @@ inline receive_answer(peer) {
          || SELF.kind == MOVED && MUTATION == MOVED_STORE_IS_INTACT))
 
 inline claim_store() {
-    incarnation = incarnation + (SELF.kind == MOVED && MUTATION != MOVED_STORE_IS_INTACT);
+    incarnation = (SELF.kind == MOVED && MUTATION != MOVED_STORE_IS_INTACT -> DRAWN : incarnation);
     SELF.kind = CLAIMED;
     reset_quorum_read(self)
 }
@@ -159,7 +173,7 @@ inline claim_store() {
 
 /* The first entries need every founder's claim. */
 #define CAN_BEGIN_GENERATION(origin) \
-    (members == 0 && (set & ~CLAIMED_PEERS) == 0 && CONTAINS(set, origin) \
+    (members == 0 && (set & ~CLAIMED_PEERS) == 0 && (set & ~LISTED_PEERS) != 0 && CONTAINS(set, origin) \
      && ((set & INFORMED_PEERS) != 0 || set == ALL_PEERS || set == ordered_peers || SPONSORS \
          || MUTATION == EARLY_REGISTRATION || MUTATION == UNUSED_QUORUM_FOUNDS))
 
@@ -176,31 +190,45 @@ inline begin_generation(origin) {
     save_registry(origin)
 }
 
-#define CAN_WRITE (CONTAINS(members & ~writers, self) && IS_CLAIMED(self))
+#define CAN_WRITE (CONTAINS(members & ~writers, self) && IS_CLAIMED(self) && confirming_writers == 0)
 
 inline write_registry() {
     askers = (SELF.known_incarnation > written_incarnation -> askers & ~BIT(0) : askers);
     save_registry(self);
-    writers = writers | BIT(self)
+    writers = writers | BIT(self);
+    SELF.has_written = !CONTAINS(LISTED_PEERS, self)
 }
+
+/* The following generation begins once a quorum has written. A listed peer need not answer it. */
+#define CAN_CONFIRM \
+    (IS_QUORUM(writers) && SELF.has_written && !CONTAINS(confirming_writers, self) \
+     && MUTATION != NO_CONFIRMATION)
+#define COUNTED_WRITERS (MUTATION == NO_CONFIRMATION -> writers : confirming_writers | writers & LISTED_PEERS)
 
 #define HAS_VOTED(peer) (peers[peer].vote != 0)
 #define HAS_SPONSOR \
-    (!SPONSORS || (writers & (SPONSORS | SELECT_PEERS(HAS_VOTED))) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR)
+    (!SPONSORS || (COUNTED_WRITERS & (SPONSORS | SELECT_PEERS(HAS_VOTED))) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR)
 
 inline clear_generation() {
     origin_peer = 0;
     members = 0;
     askers = 0;
     writers = 0;
+    confirming_writers = 0;
+    for (peer_index : 0 .. PEER_COUNT - 1) {
+        peers[peer_index].has_written = false
+    }
     written_incarnation = 0
 }
 
 inline end_generation() {
     for (peer_index : 0 .. PEER_COUNT - 1) {
         if
-        :: IS_QUORUM(writers) && HAS_SPONSOR && CONTAINS(askers, peer_index) ->
-            peers[peer_index].is_registered = true;
+        :: IS_QUORUM(COUNTED_WRITERS) && HAS_SPONSOR && CONTAINS(askers, peer_index) ->
+            if
+            :: peer_index == 0 && HAS_MOVE && incarnation == 0 && MUTATION != NO_ACTIVATION -> incarnation = ACTIVATED
+            :: else -> peers[peer_index].is_registered = true
+            fi;
             save_registry(peer_index)
         :: else
         fi
@@ -211,15 +239,19 @@ inline end_generation() {
 /* ---- Votes ---- */
 
 #define CAN_VOTE \
-    (IS_CLAIMED(self) && SELF.vote == 0 && (SELF.is_registered || MUTATION == VOTE_BEFORE_REGISTRATION))
+    (IS_CLAIMED(self) && SELF.vote == 0 && (SELF.is_registered || MUTATION == VOTE_BEFORE_REGISTRATION) \
+     && (!LISTED_PEERS || self == 0))
 
+/* With LISTED_PEERS only peer 0 votes, which keeps 5 peers searchable. A second vote stands for the fork. */
 inline send_vote(value) {
+    one_vote_per_peer = !LISTED_PEERS || !CONTAINS(voters[1] | voters[2], self);
+    assert(one_vote_per_peer);
     SELF.vote = value;
     voters[value] = voters[value] | BIT(self);
     /* Without registration, only a voter itself knows that it has started. */
     SELF.started = SELF.started | (MUTATION == VOTE_BEFORE_REGISTRATION -> BIT(self) : 0);
     CHECK_WITNESS(NO_COMMIT_WITH_ABSENT_PEER, IS_QUORUM(voters[value]) && CLAIMED_PEERS != ALL_PEERS);
-    CHECK_WITNESS(NO_VOTE_AFTER_MOVE, self == 0 && incarnation > 0);
+    CHECK_WITNESS(NO_VOTE_AFTER_MOVE, self == 0 && incarnation == DRAWN);
     agreement = !IS_CHECKED(AGREEMENT) || !IS_QUORUM(voters[1]) || !IS_QUORUM(voters[2]);
     assert(agreement)
 }
@@ -239,6 +271,7 @@ inline sign_orders(set) {
 
 inline restart_process() {
     SELF.is_registered = false;
+    SELF.has_written = false;
     SELF.has_order = SELF.has_order && MUTATION == REPLAYABLE_ORDER;
     askers = askers & ~BIT(self);
     if
@@ -247,7 +280,7 @@ inline restart_process() {
     fi;
     for (peer_index : 0 .. PEER_COUNT - 1) {
         if
-        :: ANSWERS_OF(peer_index) != 0 && !CONTAINS(ANSWERS_OF(peer_index), self) && SELF.kind <= MOVED ->
+        :: !LISTED_PEERS && ANSWERS_OF(peer_index) != 0 && !CONTAINS(ANSWERS_OF(peer_index), self) && SELF.kind <= MOVED ->
             peers[peer_index].new_processes = peers[peer_index].new_processes | BIT(self)
         :: else
         fi
@@ -256,6 +289,13 @@ inline restart_process() {
 }
 
 /* Once no store knows of any started peer, the history is lost as a whole, and the next founding is a new fleet. */
+inline discard_lost_history() {
+    if
+    :: INFORMED_PEERS == 0 -> voters[1] = 0; voters[2] = 0
+    :: else
+    fi
+}
+
 inline reimage_peer() {
     reimage_count++;
     SELF.kind = UNUSED;
@@ -264,10 +304,7 @@ inline reimage_peer() {
     SELF.known_incarnation = 0;
     incarnation = (self == 0 -> 0 : incarnation);
     restart_process();
-    if
-    :: INFORMED_PEERS == 0 -> voters[1] = 0; voters[2] = 0
-    :: else
-    fi
+    discard_lost_history()
 }
 
 inline prepare_move() {
@@ -275,20 +312,23 @@ inline prepare_move() {
     has_copy = true;
     copy_vote = SELF.vote;
     copy_started = SELF.started;
-    SELF.kind = MOVED;
+    copy_incarnation = incarnation;
+    SELF.kind = (SELF.started != 0 -> MOVED : UNUSED);
     restart_process()
 }
 
 inline restore_copy() {
     has_copy = false;
-    SELF.kind = MOVED;
+    SELF.kind = (copy_started != 0 -> MOVED : UNUSED);
     SELF.vote = copy_vote;
     SELF.started = copy_started;
     SELF.known_incarnation = 0;
-    incarnation = 0;
+    incarnation = copy_incarnation;
     copy_vote = 0;
     copy_started = 0;
-    restart_process()
+    copy_incarnation = 0;
+    restart_process();
+    discard_lost_history()
 }
 
 #define IS_FAULTY CONTAINS(FAULTY_PEERS, self)
@@ -304,11 +344,12 @@ end:
     :: d_step { SELF.new_processes != 0 -> reset_quorum_read(self) }
     :: d_step { CAN_CLAIM -> claim_store() }
     :: d_step { CAN_WRITE -> write_registry() }
+    :: d_step { CAN_CONFIRM -> confirming_writers = confirming_writers | BIT(self) }
     :: d_step { CAN_VOTE -> send_vote(1) }
-    :: d_step { CAN_VOTE -> send_vote(2) }
+    :: d_step { CAN_VOTE && !LISTED_PEERS -> send_vote(2) }
     :: d_step { IS_FAULTY && reboot_count < MAX_REBOOTS -> reboot_count++; restart_process() }
     :: d_step { IS_FAULTY && reimage_count < MAX_REIMAGES && SELF.kind != UNUSED -> reimage_peer() }
-    :: d_step { HAS_MOVE && self == 0 && !is_prepared && SELF.is_registered -> prepare_move() }
+    :: d_step { HAS_MOVE && self == 0 && !is_prepared && IS_CLAIMED(self) -> prepare_move() }
     :: d_step { self == 0 && has_copy -> restore_copy() }
     od
 }
@@ -329,7 +370,7 @@ end:
 /* Without disk faults, a registry entry implies that all founders have claimed their stores: no fleet is stranded. */
 #define FOUNDERS (ordered_peers != 0 && (ordered_peers & ~CLAIMED_PEERS) == 0 -> ordered_peers : ALL_PEERS)
 #define HAS_UNCLAIMED_FOUNDER \
-    (!SPONSORS && reimage_count == 0 && !is_prepared && INFORMED_PEERS != 0 && (FOUNDERS & ~CLAIMED_PEERS) != 0)
+    (!SPONSORS && !LISTED_PEERS && reimage_count == 0 && !is_prepared && INFORMED_PEERS != 0 && (FOUNDERS & ~CLAIMED_PEERS) != 0)
 
 proctype FleetProcess() {
 end:
@@ -348,7 +389,9 @@ init {
     atomic {
         run FleetProcess();
         for (index : 0 .. PEER_COUNT - 1) {
-            peers[index].kind = (CONTAINS(SPONSORS, index) -> CLAIMED : UNUSED);
+            peers[index].kind = (CONTAINS(SPONSORS | LISTED_PEERS, index) -> CLAIMED : UNUSED);
+            peers[index].started = (CONTAINS(LISTED_PEERS, index) -> LISTED_PEERS : 0);
+            peers[index].is_registered = CONTAINS(LISTED_PEERS, index);
             run PeerProcess(index)
         }
         for (index : 1 .. ALL_PEERS) {

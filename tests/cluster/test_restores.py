@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -61,7 +62,10 @@ def test_restored_peer_is_fenced(create_workload: WorkloadFactory, method: str) 
     fleet.kill(victim, *witnesses)
     run_script(fleet, victim, restore)
 
-    fleet.start(victim, *lagging)
+    fleet.start(*lagging)
+    # An original that reaches no peer reports its round as isolated, so its neighbours must listen first.
+    wait_until(lambda: all(fleet.clients[name].get_overlay().links for name in lagging), "the link is up")
+    fleet.start(victim)
 
     workload.get_status(victim)
     deadline = time.monotonic() + 3 * fleet.settings.failure_timeout
@@ -177,31 +181,55 @@ def test_backups_and_metadata_changes_fence_nobody(create_workload: WorkloadFact
     workload.wait_until_voting(*fleet.names)
 
 
-def test_copy_beside_the_original_never_votes_with_it(create_workload: WorkloadFactory) -> None:
-    workload = create_workload(collect_timeout=1.0)
-    fleet = workload.fleet
-    original = fleet.names[0]
-    workload.run_rounds()
+@contextmanager
+def run_copy(fleet: Fleet, name: str, keeps_state_inode: bool = False) -> Iterator[Client]:
+    """Run a copy of the directory of the running peer name, on other ports."""
     copy_directory = fleet.directory / "copy"
-    fleet.pause(original)
-    shutil.copytree(fleet.get_peer_directory(original), copy_directory)
-    fleet.resume(original)
+    fleet.pause(name)
+    shutil.copytree(fleet.get_peer_directory(name), copy_directory)
+    if keeps_state_inode:
+        (copy_directory / "data" / "state").unlink()
+        (copy_directory / "data" / "state").hardlink_to(fleet.stores[name].path / "state")
+    fleet.resume(name)
     config = PeerDirectory(copy_directory).config
     text = (copy_directory / "peer.toml").read_text()
-
     with reserve_ports(2) as ports:
         for address, port in zip((config.listen_address, config.api_address), ports, strict=True):
             text = text.replace(address, f"{LOOPBACK_HOST}:{port}")
         (copy_directory / "peer.toml").write_text(text)
-        copy_client = Client.from_peer_directory(copy_directory)
         process = subprocess.Popen(build_command("run", copy_directory))
         try:
-            wait_until(lambda: copy_client.get_status().is_voter, "the fence of the copy ends")
-            status = workload.get_status(original)
-            assert not (status.is_voter and copy_client.get_status().is_voter)
-            assert "another copy" in (status.fence_reason or copy_client.get_status().fence_reason)
+            yield Client.from_peer_directory(copy_directory)
         finally:
             process.kill()
             process.wait()
 
+
+def test_copy_beside_the_original_never_votes_with_it(create_workload: WorkloadFactory) -> None:
+    workload = create_workload(collect_timeout=1.0)
+    original = workload.fleet.names[0]
+    workload.run_rounds()
+
+    with run_copy(workload.fleet, original) as copy_client:
+        wait_until(lambda: copy_client.get_status().is_voter, "the fence of the copy ends")
+        status = workload.get_status(original)
+        assert not (status.is_voter and copy_client.get_status().is_voter)
+        assert "another copy" in (status.fence_reason or copy_client.get_status().fence_reason)
+
     workload.wait_until_voting(original)
+
+
+def test_clone_beside_the_original_never_votes_with_it(create_workload: WorkloadFactory) -> None:
+    """Like the clone of a disk image, the hard link keeps the identity of the state file. No round commits."""
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
+    original = workload.fleet.names[0]
+    workload.run_rounds()
+    time.sleep(
+        workload.fleet.settings.failure_timeout
+    )  # The promise for the next round replaces the state file.
+
+    with run_copy(workload.fleet, original, keeps_state_inode=True) as clone_client:
+        wait_until(lambda: not workload.is_voting(original), "the original stops voting")
+
+        assert "another copy" in workload.get_status(original).fence_reason
+        assert not clone_client.get_status().is_voter

@@ -24,7 +24,7 @@ from tests.compatibility.stored_fleet import (
     open_fleet,
 )
 
-FIXTURE_NAMES = ["store-v1", "store-v2", "store-v2-pruned", "store-v3"]
+FIXTURE_NAMES = ["store-v1", "store-v2", "store-v2-pruned", "store-v3", "store-v4"]
 
 
 def verify_stored_rounds(fleet: StoredFleet, expected_rounds: list[dict]) -> None:

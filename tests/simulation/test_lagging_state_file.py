@@ -8,16 +8,24 @@ from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import Host, store
 from tests.simulation.fleets import STALLABLE_OPTIONS, stall_downloads
-from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
+from tests.simulation.test_membership import commit_change, run_fleet
+
+
+def wait_for_held_round(simulation, round_number):
+    """A peer that cannot write its state file holds the round, but does not report it."""
+    holders = [host.peer.components.disseminator for host in simulation.hosts]
+    simulation.run_until(
+        lambda: all(item.held_round >= round_number for item in holders), 660, "the download"
+    )
 
 
 def test_damaged_record_of_a_round_that_the_state_file_lacks_fences_the_peer():
-    """Otherwise the peer reports and publishes the round before, although it has reported this one."""
+    """Otherwise the peer reports and publishes the round before. A release of store version 3 has reported this one."""
     with run_fleet(4, 4, 4) as simulation:
         candidates = simulation.hosts[:4]
         for host in candidates:
             host.fail_syncs(prefixes=(store.STATE_PATH,))
-        run_rounds(simulation, 1)
+        wait_for_held_round(simulation, simulation.history.latest_round + 1)
         round_number = simulation.history.latest_round
         recent_path, _ = store.get_record_paths(round_number)  # An archive copy would reveal the round.
         host = next(item for item in candidates if item.disk.files.find_inode(recent_path))
@@ -35,7 +43,8 @@ def test_round_ahead_of_the_stored_roster_is_not_described_with_that_roster():
         host, *others = simulation.hosts
         host.fail_syncs(prefixes=(store.STATE_PATH, "changes"))
         change_round = commit_change(simulation, others[0], added_count=1)
-        run_rounds(simulation, 1)
+        held_round = simulation.history.latest_round + 1
+        wait_for_held_round(simulation, held_round)
         host.kill()
         host.repair_syncs()
         for path in store.get_record_paths(change_round):  # As once other peers have archived that round.
@@ -44,7 +53,7 @@ def test_round_ahead_of_the_stored_roster_is_not_described_with_that_roster():
         host.start()
         simulation.run_for(30)
         with pytest.raises(UnavailableError, match="has not fetched the roster"):
-            simulation.call_peer(host, lambda peer: peer.get_round(host.reported_round))
+            simulation.call_peer(host, lambda peer: peer.get_round(held_round))
 
 
 def test_hard_link_backup_from_before_a_late_download_is_fenced():

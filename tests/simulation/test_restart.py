@@ -90,7 +90,10 @@ def test_deleted_model_of_a_vote_fences_no_peer_that_holds_a_later_round():
 
         state._write = write_only_records_after_a_vote
         simulation.run_until(lambda: voted_rounds, 120, "a vote")
-        simulation.wait_for_round(voted_rounds[0] + 3, simulation.hosts)
+        # Without a write of its state file, host holds the later rounds but reports none.
+        simulation.monitor.checkers[:] = [item for item in simulation.monitor.checkers if item.name != "P4"]
+        disseminator = host.peer.components.disseminator
+        simulation.run_until(lambda: disseminator.held_round >= voted_rounds[0] + 3, 600, "the later rounds")
         simulation.partition([host], simulation.hosts[1:])
         simulation.call_peer(host, lambda peer: store.remove_round(voted_rounds[0]))
         host.kill()

@@ -17,6 +17,7 @@ CONFIGURATIONS: dict[str, Defines] = {
     "start": {"HAS_START": 1},
     "move": {"HAS_MOVE": 1, "MAX_REIMAGES": 1},
     "recovery": {"SPONSORS": make_peer_set(2), "MAX_REBOOTS": 1},
+    "five_peers": {"PEER_COUNT": 5, "LISTED_PEERS": make_peer_set(2, 3, 4)},
 }
 
 
@@ -37,6 +38,8 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
         ("START_IGNORES_STARTED", {"HAS_START": 1, "MAX_REIMAGES": 1}, "AGREEMENT"),
         ("MOVED_STORE_IS_INTACT", {"HAS_MOVE": 1, "MAX_REIMAGES": 0}, "AGREEMENT"),
         ("REGISTRATION_WITHOUT_SPONSOR", {"SPONSORS": make_peer_set(2), "MAX_REIMAGES": 1}, "AGREEMENT"),
+        ("NO_ACTIVATION", CONFIGURATIONS["move"], "AGREEMENT"),
+        ("NO_CONFIRMATION", CONFIGURATIONS["five_peers"], "ONE_VOTE_PER_PEER"),
         ("EARLY_REGISTRATION", {"MAX_REIMAGES": 0}, "FOUNDERS_ARE_DURABLE"),
     ],
 )
@@ -44,7 +47,7 @@ def test_mutation_yields_counterexample(
     mutation: str, defines: Defines, violated_property: str, tmp_path: Path
 ) -> None:
     result = search_model(
-        {**defines, "MUTATION": mutation, "PROPERTY": violated_property}, tmp_path, 0, MODEL_NAME
+        {**defines, "MUTATION": mutation, "PROPERTY": violated_property}, tmp_path, 1, MODEL_NAME
     )
 
     assert result.failed_assertion == violated_property.lower()

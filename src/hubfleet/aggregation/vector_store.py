@@ -37,7 +37,6 @@ from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests
 from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_until_first
 from hubfleet.storage.disk import is_out_of_space
 from hubfleet.storage.durable import (
-    STORE_VERSION,
     TEMPORARY_SUFFIX,
     CorruptionError,
     decode_with_checksum,
@@ -49,6 +48,8 @@ from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 
 logger = logging.getLogger(__name__)
 
+FIRST_SYNCING_STORE_VERSION = 3
+"""Earlier versions named the file of an update before its fsync."""
 UPDATE_DIRECTORY = "updates"
 SCRATCH_DIRECTORY = "scratch"
 SPARE_FILE_COUNT = FAN_IN + 2  # A relay holds its own update, its children's and possibly the root's.
@@ -272,7 +273,7 @@ class VectorStore:
         manifest = self._measure_update(manifest, vector)
         if path != _name_update(manifest):
             raise CorruptionError("a power loss undid the renaming of a reused file")
-        if trailer[4 + DIGEST_SIZE] < STORE_VERSION:  # Earlier versions named a file before its fsync.
+        if trailer[4 + DIGEST_SIZE] < FIRST_SYNCING_STORE_VERSION:
             disk.write(path, 0, [vector, trailer])  # In place, since the disk may be full.
             disk.sync_file(path)
         return Entry(

@@ -6,7 +6,7 @@ import math
 from hubfleet.consensus.model_holder import ModelHolder
 from hubfleet.consensus.quorum_read import QuorumRead
 from hubfleet.consensus.quorum_read_tally import Answer, QuorumReadResult, StoreKind
-from hubfleet.consensus.registry import Incarnation, Registry, get_listed_peers, is_unfounded
+from hubfleet.consensus.registry import Incarnation, Registry, get_listed_peers, get_sponsors, is_unfounded
 from hubfleet.consensus.state import DurableState, Fence
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
@@ -42,6 +42,7 @@ class StartupCatchUp:
         self._superseded_round: int | None = None
         """The ledger's round when another copy of the peer directory displaced this process."""
         self.quorum_read.changed.subscribe(self._on_result)
+        context.ledger_changed.subscribe(self._check_forgotten_promise)
         for source in (context.ledger_changed, disseminator.held_changed, state.changed):
             source.subscribe(self._update_state)
         state.changed.subscribe(self.quorum_read.send_due_answer)
@@ -66,7 +67,7 @@ class StartupCatchUp:
         if result is None or not self.has_read_quorum:
             return False
         min_round = max(result.committed_round, (fence and fence.highest_round) or 0)
-        return self._disseminator.held_round >= min_round
+        return self._state.saved_held_round >= min_round
 
     @property
     def vote_delay(self) -> float:
@@ -145,9 +146,9 @@ class StartupCatchUp:
         self.merge_registry(registry)
         state = self._state
         known = state.registry.add_started(self.known_started)
-        if state.is_claim_saved and state.incarnation:
-            known = known.merge(Registry.from_incarnations({self._context.peer_id: state.incarnation}))
-        elif state.fence and state.incarnation == 0 and known.bitmap:
+        if state.is_claim_saved and state.incarnation is not None:
+            known = known.add_store(self._context.peer_id, state.incarnation, state.is_activated)
+        if state.fence and state.incarnation == 0 and known.bitmap:
             # The origin registers only intact peers.
             known = known.add_started(1 << self._context.peer_id)
         return Answer(self._get_store_kind(registry), self.highest_round, known)
@@ -183,13 +184,40 @@ class StartupCatchUp:
         state, peer_id = self._state, self._context.peer_id
         if state.is_unused and has_bit(self.known_started, peer_id):
             self.set_fence("the provisioning bundle is unused, but the fleet shows this peer as started")
-        elif state.incarnation is not None and state.registry.get_incarnation(peer_id) > state.incarnation:
+        elif self._is_superseded():
             reason = "the store is an old copy, since this peer has run from another directory"
             if self.has_read_quorum:
                 reason = "another copy of this peer directory has started; stop one of them"
                 self._superseded_round = self._context.ledger.round
             state.incarnation = None
             self.set_fence(reason)
+
+    def _check_forgotten_promise(self) -> None:
+        """A promise is durable before it is sent, so a store that lacks one was rolled back or cloned."""
+        state, ledger = self._state, self._context.ledger
+        acceptor, fence = state.previous_acceptor, state.fence
+        if acceptor is None or state.is_unused or not has_bit(ledger.promised, self._context.peer_id):
+            return
+        if acceptor.round == ledger.round and acceptor.promised:
+            return
+        if fence and (fence.highest_round is None or ledger.round <= fence.highest_round + 1):
+            return
+        state.incarnation = None
+        self.set_fence(
+            f"the store is an old copy, since it lacks this peer's promise in round {ledger.round}"
+        )
+
+    def _is_superseded(self) -> bool:
+        state, registry, peer_id = self._state, self._state.registry, self._context.peer_id
+        if state.incarnation is None:
+            return False
+        if registry.get_incarnation(peer_id) > state.incarnation:
+            return True
+        if state.is_activated:
+            return False
+        if state.incarnation == 0:
+            return has_bit(registry.activated_bitmap, peer_id)
+        return state.is_moved and registry.has_sibling(peer_id, state.incarnation)
 
     def _may_claim_store(self, result: QuorumReadResult) -> bool:
         ledger = self._context.ledger
@@ -201,10 +229,24 @@ class StartupCatchUp:
 
     def _is_registered(self, result: QuorumReadResult) -> bool:
         """Rule S10: a quorum has saved this store's entry. A peer outside the roster gives no vote."""
-        context = self._context
+        context, state, known = self._context, self._state, result.known
+        is_activation_due = state.is_activated and state.incarnation == 0
         return not context.is_enrolled or (
             has_bit(decode_bitmap(result.registered), context.peer_id)
-            and result.known.get_incarnation(context.peer_id) == self._state.incarnation
+            and known.get_incarnation(context.peer_id) == state.incarnation
+            and (has_bit(known.activated_bitmap, context.peer_id) or not is_activation_due)
+        )
+
+    def _is_sufficient(self, result: QuorumReadResult) -> bool:
+        """Rule S10: a result without a quorum serves only to found a fleet, or to claim the destination of a move."""
+        context, state = self._context, self._state
+        if not state.is_unused:
+            # All answers may be those of sources whose destinations have run.
+            return bool(result.registered) or not (state.is_claim_saved or state.is_move_source)
+        if result.registered:
+            return has_bit(decode_bitmap(result.candidates), context.peer_id)
+        return bool(get_sponsors(context.ledger, result.highest_round)) or is_unfounded(
+            context.ledger, result.known.bitmap, result.highest_round
         )
 
     def _is_outdated(self, result: QuorumReadResult) -> bool:
@@ -225,24 +267,26 @@ class StartupCatchUp:
         self._check_store()
         context, state = self._context, self._state
         ledger, result = context.ledger, self.quorum_read.result
-        state.set_held_round(self._disseminator.held_round)
+        if held := self._disseminator.held:
+            state.set_held(held)
         fence = state.fence
         if fence and fence.highest_round is not None and fence.roster_version < ledger.roster.version:
             state.fence = Fence(fence.reason)
             state.request_save()
         if result is None or ledger.round < result.committed_round:
             return
-        # A result without a quorum serves only to claim an unused or moved store.
-        if self._is_outdated(result) or (state.is_claim_saved and not result.registered):
+        if self._is_outdated(result) or not self._is_sufficient(result):
             self.has_read_quorum = False
             self.quorum_read.ask_again()
             self.changed.notify()
             return
         if state.is_unclaimed or state.incarnation is None:
             if self._may_claim_store(result):
-                if not state.is_unused:
+                # An interrupted move keeps its incarnation: a higher one would hide a sibling from the next start.
+                if not state.is_unused and (state.is_activated or not state.incarnation):
                     state.incarnation = state.registry.draw_incarnation(context.peer_id, context.rng)
-                state.is_unused = state.is_moved = self.has_read_quorum = False
+                    state.is_activated = False
+                state.is_unused = state.is_moved = state.is_move_source = self.has_read_quorum = False
                 self._superseded_round = None
                 state.request_save()
             return
@@ -252,13 +296,22 @@ class StartupCatchUp:
             if not self._is_registered(result):
                 self.quorum_read.ask_again()
                 return
+            if state.fence is None and has_bit(decode_bitmap(result.running), context.peer_id):
+                # The generation began after this process had asked, so that answer is not a predecessor's.
+                state.incarnation = None
+                self.set_fence("a clone of this store is running as another copy of this peer")
+                return
+            if context.is_enrolled and not state.is_activated:
+                state.is_activated = True
+                state.request_save()
+                return
             self.has_read_quorum, self._quorum_read_time = True, get_time()
             # Keep a stored H: the peer has not voted since, and a new H at each restart could keep it fenced.
             if state.fence and state.fence.highest_round is None:
                 state.fence = Fence(state.fence.reason, result.highest_round, result.roster_version)
             state.request_save()
             self.changed.notify()
-        fence, held_round = state.fence, self._disseminator.held_round
+        fence, held_round = state.fence, state.saved_held_round
         if fence and fence.highest_round is not None and held_round > fence.highest_round:
             logger.info("the fence ends with round %d", held_round)
             state.fence = None

@@ -3,12 +3,14 @@
 from typing import Protocol
 
 from hubfleet.consensus.paxos import Ballot
-from hubfleet.ledger.record import EncodedRecord
+from hubfleet.ledger.record import Commit, EncodedRecord
 from hubfleet.overlay.plan import Draft, DraftProgress
 from hubfleet.runtime.tasks import Signal
 
 
 class ModelHolder(Protocol):
+    held: Commit | None
+    """The commit of held_round."""
     held_changed: Signal
     result_changed: Signal
     """Notified when get_draft_progress has a new result."""

@@ -5,7 +5,7 @@ Responses merge on the way back and carry the nonces of other waiting peers. The
 next generation, which begins after it has received them, so one read serves every nonce that predates it.
 
 A generation also writes a registry to the peers that answer it (rule S10). One that reveals new entries is
-followed by another, which writes those.
+followed by another, which writes those. If the writers include peers that no record lists, a third confirms them.
 
 A running peer reads a quorum too, with a second nonce, before it tells a client that something does not exist.
 """
@@ -15,6 +15,8 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
+
+import msgspec
 
 from hubfleet.consensus.liveness import FreshSet
 from hubfleet.consensus.quorum_read_tally import (
@@ -26,9 +28,9 @@ from hubfleet.consensus.quorum_read_tally import (
     StoreKind,
     merge_read_responses,
 )
-from hubfleet.consensus.registry import Registry
+from hubfleet.consensus.registry import Registry, get_listed_peers
 from hubfleet.context import PeerContext
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.bitmap import encode_bitmap, has_bit, make_bitmap
 from hubfleet.overlay.convergecast import Convergecast
 from hubfleet.overlay.links import Links
 from hubfleet.runtime.tasks import Signal, get_time
@@ -65,6 +67,8 @@ class QuorumRead:
         self._own_id: int | None = None
         self._generation = Generation(0, frozenset(), Registry())
         self._is_answer_due = False
+        self._intact_generations: set[tuple[int, int]] = set()
+        """The read id and the number of the latest two generations that this process has answered as intact."""
         self._next_nonces: set[int] = set()
         self._progress = Signal(context.ledger_changed)
         self._convergecast = Convergecast(merge_read_responses, self._count_response)
@@ -159,10 +163,9 @@ class QuorumRead:
         """Begin a generation for the new nonces and registry entries. Without either, a served quorum read ends."""
         generation, ledger = self._generation, self._context.ledger
         new_nonces = frozenset(self._next_nonces - generation.nonces)
-        if new_nonces or generation.has_new_entries(ledger):
+        if new_nonces or generation.has_new_entries(ledger) or generation.needs_confirmation(ledger):
             nonces = new_nonces if is_served else generation.nonces | new_nonces
-            registry = generation.build_next_registry(ledger)
-            self._generation = Generation(generation.number + 1, nonces, registry)
+            self._generation = generation.build_next_generation(ledger, nonces)
             self._next_nonces = set()
         elif is_served:
             self._generation = Generation(0, frozenset(), Registry())
@@ -210,10 +213,21 @@ class QuorumRead:
 
     def _send_answer(self, request: QuorumReadRequest, answer: Answer) -> None:
         self._is_answer_due = answer.kind is None
-        known = Registry(answer.known.started, request.registry.select_newer(answer.known))
+        activated = encode_bitmap(answer.known.activated_bitmap & ~request.registry.activated_bitmap)
+        known = msgspec.structs.replace(
+            answer.known, incarnations=request.registry.select_newer(answer.known), activated=activated
+        )
         fields: dict[str, Any] = {answer.kind.value: (self._context.peer_id,)} if answer.kind else {}
         if answer.kind not in (None, StoreKind.FENCED):
             fields |= {"committed_round": self._context.ledger.round, "highest_round": answer.highest_round}
+        if answer.kind is StoreKind.INTACT:
+            self._intact_generations &= {(request.id, request.generation - 1)}
+            is_listed = has_bit(get_listed_peers(self._context.ledger), self._context.peer_id)
+            if self._intact_generations and not is_listed:
+                fields["confirming"] = (self._context.peer_id,)
+            if self.result is None:
+                fields["starting"] = (self._context.peer_id,)
+            self._intact_generations.add((request.id, request.generation))
         response = QuorumReadResponse(
             request.id, request.generation, self._list_waiting_nonces(), known, **fields
         )

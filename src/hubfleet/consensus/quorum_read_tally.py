@@ -1,6 +1,7 @@
 """The messages of a quorum read, and the condition for its completion (rules S6 and S10). No I/O."""
 
 import enum
+from collections import Counter
 from dataclasses import dataclass, field
 
 from hubfleet.consensus.registry import Registry, get_listed_peers, get_sponsors, is_unfounded
@@ -42,6 +43,10 @@ class QuorumReadResult(Message, frozen=True):
     """Bitmap of the peers whose entry in known is durable on a quorum."""
     roster_version: RoundNumber
     """The roster against which the answers were counted."""
+    candidates: bytes = b""
+    """With registered, the bitmap of the peers whose unused store that quorum has saved as a candidate."""
+    running: bytes = b""
+    """Bitmap of the peers with an intact answer from a process that was not waiting for its start-up read."""
 
     def has_nonce(self, nonce: int) -> bool:
         """The search is not aligned to NONCE_BYTES: a false match is as improbable as a nonce collision."""
@@ -64,7 +69,7 @@ class QuorumReadResponse(Message, frozen=True):
     generation: int
     nonces: tuple[int, ...] = ()
     known: Registry = Registry()
-    """Omits the incarnations that the quorum read's registry has."""
+    """Omits the incarnations and activations that the quorum read's registry has."""
     committed_round: RoundNumber = 0
     highest_round: RoundNumber = 0
     intact: tuple[PeerId, ...] = ()
@@ -73,6 +78,10 @@ class QuorumReadResponse(Message, frozen=True):
     """An unused or moved store may be an old copy, so it is part of no quorum."""
     fenced: tuple[PeerId, ...] = ()
     """Fenced peers count towards no quorum. Monitoring uses them to explain a stall."""
+    confirming: tuple[PeerId, ...] = ()
+    """The intact peers that no record lists as started, if the same process answered the previous generation."""
+    starting: tuple[PeerId, ...] = ()
+    """One for each entry of intact whose process waits for its start-up read."""
 
 
 def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) -> QuorumReadResponse:
@@ -89,6 +98,8 @@ def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) 
         first.unused + second.unused,
         first.moved + second.moved,
         first.fenced + second.fenced,
+        first.confirming + second.confirming,
+        first.starting + second.starting,
     )
 
 
@@ -99,6 +110,11 @@ class Generation:
     number: int
     nonces: frozenset[int]
     registry: Registry
+    previous_registry: Registry = field(default_factory=Registry)
+    previous_writers: int = 0
+    """The peers that had saved previous_registry when this generation began."""
+    _confirming: int = 0
+    _running: int = 0
     _known: Registry = field(default_factory=Registry)
     _intact: int = 0
     _unused: int = 0
@@ -111,6 +127,8 @@ class Generation:
         self._known = self._known.merge(response.known)
         self._has_new_nonce = self._has_new_nonce or not self.nonces.issuperset(response.nonces)
         self._intact |= make_bitmap(response.intact)
+        self._confirming |= make_bitmap(response.confirming)
+        self._running |= make_bitmap(Counter(response.intact) - Counter(response.starting))
         self._unused |= make_bitmap(response.unused)
         self._moved |= make_bitmap(response.moved)
         self._committed_round = max(self._committed_round, response.committed_round)
@@ -122,7 +140,19 @@ class Generation:
             return False
         if ledger.roster.is_quorum(self._intact) and self.has_new_entries(ledger):
             return True
+        if self.needs_confirmation(ledger) and not self._is_write_quorum(ledger, self.previous_writers):
+            return True
         return bool(self._get_registered(ledger)) or self._has_all_answers(ledger)
+
+    def needs_confirmation(self, ledger: Ledger) -> bool:
+        """Return whether a quorum has saved the registry, but only a further generation can register its entries."""
+        if ledger.round < self._committed_round or self._get_registered(ledger):
+            return False
+        return self._is_write_quorum(ledger, self._intact & self._get_entries(ledger, self.registry))
+
+    def build_next_generation(self, ledger: Ledger, nonces: frozenset[int]) -> "Generation":
+        writers = self._intact & self._get_entries(ledger, self.registry)
+        return Generation(self.number + 1, nonces, self.build_next_registry(ledger), self.registry, writers)
 
     def has_new_entries(self, ledger: Ledger) -> bool:
         if ledger.round < self._committed_round:
@@ -134,7 +164,9 @@ class Generation:
         known, roster = self.registry.merge(self._known), ledger.roster
         is_founded = known.bitmap or not roster.bitmap & ~self._intact
         if is_founded and roster.is_quorum(self._intact):
-            return known.add_started(self._intact & roster.bitmap)
+            return known.merge(
+                Registry(encode_bitmap(self._intact & roster.bitmap), candidates=encode_bitmap(self._unused))
+            )
         return known
 
     def build_result(self, ledger: Ledger) -> QuorumReadResult | None:
@@ -151,14 +183,31 @@ class Generation:
             self.build_next_registry(ledger),
             encode_bitmap(registered),
             ledger.roster.version,
+            self.registry.candidates,
+            encode_bitmap(self._running),
         )
 
     def _get_registered(self, ledger: Ledger) -> int:
-        """Return the peers with a current entry in the registry, or 0 unless a quorum of them has saved it."""
-        superseded = make_bitmap(self.registry.select_newer(self._known))
-        registered = (self.registry.bitmap | get_listed_peers(ledger)) & ~superseded
-        writers, sponsors = self._intact & registered, get_sponsors(ledger, self._highest_round)
-        return registered if ledger.roster.is_quorum(writers) and (writers & sponsors or not sponsors) else 0
+        """Return the peers with a current entry in the registry, or 0 unless a quorum of them has saved it.
+
+        A listed writer that loses its store draws an incarnation, which another writer then reports. Any other
+        writer may be re-imaged unnoticed, so it counts once it has answered again after the whole quorum had saved.
+        """
+        listed, entries = get_listed_peers(ledger), self._get_entries(ledger, self.registry)
+        if self._is_write_quorum(ledger, self._intact & entries & listed):
+            return entries
+        entries &= self._get_entries(ledger, self.previous_registry)
+        writers = self.previous_writers & self._intact & entries & (listed | self._confirming)
+        return entries if self._is_write_quorum(ledger, writers) else 0
+
+    def _get_entries(self, ledger: Ledger, registry: Registry) -> int:
+        """Return the peers with an entry in registry or in the record of ledger that is not known to be superseded."""
+        superseded = registry.select_superseded(self._known) | registry.select_superseded(self.registry)
+        return (registry.bitmap | get_listed_peers(ledger)) & ~superseded
+
+    def _is_write_quorum(self, ledger: Ledger, writers: int) -> bool:
+        sponsors = get_sponsors(ledger, self._highest_round)
+        return ledger.roster.is_quorum(writers) and bool(writers & sponsors or not sponsors)
 
     def _has_all_answers(self, ledger: Ledger) -> bool:
         """Return whether all peers that could contradict the unused or moved stores have answered, and none does."""
@@ -168,4 +217,8 @@ class Generation:
             return is_complete and bool(self._moved & ~self._intact)
         if sponsors := get_sponsors(ledger, self._highest_round):
             return not sponsors & ~self._intact and not started & roster.bitmap & ~sponsors
+        # A quorum of other peers saves a candidate before its claim, so only a quorum of old copies can hide that.
+        claimants = started | ledger.started | self.registry.candidate_bitmap | self._known.candidate_bitmap
+        if roster.is_quorum(self._moved) and not self._unused & claimants:
+            return is_complete
         return is_complete and is_unfounded(ledger, started, self._highest_round)

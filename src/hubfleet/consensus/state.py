@@ -52,6 +52,7 @@ CHANGES_PATH = "changes"
 ANCESTRY_PATH = "ancestry"
 FIRST_MARKING_STORE_VERSION = 3
 """Earlier versions did not mark a replaced state file, so only its directory exposes a hard-link backup."""
+FIRST_ACTIVATING_STORE_VERSION = 4
 MAX_UNSAVED_COMMIT_COUNT = 4
 
 
@@ -85,6 +86,14 @@ class State(msgspec.Struct, frozen=True):
     incarnation: int | None = 0
     """None until a quorum read has shown which incarnation this store must exceed."""
     registry: Registry = Registry()
+    is_activated: bool = False
+    """A quorum has registered incarnation. Until then, another store of this peer may take its place unnoticed."""
+    prepared_file: tuple[str, str] | None = None
+    """The location and the identity of the file that mark_portable wrote. A copy or a rename changes one of them."""
+    is_move_source: bool = False
+    """The moved store has started where it was prepared, so its destination may have run meanwhile."""
+    abandoned_rounds: tuple[int, int] | None = None
+    """The first and the last round of which this peer may have served the model of an abandoned branch."""
 
 
 def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
@@ -95,6 +104,12 @@ def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
         is_replaced = is_replaced or disk.is_relinked(STATE_PATH)
     if state.identity is None and not state.is_unused:  # Store versions 1 and 2 lack is_moved.
         state = msgspec.structs.replace(state, is_moved=True)
+    if state.is_moved and state.prepared_file == (disk.get_location(), identity):
+        state = msgspec.structs.replace(state, is_move_source=True)
+    if state.incarnation and version < FIRST_ACTIVATING_STORE_VERSION:
+        state = msgspec.structs.replace(state, is_activated=True)
+    if state.incarnation and not state.is_activated and state.fence is None:
+        state = msgspec.structs.replace(state, is_moved=True)  # The move was interrupted after the claim.
     return (
         state,
         version,
@@ -112,8 +127,16 @@ def mark_portable(disk: Disk) -> None:
         # A store that has not seen its fleet founded has forgotten nothing if it starts as an unused one.
         has_started = state.registry.started or state.acceptor.promised or state.acceptor.round > 1
         is_unused = state.is_unused or not (has_started or state.fence)
-        portable = msgspec.structs.replace(state, identity=None, is_unused=is_unused, is_moved=not is_unused)
-        replace_unique_file(disk, STATE_PATH, lambda identity: encode_with_checksum(portable))
+        portable = msgspec.structs.replace(
+            state, identity=None, is_unused=is_unused, is_moved=not is_unused, is_move_source=False
+        )
+        replace_unique_file(
+            disk,
+            STATE_PATH,
+            lambda identity: encode_with_checksum(
+                msgspec.structs.replace(portable, prepared_file=(disk.get_location(), identity))
+            ),
+        )
     except OSError as error:
         raise ConfigurationError(f"cannot prepare the store for a move: {error}") from error
 
@@ -123,17 +146,24 @@ class DurableState:
 
     def __init__(self, context: PeerContext, store: RoundStore, fleet_id: bytes) -> None:
         self.acceptor = Acceptor(context.ledger.round + 1)
+        self.previous_acceptor: Acceptor | None = None
+        """The acceptor that the latest change of the ledger replaced. None for the ledger of the state file."""
         self.fence: Fence | None = None
         self.is_unused = False
         self.is_moved = False
+        self.is_move_source = False
         self.incarnation: int | None = 0
+        self.is_activated = False
         self.registry = Registry()
         self.saved: State | None = None
         """The latest value that is known to be durable."""
         self.loaded_version = STORE_VERSION
         """The store version of the state file at the start."""
         self.held_round = -1
+        self.saved_held: Commit | None = None
+        """The latest held round that the state file names. A store restored from before that write is fenced."""
         self.first_abandoned_round: int | None = None
+        self.abandoned_rounds: tuple[int, int] | None = None
         self.storage_error: str | None = None
         self.space_error_count = 0
         """How many of the reported errors were for a lack of space."""
@@ -141,6 +171,7 @@ class DurableState:
         self._context = context
         self._store = store
         self._fleet_id = fleet_id
+        self._held: Commit | None = None
         self._unsaved_commits: list[Commit] = []
         self._requested_generation = 0
         self._saved_generation = 0
@@ -157,11 +188,17 @@ class DurableState:
         return self.is_unused or self.is_moved
 
     @property
+    def saved_held_round(self) -> int:
+        return self.saved_held.round if self.saved_held else -1
+
+    @property
     def is_claim_saved(self) -> bool:
-        """Whether the state file shows the store as in use, with the current incarnation."""
+        """Whether the state file shows the store as in use, with the current incarnation and activation."""
         saved = self.saved
         return bool(
-            saved and not saved.is_unused and not saved.is_moved and saved.incarnation == self.incarnation
+            saved
+            and not (saved.is_unused or saved.is_moved)
+            and (saved.incarnation, saved.is_activated) == (self.incarnation, self.is_activated)
         )
 
     async def load(self) -> bool:
@@ -174,7 +211,7 @@ class DurableState:
             if (state.fleet_id, state.peer_id) != (self._fleet_id, context.peer_id):
                 raise ConfigurationError("the data directory belongs to another peer or another fleet")
             if state.first_abandoned_round is not None:
-                state = self._discard_ledger(state)
+                state = self._discard_ledger(state, state.first_abandoned_round)
             with self.refuse_failed_migration():
                 ledger = await self._load_ledger(state.snapshot)
         except StoreFormatError:
@@ -194,6 +231,8 @@ class DurableState:
         self._saved_roster_version = context.roster.version
         self.fence, self.is_unused, self.is_moved = state.fence, state.is_unused, state.is_moved
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
+        self.is_activated, self.is_move_source = state.is_activated, state.is_move_source
+        self.abandoned_rounds = state.abandoned_rounds
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
         self.held_round, context.awaited_timeline_id = state.held_round, state.awaited_timeline_id
@@ -220,10 +259,13 @@ class DurableState:
         self.incarnation = None
         self.set_fence(reason)
 
-    def _discard_ledger(self, state: State) -> State:
+    def _discard_ledger(self, state: State, first_round: int) -> State:
         """Return state with the provisioned ledger. The fence stays, but its H was of the abandoned branch."""
+        bounds = [first_round, state.held_round, state.snapshot.commit.to_commit().round]
+        earlier = state.abandoned_rounds or (first_round, first_round)
         return msgspec.structs.replace(
             state,
+            abandoned_rounds=(min(first_round, earlier[0]), max(*bounds, earlier[1])),
             snapshot=self._context.ledger.to_snapshot(),
             fence=state.fence and Fence(state.fence.reason),
             acceptor=self.acceptor,
@@ -256,7 +298,7 @@ class DurableState:
     def set_fence(self, reason: str) -> None:
         logger.warning("fenced: %s", reason)
         if self.is_unclaimed:
-            self.is_unused, self.is_moved, self.incarnation = False, False, None
+            self.is_unused, self.is_moved, self.is_move_source, self.incarnation = False, False, False, None
         self.fence, self._is_fence_saved = Fence(reason), False
         self.request_save()
         self.changed.notify()
@@ -278,12 +320,14 @@ class DurableState:
                 self.report_error(error)
                 await asyncio.sleep(self._context.heartbeat_interval)
 
-    def set_held_round(self, round_number: int) -> None:
+    def set_held(self, commit: Commit) -> None:
         """Request a save for each new round, or a hard-link backup from before it has the current state file."""
-        is_new = round_number > self.held_round
-        self.held_round = max(self.held_round, round_number)
-        if is_new and self._saved_generation == self._requested_generation:
+        self._held = commit
+        if commit.round > self.held_round:
+            self.held_round = commit.round
             self.request_save()
+        elif self.saved and commit.round <= self.saved.held_round:
+            self.saved_held = commit
 
     def request_save(self) -> int:
         self._requested_generation += 1
@@ -300,6 +344,7 @@ class DurableState:
         self.request_save()
 
     def _on_ledger_changed(self) -> None:
+        self.previous_acceptor = self.acceptor if self.saved else None
         self.acceptor = Acceptor(self._context.ledger.round + 1)
         self.add_commit(self._context.ledger.commit)
 
@@ -330,7 +375,7 @@ class DurableState:
                 commit = self._unsaved_commits[0]
                 await self._store.save_commit(commit)
                 self._unsaved_commits = [item for item in self._unsaved_commits if item is not commit]
-        generation, fence = self._requested_generation, self.fence
+        generation, fence, held = self._requested_generation, self.fence, self._held
         ledger = context.ledger
         state = State(
             self._fleet_id,
@@ -347,6 +392,9 @@ class DurableState:
             is_moved=self.is_moved,
             incarnation=self.incarnation,
             registry=self.registry,
+            is_activated=self.is_activated,
+            is_move_source=self.is_move_source,
+            abandoned_rounds=self.abandoned_rounds,
         )
 
         is_claimed, expected_identity = self.is_claim_saved and self.incarnation is not None, self._identity
@@ -374,6 +422,7 @@ class DurableState:
             logger.warning("the state file was moved or replaced while the peer was running")
             self.incarnation = None
         self.saved, self._saved_generation, self.storage_error = state, generation, None
+        self.saved_held = held or self.saved_held
         self._is_fence_saved = bool(fence and self.fence and fence.reason == self.fence.reason)
         if self._unsaved_commits:
             self.request_save()

@@ -97,6 +97,11 @@ class Ledger:
         return decode_bitmap(self.record.body.started) | self.commit.voters
 
     @property
+    def promised(self) -> int:
+        """Bitmap of the peers known to have promised or voted in this round."""
+        return decode_bitmap(self.record.body.promised) | self.commit.voters
+
+    @property
     def expected_peers(self) -> int:
         """Bitmap of the live peers of the latest record, or of the whole roster if it names none."""
         return self.record.live_peers or self.roster.bitmap
@@ -190,6 +195,7 @@ class Ledger:
             adjustments=tuple(adjustments),
             size_history=size_history or self.record.body.size_history,
             started=encode_bitmap(self.started | promised),
+            promised=encode_bitmap(promised),
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
             unarchived_rounds=tuple(unarchived_rounds),
             change=change,

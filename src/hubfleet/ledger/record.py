@@ -137,6 +137,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     """Bitmap of the peers that answered the liveness check. A hint for choosing peers, never a quorum."""
     started: bytes = b""
     """Bitmap of the peers known to have promised or voted in any round so far (rule S7)."""
+    promised: bytes = b""
+    """Bitmap of the peers that promised in this round, which exposes a store from before that (rule S7)."""
     archived_round_count: int = 0
     """The archive holders have confirmed every round below this number (rule S9)."""
     unarchived_rounds: tuple[RoundNumber, ...] = ()

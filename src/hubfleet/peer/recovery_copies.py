@@ -26,7 +26,7 @@ class RecoveryCopies:
 
     def get_saved_commit(self) -> Commit | None:
         """Return the held round, unless it is withheld."""
-        held = self._components.disseminator.held
+        held = self._components.state.saved_held
         return held if held and self.is_saved(held) else None
 
     async def check_saved(self, commit: Commit) -> None:

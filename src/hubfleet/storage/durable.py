@@ -14,8 +14,8 @@ from hubfleet.storage.disk import Disk
 
 ValueT = TypeVar("ValueT")
 
-STORE_VERSION = 3
-"""Version 3 adds the limits of updates and the ancestry of records, which a reader of version 2 would misread."""
+STORE_VERSION = 4
+"""Version 3 adds the limits of updates and the ancestry of records, and version 4 the activation of a store."""
 MIN_STORE_VERSION = 1
 TEMPORARY_SUFFIX = ".tmp"
 _DAMAGE_ERRORS = (errno.ENOENT, errno.EISDIR, errno.ENOTDIR, errno.EIO, errno.EBADMSG, errno.EUCLEAN)

@@ -69,6 +69,9 @@ class LocalDisk:
         with self._open_file(path, os.O_RDONLY) as descriptor:
             return _read_identity(descriptor)
 
+    def get_location(self) -> str:
+        return Path(self._root).resolve().as_uri()  # Escapes the bytes that are not UTF-8.
+
     def is_shared(self, path: str) -> bool:
         """The kernel grants a write lease only on a file that nobody else has open (fcntl(2)).
 

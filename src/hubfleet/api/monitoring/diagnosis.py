@@ -228,6 +228,8 @@ def _explain_missing_voters(observation: Observation) -> list[str]:
         clauses.append(f"{' or '.join(steps)}, and run `hubfleet recover` only if their stores are lost")
     elif len(observation.live_peers - fenced) < observation.ledger.roster.quorum_size:
         clauses.append("run `hubfleet recover`")
+    elif waiting:
+        clauses.append("if this lasts, run `hubfleet recover`, which keeps every peer that runs")
     return clauses
 
 

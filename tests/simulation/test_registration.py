@@ -1,0 +1,52 @@
+"""Rule S10: a store that is replaced or copied while it first registers must not let a vote be forgotten."""
+
+import pytest
+
+from simulator import Simulation
+from tests.simulation.test_founding import run_until_durable, start_hosts
+from tests.simulation.test_scenarios import create_config, start_fleet
+
+
+@pytest.mark.parametrize("is_prepared", [True, False])
+def test_store_that_was_set_aside_before_its_registration_is_fenced(is_prepared):
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        *founders, late = simulation.hosts
+        start_hosts(simulation, founders)
+        simulation.found_fleet(founders[0])
+        simulation.wait_for_round(1, founders)
+        late.start()
+        run_until_durable(simulation, lambda state: not state.is_unused, 5)
+        late.kill()
+        backup = late.move_store() if is_prepared else late.create_backup(uses_hard_links=True)
+        late.restore_unused_bundle()
+        start_hosts(simulation, [late])
+        assert late.get_status().is_voter
+
+        late.restore_backup(backup, "move")
+        late.start()
+
+        simulation.run_until(lambda: "old copy" in (late.get_status().fence_reason or ""), 10, "the fence")
+        simulation.finish()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_destination_of_an_interrupted_move_is_fenced_after_its_source_has_voted(seed):
+    """Both draw an incarnation from the same predecessor, and either may be the higher."""
+    with Simulation(create_config(2, 2, 1), seed) as simulation:
+        start_fleet(simulation)
+        host = simulation.hosts[0]
+        host.move_store()
+        source = host.disk.files.copy_files()
+        host.start()
+        run_until_durable(simulation, lambda state: state.incarnation, 1)
+        host.kill()
+        destination = host.create_backup(uses_hard_links=True)
+        host.disk.files.replace_files(source)
+        start_hosts(simulation, [host])
+        assert host.get_status().is_voter
+
+        host.restore_backup(destination, "move")
+        host.start()
+
+        simulation.run_until(lambda: "old copy" in (host.get_status().fence_reason or ""), 10, "the fence")
+        simulation.finish()
