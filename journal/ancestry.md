@@ -66,13 +66,10 @@ After the first two fixes, 200 seeds passed (`HUBFLEET_FORK_SEED_COUNT=200 pytes
 
 ## Limits
 
-- A round of store version 1 or 2 that was pruned, or whose holders are all silent, has no hash on any reachable peer. Refusing to catch up
+- A round of store version 1 or 2 that was pruned has no hash on any reachable peer. Refusing to catch up
   would break P4 for every honest peer that was off during the upgrade, so the peer logs a warning and goes on.
 - Votes are not signed, so a removed peer cannot prove a fork, and believing it would let a stolen box stop the fleet.
-- A peer whose state file is damaged knows its branch only by its stored rounds. If the other branch is shorter and ends in a round that the peer
-  does not store, it follows that branch until they meet a stored round, and its archive copies of earlier forked rounds can be replaced (by reading).
-- Until the first link shows the fork, which is normally the first exchange after a start, a pending update can pass to a site's peer on the
-  other branch.
+- Further ways between the branches were [closed later](crossing-branches.md).
 
 ## The audit's memory
 

@@ -37,6 +37,8 @@ class Offer(Message, frozen=True):
     manifest: Manifest
     kind: VectorKind
     is_sender_fenced: bool = False
+    branch_id: bytes | None = None
+    """The sender's Ledger.find_branch_id of the base round. A shard has none, since its plan shows the branch."""
 
 
 class OfferReply(Message, frozen=True):
@@ -238,10 +240,11 @@ class Transfers:
         """An offer is repeated every heartbeat, so its signatures, and an update's checksum, travel only once."""
         self._check_branch()
         is_shard = kind == VectorKind.SHARD
+        branch_id = None if is_shard else await self._get_branch_id(vector.manifest.base_round)
         manifest = await self.build_sent_manifest(vector, may_quantize=is_shard)
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
-            offer = Offer(manifest, kind, self._is_fenced())
+            offer = Offer(manifest, kind, self._is_fenced(), branch_id)
             reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward)
             self.progress.holder_counts[manifest.base_round][target] = reply.progress_count
             return reply
@@ -262,7 +265,19 @@ class Transfers:
         if self._context.is_stopped_by_fork:
             raise RefusedError(f"peer {self._context.peer_id} is stopped by a fork")
 
+    async def _get_branch_id(self, base_round: int) -> bytes:
+        """Wait up to heartbeat_interval for the commit of base_round, which may be in transit. Raises RefusedError."""
+        context = self._context
+        await context.ledger_changed.wait_until(
+            lambda: context.ledger.round >= base_round, context.heartbeat_interval
+        )
+        if (branch_id := context.ledger.find_branch_id(base_round)) is None:
+            raise RefusedError(f"peer {context.peer_id} does not know base round {base_round} yet")
+        return branch_id
+
     async def _serve_offer(self, sender: int, offer: Offer, payload: Buffer) -> Reply:
+        if offer.branch_id and offer.branch_id != await self._get_branch_id(offer.manifest.base_round):
+            raise RefusedError(f"base round {offer.manifest.base_round} is of another branch of the history")
         self._check_branch()
         roster, is_shard = self._context.roster, offer.kind == VectorKind.SHARD
         if not all(roster.is_owner(update.peer, update.base_round) for update in offer.manifest.updates):

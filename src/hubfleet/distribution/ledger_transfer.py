@@ -4,6 +4,7 @@ A peer that skips rounds receives their record hashes, which prove that its own 
 """
 
 import logging
+from itertools import chain
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.round_store import RoundStore
@@ -68,7 +69,13 @@ class LedgerTransfer:
         """Return a descendant of this peer's ledger. Raises OSError, or ValueError if source has none."""
         later = await self._receive_ledger(source, must_skip)
         # After damage to the state file, the stored records are ahead of the ledger, and show this peer's branch.
-        stored = await self._store.read_commit(later.round)
+        store = self._store
+        stored = await store.read_commit(later.round)
+        if stored is None and any(
+            number > later.round and store.has_record(number)
+            for number in chain(store.recent_rounds, store.archived_rounds)
+        ):
+            raise ValueError(f"no stored record proves round {later.round} of peer {source.peer_id}")
         if stored and stored.record.hash != later.record.hash:
             raise ValueError(f"peer {source.peer_id} has another record of round {later.round}")
         return later
@@ -100,18 +107,18 @@ class LedgerTransfer:
             if update.snapshot:
                 later = ledger.skip_to(update.snapshot, changes, bytes(hashes))
                 if 0 < ledger.round < later.ancestry.first_round:
-                    await self._check_migrated_round(source, ledger)
+                    await self._check_migrated_round(source, ledger, later)
                 return later
             if not update.changes and not update.hashes:
                 raise ValueError(f"peer {source.peer_id} has no descendant of round {ledger.round}")
 
-    async def _check_migrated_round(self, source: Channel, ledger: Ledger) -> None:
+    async def _check_migrated_round(self, source: Channel, ledger: Ledger, later: Ledger) -> None:
         """Store versions 1 and 2 kept no list of hashes, so source looks this one round up in its archive."""
         record_hash = await fetch_record_hash(self._context, source, ledger.round)
+        if record_hash is None and ledger.round >= later.roster.oldest_record_round:
+            raise RefusedError(f"peer {source.peer_id} reaches no record that proves round {ledger.round}")
         if record_hash is None:
-            logger.warning(
-                "round %d is no longer in the archive, so its ancestry is not checked", ledger.round
-            )
+            logger.warning("round %d was pruned, so its ancestry is not checked", ledger.round)
         elif record_hash != ledger.record.hash:
             raise ValueError(f"peer {source.peer_id} has another record of round {ledger.round}")
 

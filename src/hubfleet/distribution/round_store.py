@@ -313,6 +313,11 @@ class RoundStore:
         elif not self.has_model(round_number, sha256):
             self._models.setdefault(round_number, []).append(sha256)
 
+    def discard_record(self, round_number: int) -> None:
+        """Remove a record from the index, so that it is fetched again."""
+        self._records.discard(round_number)
+        self._commits.pop(round_number, None)
+
     async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> bytes:
         """Return bytes that the caller must verify. Raises OSError."""
         name = _format_model_name(round_number, sha256)

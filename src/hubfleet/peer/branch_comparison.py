@@ -1,5 +1,6 @@
 """Finds the first round in which the records of two peers differ. Changes nothing."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 
 from hubfleet.distribution.ledger_transfer import GetRecordHash, fetch_record_hash
@@ -53,13 +54,13 @@ class BranchComparison:
         if round_number > ledger.round:
             commit = await self._components.store.read_commit(round_number)
             return commit.record.hash if commit else None
-        try:
-            return (
-                ledger.find_record_hash(round_number)
-                or (await self._components.history.fetch_commit(round_number)).record.hash
-            )
-        except (PrunedError, UnavailableError):
-            return None
+        if record_hash := ledger.find_record_hash(round_number):
+            return record_hash
+        with suppress(PrunedError, UnavailableError):
+            return (await self._components.history.fetch_record(round_number)).record.hash
+        with suppress(PrunedError, UnavailableError):  # The next round has other holders.
+            return (await self._components.history.fetch_record(round_number + 1)).record.body.parent_hash
+        return None
 
     async def find_divergence(self, channel: Channel) -> Divergence | None:
         """Return None if no round is known to differ. Raises OSError or ValueError."""

@@ -78,6 +78,8 @@ class Peer:
         self._is_started = False
         self._has_quorum_read_timed_out = False
         self._skipped_round = -1
+        self._served_rounds: set[int] = set()
+        """The rounds in state.abandoned_rounds whose current model this process has returned."""
         self._changed = Signal(
             components.catch_up.changed,
             components.vector_store.changed,
@@ -315,7 +317,17 @@ class Peer:
 
     async def get_model(self, round_number: int) -> Buffer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
-        return await self.components.history.fetch_model(await self._fetch_commit(round_number))
+        model = await self.components.history.fetch_model(await self._fetch_commit(round_number))
+        self._mark_served(round_number)
+        return model
+
+    def _mark_served(self, round_number: int) -> None:
+        if self._was_abandoned(round_number):
+            self._served_rounds.add(round_number)
+
+    def _was_abandoned(self, round_number: int) -> bool:
+        bounds = self.components.state.abandoned_rounds
+        return bounds is not None and bounds[0] <= round_number <= bounds[1]
 
     async def get_holders(self, round_number: int) -> list[str]:
         """Raises NotFoundError or UnavailableError."""
@@ -366,10 +378,23 @@ class Peer:
             # The client may know base_round from a peer that received the commit earlier. Avoid a quorum read.
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
+        self._check_base_model(base_round)
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
         for callback in self.acknowledgement_callbacks:
             callback(update_id, submit_time)
         return update_id
+
+    def _check_base_model(self, base_round: int) -> None:
+        """Reject a new update that may be trained on an abandoned branch. A retry gets the answer of its update."""
+        context = self._context
+        if not self._was_abandoned(base_round) or base_round in self._served_rounds:
+            return
+        pending_rounds = [entry.manifest.base_round for entry in self.components.replicator.list_own()]
+        if base_round not in pending_rounds and context.ledger.settled.is_open((context.peer_id, base_round)):
+            raise InvalidUpdateError(
+                f"a recovery has abandoned the model that this peer had for base_round {base_round}; "
+                "download the current model, and train again"
+            )
 
     async def _check_base_round(self, base_round: int, max_lead: int) -> None:
         """Raise unless base_round is at most max_lead rounds after the latest committed round."""
@@ -457,6 +482,7 @@ class Peer:
             if not self.components.replicator.list_own() and self._context.ledger.settled.is_open(
                 (self._context.peer_id, base_round)
             ):
+                self._mark_served(base_round)
                 return base_round
             await self._changed.wait()
 

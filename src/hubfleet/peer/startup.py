@@ -36,6 +36,19 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
     await _replay_records(components)
 
 
+async def _discard_foreign_records(components: PeerComponents) -> None:
+    """An intact state file shows the branch, so the stored records that follow it must descend from its record."""
+    store, parent = components.store, components.context.ledger.record
+    round_number = parent.round + 1
+    while commit := await store.read_commit(round_number):
+        if commit.record.body.parent_hash == parent.hash:
+            parent = commit.record
+        else:
+            logger.warning("the stored record of round %d belongs to another branch", round_number)
+            store.discard_record(round_number)
+        round_number += 1
+
+
 async def _find_damage(components: PeerComponents) -> str | None:
     """Verify every file that this peer may vote on or report, and find the round that it holds."""
     store, state, disseminator = components.store, components.state, components.disseminator
@@ -46,7 +59,10 @@ async def _find_damage(components: PeerComponents) -> str | None:
         for sha256 in store.list_models(round_number):
             if not await store.verify_model(round_number, sha256):
                 damaged_round = max(damaged_round, round_number)
-    for round_number in store.list_complete_rounds():
+    complete_rounds = store.list_complete_rounds()
+    if state.fence is None:
+        await _discard_foreign_records(components)
+    for round_number in complete_rounds:
         if disseminator.held is None:
             models = store.list_models(round_number)
             disseminator.held = await components.history.verify_round(round_number)
@@ -101,6 +117,8 @@ async def _replay_records(components: PeerComponents) -> None:
     """Adopt the commits that were stored just before the stop, ahead of the state file."""
     context = components.context
     while commit := await components.store.read_commit(context.ledger.round + 1):
+        if commit.record.body.parent_hash != context.ledger.record.hash:
+            break  # In a fenced store, either the ledger or the record may be of the abandoned branch.
         context.adopt(context.ledger.advance(commit))
         if context.ledger.round < commit.round:
             break

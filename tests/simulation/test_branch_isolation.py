@@ -1,0 +1,150 @@
+"""Rule S11: no peer, record or update passes from one branch of a fork to the other."""
+
+import pytest
+
+from hubfleet.aggregation.vector_store import VectorKind
+from hubfleet.errors import InvalidUpdateError
+from hubfleet.transport.channel import RefusedError
+from simulator import store
+from tests.simulation.test_forks import (
+    commit_change,
+    create_fork,
+    end_old_release,  # noqa: F401
+    open_simulation,
+    recover_fleet,
+    run_rounds,
+    start_hosts,
+    stop_hosts,
+    wait_until_reported,
+)
+
+
+def remove_records(hosts, rounds):
+    for host in hosts:
+        for path in (path for number in rounds for path in store.get_record_paths(number)):
+            host.disk.files.remove(path)
+
+
+def submit_zeros(simulation, host, base_round):
+    vector = bytes(host.peer.layout.vector_size)
+    return simulation.call_peer(host, lambda peer: peer.submit_update(base_round, 1, vector))
+
+
+def test_peer_with_a_damaged_state_does_not_adopt_a_round_that_it_does_not_store():
+    with open_simulation(2, 1, 2) as simulation:
+        (damaged, _), majority = create_fork(simulation, (12, 0))
+        stored_round = damaged.ledger.round
+        damaged.flip_bit("state")
+        remove_records([damaged], range(1, stored_round - 1))
+
+        damaged.start()
+        simulation.run_for(10.0)
+
+        assert damaged.ledger.round == 0 < majority[0].ledger.round < stored_round - 1
+        simulation.run_until(lambda: damaged.get_status().fork, 600, "the report")
+
+
+def test_update_does_not_pass_to_a_peer_that_has_not_noticed_the_fork():
+    with open_simulation(2, 1, 2) as simulation:
+        minority, majority = create_fork(simulation, (3, 3))
+        stop_hosts(majority)
+        simulation.partition(minority, majority)
+        start_hosts([*minority, majority[0]])
+        simulation.run_until(lambda: minority[0].peer.components.replicator.list_own(), 120, "an update")
+        sender, receiver = minority[0].peer.components, majority[0].peer.components
+        entry = sender.replicator.list_own()[0]
+        for components in (sender, receiver):
+            components.records.conflict_callbacks.clear()  # The comparison of the branches is still to come.
+        simulation.heal_all()
+
+        with pytest.raises(RefusedError, match=r"another branch|does not know base round"):
+            simulation.call_peer(
+                minority[0],
+                lambda _: sender.replicator._transfers._send_offer(
+                    entry, majority[0].id, VectorKind.UPDATE, False
+                ),
+            )
+
+
+def test_delta_for_an_abandoned_round_is_refused_until_the_current_model_is_downloaded():
+    with open_simulation(2, 1, 2) as simulation:
+        minority, majority = create_fork(simulation, (8, 0))
+        host, last_abandoned_round = minority[0], minority[0].ledger.round
+        start_hosts(minority)
+        wait_until_reported(simulation, simulation.hosts)
+        recover_fleet(simulation, majority[0])
+        simulation.run_until(lambda: host.is_running and host.ledger.roster.timeline, 120, "the recovery")
+        base_round = host.ledger.roster.timeline.first_round - 1
+        host.kill()
+        simulation.workload.is_submitting = False
+        host.start()
+        simulation.run_until(lambda: host.get_status().round, 60, "the catch-up")
+        assert base_round <= last_abandoned_round and host.ledger.settled.is_open((host.id, base_round))
+
+        with pytest.raises(InvalidUpdateError, match="abandoned"):
+            submit_zeros(simulation, host, base_round)
+
+        simulation.call_peer(host, lambda peer: peer.get_model(base_round))
+        assert submit_zeros(simulation, host, base_round)
+
+
+@pytest.mark.parametrize("lost_round_count", [1, 2])
+def test_migrated_round_without_a_reachable_record_is_not_skipped_unchecked(
+    end_old_release,  # noqa: F811
+    lost_round_count,
+):
+    with open_simulation(2, 1, 2) as simulation:
+        (returning, _), majority = create_fork(simulation, (0, 8))
+        stored_round = returning.ledger.round
+        end_old_release()
+        run_rounds(simulation, majority, 2)
+        stop_hosts(majority)
+        remove_records(majority, range(stored_round, stored_round + lost_round_count))
+        start_hosts(majority)
+        run_rounds(simulation, majority, 1)
+
+        returning.start()
+        simulation.run_for(60.0)
+
+        assert returning.ledger.round == stored_round
+        assert returning.get_status().fork or lost_round_count == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer has the hash of the pruned round")
+def test_fork_in_a_pruned_round_of_an_older_release_is_found(end_old_release):  # noqa: F811
+    with open_simulation(2, 1, 2) as simulation:
+        (returning, _), majority = create_fork(simulation, (0, 10))
+        stored_round = returning.ledger.round
+        end_old_release()
+        run_rounds(simulation, majority, 2)
+        commit_change(simulation, majority[0], pruned_round_count=stored_round + 4)
+        run_rounds(simulation, majority, 2)
+
+        returning.start()
+        simulation.run_for(60.0)
+
+        assert returning.ledger.round == stored_round
+
+
+def test_stored_record_of_another_branch_does_not_stop_the_start():
+    with open_simulation(2, 1, 2) as simulation:
+        (other, wiped), (host, *majority) = create_fork(simulation, (12, 0))
+        wiped.wipe_disk()
+        wiped.start()
+        simulation.run_until(lambda: wiped.get_status().is_voter, 120, "the end of the fence")
+        majority.append(wiped)
+        stop_hosts([host, *majority])
+        next_round = host.ledger.round + 1
+        files = other.disk.files.copy_files()
+        names = [path for path in files if path.startswith(f"archive/{next_round:010}")]
+        assert len(names) == 2
+        for path in names:
+            host.disk.files.overwrite_file(path, files[path])
+
+        start_hosts([host, *majority])
+
+        simulation.run_for(1.0)
+        run_rounds(simulation, [host, *majority], 4)
+        assert not host.get_status().fork
+        view = simulation.call_peer(host, lambda peer: peer.get_round(next_round))
+        assert view.record_hash == majority[0].ledger.find_record_hash(next_round).hex()
