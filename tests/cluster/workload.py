@@ -108,13 +108,12 @@ class Workload:
         """Assert that every acknowledged update is in exactly one round, in the ledger and in the weights."""
         names = self.fleet.list_running()
         client = self.fleet.clients[names[0]]
-        pending = set(self.acknowledged)
+        committed: set[str] = set()
 
         def are_all_committed() -> bool:
-            pending.difference_update(
-                [i for i in pending if client.get_update_status(i).state == "committed"]
-            )
-            return not pending
+            pending = self.acknowledged.keys() - committed  # Each further round adds updates.
+            committed.update(i for i in pending if client.get_update_status(i).state == "committed")
+            return committed >= self.acknowledged.keys()
 
         self.run_rounds_until(are_all_committed, "every acknowledged update is committed")
         last_round = self.wait_for_round(0, *names)
