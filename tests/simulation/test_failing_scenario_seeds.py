@@ -15,6 +15,7 @@ from simulator.scenarios.table import SCENARIOS
         *[("slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6", seed) for seed in (4, 714)],
         ("catch-up/lagging-peer-finishes-downloads", 2),
         ("slow-links/slow-site-stated-rate-true", 3),
+        *[("slow-links/holder-downlink-slow-after-slow-uplink", seed) for seed in (1, 2)],
     ],
 )
 def test_scenario_meets_its_limits_on_a_further_seed(name, seed):
