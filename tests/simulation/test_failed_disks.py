@@ -8,6 +8,7 @@ from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, store
 from simulator.config import create_sites
+from tests.simulation import test_membership
 from tests.simulation.test_archive_repair import (
     REPAIR_SECONDS,
     corrupt_model,
@@ -225,3 +226,48 @@ def test_failed_removal_of_a_settled_update_is_retried(simulation, monkeypatch):
         assert owner.disk.files.find_inode(path)
 
     simulation.run_until(lambda: not owner.disk.files.find_inode(path), 60, "the removal of the file")
+
+
+@pytest.mark.parametrize("is_restarted", [True, False], ids=["at the start", "while running"])
+def test_update_with_two_damaged_copies_is_reported_as_lost_and_then_as_expired(is_restarted):
+    settings = Settings(round_period=200.0, collect_timeout=15.0, max_staleness=6)
+    with test_membership.run_fleet(2, 3, settings=settings, is_audited=False) as simulation:
+        pair, others = simulation.hosts[:2], simulation.hosts[2:]
+        simulation.wait_for_round(simulation.history.latest_round + 1, simulation.hosts)
+        cut_id = simulation.partition(pair, others)
+        simulation.run_for(15.0)
+        held_ids = simulation.call_peer(pair[0], lambda peer: peer.list_held_updates())
+        update_id = next(item for item in held_ids if item.startswith("0-"))
+        path = store.get_update_path(update_id)
+        simulation.workload.is_submitting = False
+        for host in pair:
+            for item, inode in host.disk.files.get_files().items():
+                if item == path or item.startswith("scratch/"):
+                    host.corrupt_file(item, bytes(byte ^ 1 for byte in inode.data))
+            if is_restarted:
+                host.kill()
+                host.start()
+        simulation.run_for(REPLACEMENT_SECONDS)
+        simulation.heal_partition(cut_id)
+        simulation.run_for(750.0)  # The hubs keep what was offered to them for one commit interval.
+
+        assert simulation.call_peer(others[0], lambda peer: peer.get_update(update_id)).is_lost
+
+        simulation.wait_for_round(simulation.history.latest_round + settings.max_staleness + 2, pair)
+        for host in pair:
+            assert host.get_status().expired_update_count == 1
+            assert not host.disk.files.find_inode(path)
+
+
+def test_state_of_an_update_is_served_while_the_fsync_of_a_copy_hangs(simulation):
+    update_id, owner, holder = find_copies(simulation)
+    owner.kill()
+    entry = holder.peer.components.vector_store.find_update(update_id)
+    simulation.call_peer(holder, lambda peer: entry.lock.acquire())  # As during an fsync.
+    entry.is_durable = False
+    start_time = simulation.now
+
+    view = simulation.call_peer(simulation.hosts[-1], lambda peer: peer.get_update(update_id))
+
+    assert (view.state, view.is_lost) == ("deferred", False) and holder.name not in view.holders
+    assert simulation.now - start_time < REPLACEMENT_SECONDS

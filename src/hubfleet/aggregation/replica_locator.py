@@ -1,6 +1,8 @@
 """Finds the peers that hold a copy of an unsettled update."""
 
+import asyncio
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.vector_store import VectorStore
@@ -94,8 +96,10 @@ class ReplicaLocator:
 
     async def _serve_state(self, sender: int, request: GetReplicaState, payload: Buffer) -> Reply:
         entry, key = self._vector_store.find_update(request.update_id), parse_update_key(request.update_id)
-        if entry and await self._vector_store.is_stored(entry):
-            return ReplicaState(True, True, entry.other_holder), b""
+        with suppress(TimeoutError):  # The fsync of a new copy may hang.
+            async with asyncio.timeout(self._context.settings.request_timeout / 2):
+                if entry and await self._vector_store.is_stored(entry):
+                    return ReplicaState(True, True, entry.other_holder), b""
         if key is None or not self._context.ledger.settled.is_open(key):
             return ReplicaState(False), b""
         return ReplicaState(True, has_data=self._vector_store.has_data(key)), b""

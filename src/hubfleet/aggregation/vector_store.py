@@ -136,14 +136,15 @@ class VectorStore:
         self.can_read = True
         """False while the latest complete vector could not be read back. No round then waits for this peer."""
         self.entries: dict[tuple[bytes, VectorKind], Entry] = {}
-        self.closed_entries: dict[Entry, int] = {}
-        """The updates that have left the staleness window and may have expired, whose files stay until
+        self.closed_entries: dict[str, int] = {}
+        """The ids of the updates that have left the staleness window and may have expired, whose files stay until
         release_closed. The value is the latest round after which each is known to have been open."""
         self.changed = Signal()
-        self._unloaded_names: dict[str, None] = {}
-        """The files of open updates that are no entries, since they could not be read or looked damaged."""
-        self._undeleted_entries: dict[Entry, None] = {}
-        """Removed entries whose files could not be deleted yet."""
+        self._unloaded_names: dict[str, bool] = {}
+        """The files of open updates that are no entries, since they could not be read or looked damaged.
+        The value says that the latest load found wrong content, or no file."""
+        self._undeleted_paths: dict[str, None] = {}
+        """The obsolete files that could not be deleted yet."""
         self._hung_timers: set[asyncio.TimerHandle] = set()
         """One for each call of run_on_disk that has exceeded the disk timeout."""
         self._previous_ledger = context.ledger
@@ -185,9 +186,12 @@ class VectorStore:
         return [key for key in keys if key and self._context.ledger.settled.is_open(key)]
 
     def has_data(self, key: UpdateKey) -> bool:
-        """Return whether any file holds an update of key: whole or partial, alone or in a sum, readable or not."""
+        """Return whether any file holds an update of key: whole or partial, alone or in a sum, or unreadable."""
         is_in_entry = any(key in entry.manifest.keys for entry in self.entries.values())
-        return is_in_entry or key in self.list_unreadable_keys()
+        return is_in_entry or any(
+            parse_update_key(name) == key and not is_damaged
+            for name, is_damaged in self._unloaded_names.items()
+        )
 
     def is_open(self, manifest: Manifest) -> bool:
         """Return whether every update of manifest can still be included."""
@@ -233,8 +237,8 @@ class VectorStore:
         except OSError as error:
             if not is_retry:
                 logger.warning("cannot load the update file %s: %s", path, error)
-            if key and self._context.ledger.settled.is_open(key):
-                self._unloaded_names[name] = None
+            if key:
+                self._unloaded_names[name] = isinstance(error, (CorruptionError, FileNotFoundError))
                 return
             with suppress(OSError):
                 await disk.run(lambda: disk.remove(path))
@@ -551,46 +555,52 @@ class VectorStore:
         for entry in entries:
             del self.entries[entry.key]
             if entry.is_durable and self.is_open(entry.manifest):
-                self._unloaded_names[entry.manifest.updates[0].id] = None
+                self._unloaded_names[entry.manifest.updates[0].id] = False
         if entries:
-            obsolete = [entry for entry in entries if entry not in self.closed_entries]
+            obsolete = [
+                entry
+                for entry in entries
+                if not (entry.is_durable and entry.manifest.updates[0].id in self.closed_entries)
+            ]
             self._context.tasks.spawn(self._remove_files(obsolete))
             self.changed.notify()
 
-    def release_closed(self, entries: Sequence[Entry]) -> None:
-        for entry in entries:
-            del self.closed_entries[entry]
-        self._context.tasks.spawn(self._remove_files(entries))
+    def release_closed(self, update_ids: Sequence[str]) -> None:
+        for update_id in update_ids:
+            del self.closed_entries[update_id]
+        self._context.tasks.spawn(self._remove_paths([f"{UPDATE_DIRECTORY}/{item}" for item in update_ids]))
 
     async def _remove_files(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
             async with entry.lock:  # Waits for a write in progress.
                 pass
+        await self._remove_paths([entry.path for entry in entries], may_reuse=True)
+
+    async def _remove_paths(self, paths: Sequence[str], may_reuse: bool = False) -> None:
         # The name of an unsettled update may be taken by a new copy at any moment, so that file stays.
+        keys = {path: parse_update_key(path.removeprefix(f"{UPDATE_DIRECTORY}/")) for path in paths}
         obsolete = [
-            entry
-            for entry in entries
-            if entry.path.endswith(TEMPORARY_SUFFIX) or not self.is_open(entry.manifest)
+            path for path, key in keys.items() if not (key and self._context.ledger.settled.is_open(key))
         ]
 
-        def remove_files() -> dict[Entry, OSError]:
+        def remove_files() -> dict[str, OSError]:
             errors = {}
-            for entry in obsolete:
+            for path in obsolete:
                 # Only a file whose fsync has succeeded is reused.
-                is_temporary = entry.path.endswith(TEMPORARY_SUFFIX)
+                is_reused = may_reuse and not path.endswith(TEMPORARY_SUFFIX)
                 try:
-                    (self._context.disk if is_temporary else self._spare_files).remove(entry.path)
+                    (self._spare_files if is_reused else self._context.disk).remove(path)
                 except OSError as error:
-                    errors[entry] = error
+                    errors[path] = error
             return errors
 
         errors = await self._context.disk.run(remove_files)
-        for entry in entries:
-            if entry not in errors:
-                self._undeleted_entries.pop(entry, None)
-            elif entry not in self._undeleted_entries:
-                logger.warning("cannot remove a vector: %s", errors[entry])
-                self._undeleted_entries[entry] = None
+        for path in paths:
+            if path not in errors:
+                self._undeleted_paths.pop(path, None)
+            elif path not in self._undeleted_paths:
+                logger.warning("cannot remove a vector: %s", errors[path])
+                self._undeleted_paths[path] = None
 
     async def run(self) -> None:
         """Remove what is settled, and what its sender has abandoned."""
@@ -612,8 +622,8 @@ class VectorStore:
                     if _is_expendable(item) and item.used_time < oldest_time
                 ]
             )
-            if self._undeleted_entries:
-                await self._remove_files(list(self._undeleted_entries))
+            if self._undeleted_paths:
+                await self._remove_paths(list(self._undeleted_paths))
 
     def _on_ledger_changed(self) -> None:
         self._commit_time = get_time()
@@ -622,11 +632,19 @@ class VectorStore:
     def _remove_settled(self) -> None:
         previous, ledger = self._previous_ledger, self._context.ledger
         self._previous_ledger = ledger
-        for entry in self.list_complete(VectorKind.UPDATE):
-            key = entry.manifest.updates[0].key
-            if entry.is_durable and key[1] < ledger.settled.oldest_base_round:
+        durable_ids = [entry.manifest.updates[0].id for entry in self.entries.values() if entry.is_durable]
+        for name in (*durable_ids, *self._unloaded_names):
+            key = parse_update_key(name)
+            if key is None or ledger.settled.is_open(key):
+                continue
+            is_unloaded = self._unloaded_names.pop(name, None) is not None
+            if key[1] < ledger.settled.oldest_base_round:
                 was_open = previous.timeline_id == ledger.timeline_id and previous.settled.is_open(key)
-                self.closed_entries[entry] = previous.round if was_open else 0
+                self.closed_entries[name] = previous.round if was_open else 0
+                if is_unloaded:
+                    self.changed.notify()
+            elif is_unloaded:
+                self._context.tasks.spawn(self._remove_paths([f"{UPDATE_DIRECTORY}/{name}"]))
         self.remove([entry for entry in self.entries.values() if not self.is_open(entry.manifest)])
 
 

@@ -16,7 +16,7 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import MIN_ROUND_SECONDS
-from hubfleet.ledger.record import RoundNumber, Update
+from hubfleet.ledger.record import RoundNumber, parse_update_key
 from hubfleet.peer.update_outcomes import UpdateOutcomes
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, collect_responses, get_time
@@ -115,9 +115,9 @@ class ExpiryLog:
         while True:
             await self._changed.wait_until(lambda: vector_store.closed_entries or not self._is_saved)
             resolved = [
-                entry
-                for entry, open_round in list(vector_store.closed_entries.items())
-                if await self._resolve_update(entry.manifest.updates[0], open_round)
+                update_id
+                for update_id, open_round in list(vector_store.closed_entries.items())
+                if await self._resolve_update(update_id, open_round)
             ]
             await self._save()
             vector_store.release_closed(
@@ -130,15 +130,17 @@ class ExpiryLog:
                 is_done = self._is_saved and not vector_store.closed_entries
                 retry_heartbeats = 1 if is_done else min(2 * retry_heartbeats, MAX_RETRY_HEARTBEATS)
 
-    async def _resolve_update(self, update: Update, open_round: int) -> bool:
-        """Report update if it expired. Return False if its outcome cannot be found now."""
+    async def _resolve_update(self, update_id: str, open_round: int) -> bool:
+        """Report the update if it expired. Return False if its outcome cannot be found now."""
+        key = parse_update_key(update_id)
+        assert key is not None
         try:
-            if (await self._outcomes.find_outcome(update.id, update.key, open_round)).reason == "expired":
-                self.report_expiry(update.id)
+            if (await self._outcomes.find_outcome(update_id, key, open_round)).reason == "expired":
+                self.report_expiry(update_id)
         except PrunedError:
-            self.report_expiry(update.id, "expired, unless a round that is no longer stored settled it")
+            self.report_expiry(update_id, "expired, unless a round that is no longer stored settled it")
         except UnavailableError as error:
-            logger.info("the outcome of update %s is not known yet: %s", update.id, error)
+            logger.info("the outcome of update %s is not known yet: %s", update_id, error)
             return False
         return True
 
