@@ -1,0 +1,54 @@
+"""`hubfleet recover --inventory` with survivors that are no quorum of the new roster."""
+
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from hubfleet import Client
+from hubfleet.cluster.ports import LOOPBACK_HOST, reserve_ports
+from tests.cluster.admin_commands import parse_lines, run_as_admin
+from tests.cluster.test_recover import destroy_peers
+from tests.cluster.workload import NO_COLLECT_TIMEOUT, WorkloadFactory
+from tests.compatibility.stored_fleet import build_command
+
+NEW_NAMES = ["new-1", "new-2", "new-3"]
+
+
+@pytest.mark.parametrize(
+    "is_survivor_off",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the new peers may be re-imaged ones"
+            ),
+        ),
+    ],
+)
+def test_new_peers_of_a_recovery_start_without_one_survivor(
+    create_workload: WorkloadFactory, tmp_path: Path, is_survivor_off: bool
+) -> None:
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet = workload.fleet
+    first, second, *lost = fleet.names
+    workload.run_rounds(2)
+    destroy_peers(workload, *lost)
+
+    with ExitStack() as stack:
+        addresses = [f"{LOOPBACK_HOST}:{port}" for port in stack.enter_context(reserve_ports(6))]
+        rows = [f"{name},new,{addresses.pop()},{addresses.pop()}" for name in NEW_NAMES]
+        (tmp_path / "new.csv").write_text("\n".join(["name,site,address,api_address", *rows]))
+        options = "--inventory", tmp_path / "new.csv", "--yes", "--json"
+        [report] = parse_lines(run_as_admin(fleet, first, "recover", *options))
+        if is_survivor_off:
+            fleet.kill(second)
+
+        for directory in report["directories"]:
+            process = stack.enter_context(subprocess.Popen(build_command("run", directory)))
+            stack.callback(process.kill)
+            fleet.clients[Path(directory).name] = Client.from_peer_directory(directory)
+
+        workload.wait_until_voting(first, *NEW_NAMES)
