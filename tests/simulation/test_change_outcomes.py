@@ -43,3 +43,11 @@ def test_huge_stored_timeout_can_be_corrected():
         commit_change(simulation, simulation.hosts[0], settings=Settings(0.0, 1e20))
         run_rounds(simulation, 1)
         commit_change(simulation, simulation.hosts[0], settings=Settings(0.0, 15.0))
+
+
+def test_heartbeat_interval_is_lowered_while_a_member_is_off_and_rounds_are_short():
+    with run_fleet(2, 2, 2, training_time=0.01, wan_latency=0.005, is_audited=False) as simulation:
+        simulation.hosts[-1].lose_power()
+        run_rounds(simulation, 10)
+
+        commit_change(simulation, simulation.hosts[0], settings=Settings(0.0, 15.0, heartbeat_interval=1.0))

@@ -51,6 +51,7 @@ class _Attempt:
     staged_rounds: set[int] = field(default_factory=set)
     unconfirmed_peers: int = 0
     expiry_time: float = -math.inf
+    has_checked_round_trips: bool = False
     is_running: bool = False
     refusal: ChangeRefusedError | None = None
 
@@ -182,9 +183,11 @@ class Changes:
             attempt.is_inherited, attempt.offered_round = False, self._components.catch_up.highest_round + 1
         if (
             attempt.offered_round < 0
+            and not attempt.has_checked_round_trips
             and roster.settings.heartbeat_interval < self._context.heartbeat_interval
         ):
             await self._check_round_trips(attempt.signed, roster)
+            attempt.has_checked_round_trips = True  # heartbeat may be several rounds old by now.
         if len(attempt.staged_rounds) >= MAX_STAGING_COUNT and heartbeat.round > attempt.offered_round:
             if attempt.offered_round <= self._context.ledger.round:
                 raise ChangeRefusedError(
