@@ -13,6 +13,7 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.runtime.tasks import Signal, TaskOwner
 from hubfleet.storage.disk import Disk
+from hubfleet.storage.write_failures import WriteFailures
 from hubfleet.transport.admission import Access
 from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.messenger import Messenger
@@ -51,6 +52,7 @@ class PeerContext:
         self.may_adopt: Callable[[Ledger], bool] = lambda ledger: True
         self.faults = FaultTable(peer_id, lambda: self.ledger)
         self.disk = disk
+        self.write_failures = WriteFailures()
         self.rng = rng
         self.keyring = keyring
         self.tasks = TaskOwner()

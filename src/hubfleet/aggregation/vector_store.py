@@ -12,6 +12,7 @@ import enum
 import itertools
 import logging
 import math
+import posixpath
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -372,12 +373,14 @@ class VectorStore:
                     if is_update and not entry.is_durable:
                         await self._wait_for_phase_one()
                         await self.run_on_disk(sync_update)
+                    self._context.write_failures.record_success(posixpath.dirname(entry.path))
             except OSError as error:
                 if isinstance(error, _ReadBackError):
                     self._context.faults.report_own_fault(error)
                 elif is_out_of_space(error):
                     self._note_lack_of_space(error)
                 elif not isinstance(error, CorruptionError):
+                    self._context.write_failures.record_failure(posixpath.dirname(entry.path))
                     self._report_error(error)
                 self.remove([entry])
                 return error

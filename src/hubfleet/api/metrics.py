@@ -70,7 +70,12 @@ class PeerMetrics(Collector):
             ),
             ("is_voter", "1 if this peer votes.", status.is_voter),
             ("fenced", "1 if the store is fenced.", status.fence_reason is not None),
-            ("storage_failing", "1 if the last write failed.", status.storage_error is not None),
+            (
+                "storage_failing",
+                "1 if the last write to any part of the data directory failed.",
+                status.storage_error is not None
+                or self._peer.components.context.write_failures.has_failure(),
+            ),
             ("trainer_failing", "1 if the trainer last failed.", self._get_trainer_error() is not None),
             ("held_updates", "Unsettled updates on this disk.", status.held_update_count),
             ("expired_updates", "Held updates found expired in the last hour.", status.expired_update_count),

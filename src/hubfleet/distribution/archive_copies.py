@@ -12,7 +12,7 @@ from hubfleet.distribution.archive_queue import PAUSE_FACTOR, Job, PacedQueue
 from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import History
-from hubfleet.distribution.round_store import RoundStore
+from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RoundStore
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import count_valid_rounds
 from hubfleet.runtime.buffers import Buffer
@@ -277,6 +277,7 @@ class ArchiveCopies:
     def _report_write_failure(self, round_number: int, error: OSError) -> None:
         logger.warning("cannot write round %d to the archive: %s", round_number, error)
         self._write_failure_time = get_time()
+        self._context.write_failures.record_failure(ARCHIVE_DIRECTORY)
 
     def _delay_fetch(self, round_number: int, source: int) -> None:
         """Back off, since each search for a lost round asks the whole fleet."""

@@ -41,10 +41,12 @@ async def publish_latest_model(
             if not (is_unchanged and await context.disk.run(partial(_is_published, context.disk, manifest))):
                 await _publish_commit(context.disk, disseminator, commit)
             published, has_failed = commit, False
+            context.write_failures.record_success(LATEST_MODEL_PATH)
         except OSError as error:
             if not has_failed:
                 logger.warning("cannot publish round %d as %s: %s", commit.round, LATEST_MODEL_PATH, error)
             has_failed = True
+            context.write_failures.record_failure(LATEST_MODEL_PATH)
             await asyncio.sleep(context.heartbeat_interval)
 
 

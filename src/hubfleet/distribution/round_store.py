@@ -466,6 +466,7 @@ class RoundStore:
             self._models[commit.round] = [sha256] if self.has_model(commit.round, sha256) else []
 
         await self._write(self._model_lock, move_files, update_index)
+        self._context.write_failures.record_success(ARCHIVE_DIRECTORY)
 
     async def remove_round(self, round_number: int, keeps_record: bool = False) -> None:
         hashes = [*self._models.pop(round_number, ()), *self._unusable_models.pop(round_number, ())]

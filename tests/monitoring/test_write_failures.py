@@ -1,0 +1,33 @@
+"""A part of the data directory that cannot be written is reported, although the state file can be."""
+
+import errno
+
+import pytest
+
+from hubfleet.api.metrics import PeerMetrics
+from tests.monitoring.test_diagnosis import SETTLE_SECONDS, run_fleet
+
+
+@pytest.mark.parametrize("prefix", ["updates/", "archive/", "model.safetensors"])
+def test_failing_part_of_the_disk_is_reported_without_a_gap_until_it_is_repaired(prefix):
+    with run_fleet(2, 2, 1) as fleet:
+        simulation, host = fleet.simulation, fleet.hosts[3]
+
+        async def get_metric(peer):
+            return metrics.registry.get_sample_value("hubfleet_storage_failing")
+
+        async def create_metrics(peer):
+            return PeerMetrics(peer, lambda: None)
+
+        metrics = simulation.call_peer(host, create_metrics)
+        host.fail_syncs(errno.EIO, (prefix,))
+        simulation.wait_for_round(simulation.history.latest_round + 3)
+
+        for _ in range(20):
+            simulation.run_for(0.7)
+            assert simulation.call_peer(host, get_metric) == 1
+        assert "disk error: p3" in fleet.fetch_health(fleet.hosts[0]).problems
+        host.disk.sync_fault = None
+        simulation.run_until(lambda: simulation.call_peer(host, get_metric) == 0, 120, "a successful write")
+        simulation.run_for(SETTLE_SECONDS)
+        assert "disk error: p3" not in fleet.fetch_health(fleet.hosts[0]).problems
