@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from hubfleet.aggregation import vector_store
 from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.distribution import latest_model
@@ -29,6 +30,9 @@ def plant_enomem_taken_for_damage(monkeypatch):
 
 def plant_unchecked_sums(monkeypatch):
     monkeypatch.setattr(Projector, "find_wrong_offsets", lambda *args: set())
+    monkeypatch.setattr(
+        vector_store, "compute_verified_sum", lambda layout, *args: layout.sum_weighted(*args)
+    )
 
 
 def plant_blame_of_the_next_peer(monkeypatch):
