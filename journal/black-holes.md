@@ -33,8 +33,7 @@ in the working direction extended the others to 60 s.
 Peers of 0.2.1 close a connection at an unknown message, so support is announced by ALPN.
 
 ## Left as it is
-- A mismatch between two MTUs above 1,500 bytes is not detected.
-- Rounds that close during the 10 to 20 s of a detection can be empty, and an update that is acknowledged while its last round closes expires.
+- Rounds that close during the 10 to 20 s of a detection can be empty.
 - The simulator takes a black hole for a cut, so it requires P3 and P4 of the affected peer only after the repair.
 
 ## Other defects that the new fault exposed

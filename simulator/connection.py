@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from zlib import crc32
 
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.transport.network import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES
+from hubfleet.transport.network import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES, SMALL_SEGMENT_BYTES, SegmentStats
 
 if TYPE_CHECKING:
     from simulator.network import NetworkInterface
@@ -82,6 +82,10 @@ class VirtualConnection:
             waiter = self._interface.loop.create_future()
             self._drain_waiters.append(waiter)
             await waiter
+
+    def read_segment_stats(self) -> SegmentStats:
+        """The links have no queues that could overflow."""
+        return SegmentStats(SMALL_SEGMENT_BYTES if self.has_small_packets else UNSHAPED_FRAME_BYTES)
 
     def close(self) -> None:
         if not self.is_closed:

@@ -5,7 +5,8 @@ is cut, the ordinary failover and request forwarding apply. See journal/black-ho
 
 1. A stalled connection, or repeated timeouts of a dial, start a diagnosis.
 2. The peer dials twice: with small packets, and then as usual with a padded probe. It has found a black hole if only
-   the first connection works. A slow link or a busy process delays both.
+   the first connection works. A slow link or a busy process delays both. A full queue also favours small packets,
+   but drops some of a burst, so the first connection must have lost none.
 3. It tells the other end and both sites. These peers then use a connection only after a padded probe has passed on it,
    until VERIFICATION_TIMEOUT_FACTOR request timeouts pass without a further finding.
 """
@@ -23,10 +24,12 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
 from hubfleet.transport.admission import MemberDirectory
 from hubfleet.transport.channel import Channel, Message, RefusedError
+from hubfleet.transport.network import SMALL_SEGMENT_BYTES
 
 logger = logging.getLogger(__name__)
 
 PADDING = bytes(1500)  # Fills an Ethernet frame. With much more, the probes congest a slow link.
+MAX_PADDING_BYTES = 9216  # Fills a jumbo frame, on a connection that sends such.
 STALL_TIMEOUT_SHARE = 0.25  # Of the request timeout, without a reply, before an empty probe.
 EMPTY_PROBE_TIMEOUT_SHARE = 0.5
 CONTROL_TIMEOUT_SHARE = 0.25  # If small packets need longer, a timeout of large ones proves nothing.
@@ -41,7 +44,11 @@ PROBE_CALL_TIMEOUT_SECONDS = 3600.0
 class Probe(Message, frozen=True):
     """Answered with padding, so that it tests both directions."""
 
-    padding: Annotated[bytes, msgspec.Meta(max_length=len(PADDING))]
+    padding: Annotated[bytes, msgspec.Meta(max_length=MAX_PADDING_BYTES)]
+
+
+class GetLossCount(Message, frozen=True):
+    """Answered with the number of packets that the receiver has lost on its small-packet connections to the sender."""
 
 
 class VerifyConnections(Message, frozen=True):
@@ -179,8 +186,20 @@ class BlackHoleDetector:
                 with closing(await self._dial_peer(control.peer_id, False)) as channel:
                     await _verify_channel(channel)
         except TimeoutError:
-            return await _is_answering(control, PADDING, CONTROL_TIMEOUT_SHARE * self._get_timeout())
+            async with asyncio.timeout(CONTROL_TIMEOUT_SHARE * self._get_timeout()):
+                await _send_probe(control, 2 * PADDING)
+            loss_count, _ = await control.call(GetLossCount(), int, self._get_timeout())
+            return loss_count + self._count_losses(control.peer_id) == 0
         return False
+
+    def _count_losses(self, peer_id: int) -> int:
+        stats = (item.connection.read_segment_stats() for item in self._channels if item.peer_id == peer_id)
+        return sum(item.lost_count for item in stats if item.max_bytes <= SMALL_SEGMENT_BYTES)
+
+    async def serve_loss_count(
+        self, sender: int, request: GetLossCount, payload: Buffer
+    ) -> tuple[int, Buffer]:
+        return self._count_losses(sender), b""
 
     def _report_black_hole(self, control: Channel) -> None:
         """Cut the path. Only the first detection within VERIFICATION_TIMEOUT_FACTOR timeouts sets is_for_site."""
@@ -219,8 +238,9 @@ async def _send_probe(channel: Channel, padding: bytes) -> None:
 
 async def _verify_channel(channel: Channel) -> None:
     """Close channel unless a padded probe passes. Raises OSError. The caller applies a timeout."""
+    segment_bytes = min(channel.connection.read_segment_stats().max_bytes, MAX_PADDING_BYTES)
     try:
-        await _send_probe(channel, PADDING)
+        await _send_probe(channel, PADDING.ljust(segment_bytes, b"\0"))
     except BaseException:
         channel.close()
         raise

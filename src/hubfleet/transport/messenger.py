@@ -12,7 +12,13 @@ import msgspec
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
 from hubfleet.transport.admission import Admission, Denied, MemberDirectory
-from hubfleet.transport.black_holes import BlackHoleDetector, Probe, VerifyConnections, serve_probe
+from hubfleet.transport.black_holes import (
+    BlackHoleDetector,
+    GetLossCount,
+    Probe,
+    VerifyConnections,
+    serve_probe,
+)
 from hubfleet.transport.channel import (
     BUSY_REASON,
     HARD_TIMEOUT_FACTOR,
@@ -100,6 +106,7 @@ class Messenger:
             tasks, directory, self._channels.values(), self._open_unverified, lambda: self.request_timeout
         )
         self.serve(Probe, serve_probe)
+        self.serve(GetLossCount, self.black_holes.serve_loss_count)
         self.subscribe(VerifyConnections, self.black_holes.on_verify_connections)
 
     def subscribe(self, message_type: type[MessageT], handler: Callable[[Channel, MessageT], None]) -> None:
@@ -175,7 +182,9 @@ class Messenger:
             else:
                 self.black_holes.deliver_when_trusted(channel, lambda: handler(channel, message))
         elif envelope.kind == Kind.REQUEST:
-            is_usable = not isinstance(message, Probe) and self.black_holes.is_trusted(channel)
+            is_usable = not isinstance(message, (Probe, GetLossCount)) and self.black_holes.is_trusted(
+                channel
+            )
             if is_usable and not channel.is_link and not self._find_pooled(channel.peer_id):
                 self._pool[channel.peer_id] = channel
             if service.is_busy(channel.peer_id) or not self.admission.admit_message(channel):

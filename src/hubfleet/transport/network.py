@@ -1,12 +1,20 @@
 """The network interface of a peer. Mutual TLS implements it in production, virtual links in simulation."""
 
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from hubfleet.runtime.buffers import Buffer
 
 WIRE_VERSION = 4
 MAX_HEADER_BYTES = 8 * 2**20
 MAX_PAYLOAD_BYTES = 4 * 2**20
+SMALL_SEGMENT_BYTES = 536  # TCP's default without an MSS option (RFC 9293).
+
+
+class SegmentStats(NamedTuple):
+    """Of the TCP segments that one end of a connection has sent. A closed connection has the defaults."""
+
+    max_bytes: int = 0
+    lost_count: int = 0
 
 
 class WrongPeerError(ConnectionError):
@@ -36,6 +44,8 @@ class Connection(Protocol):
 
     async def drain(self) -> None:
         """Wait until the queued frames have been handed to the kernel, or the connection has closed."""
+
+    def read_segment_stats(self) -> SegmentStats: ...
 
     def close(self) -> None:
         """Abort the connection. Idempotent. on_close follows from the event loop, never from this call."""

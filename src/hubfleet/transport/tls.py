@@ -16,7 +16,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
 from hubfleet.transport.keyring import Identity
-from hubfleet.transport.network import Connection, FrameHandler, WrongPeerError
+from hubfleet.transport.network import SMALL_SEGMENT_BYTES, Connection, FrameHandler, WrongPeerError
 from hubfleet.transport.resolver import Resolver
 from hubfleet.transport.tls_connection import TLS_RECORD_BYTES, TlsConnection
 from hubfleet.transport.tls_identity import create_context, get_remote_identity
@@ -31,7 +31,6 @@ _NEXT_ADDRESS_TIMEOUT_SECONDS = 2.0
 _ACCEPT_RETRY_SECONDS = 1.0
 _WARNING_INTERVAL_SECONDS = 10.0
 _LISTEN_BACKLOG = 1024
-_SMALL_SEGMENT_BYTES = 536  # TCP's default without an MSS option (RFC 9293).
 _TCP_NOTSENT_LOWAT = 25  # From linux/tcp.h. A Python built against old headers lacks the constant.
 _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -237,7 +236,7 @@ class TlsNetwork:
         try:
             _configure_socket(tcp_socket)
             if has_small_packets:  # Set before connect, it is also announced to the other end (tcp(7)).
-                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _SMALL_SEGMENT_BYTES)
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, SMALL_SEGMENT_BYTES)
             code = tcp_socket.connect_ex(endpoint)
             if code == errno.EINPROGRESS:
                 await self._wait_until_ready(tcp_socket, is_write=True)

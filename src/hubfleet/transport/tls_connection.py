@@ -11,12 +11,13 @@ import ssl
 import struct
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.congestion import has_long_queue, select_loss_based_algorithm, uses_bbr
 from hubfleet.transport.framing import FrameDecoder, FramingError, encode_preamble, encode_prefix
 from hubfleet.transport.keyring import Identity
-from hubfleet.transport.network import FrameHandler
+from hubfleet.transport.network import FrameHandler, SegmentStats
 
 TLS_RECORD_BYTES = 16 * 2**10
 MAX_SEND_QUEUE_BYTES = 64 * 2**20
@@ -24,6 +25,8 @@ _RECORDS_PER_CALLBACK = 64
 """How many TLS records one connection reads or writes before the event loop serves the others."""
 _ZERO_LINGER = struct.pack("ii", 1, 0)
 """With this struct linger, close discards the send buffer and sends a TCP reset."""
+_SEGMENT_FIELDS = struct.Struct("=16xI80xI112xI")
+"""tcpi_snd_mss, tcpi_total_retrans and tcpi_dsack_dups of struct tcp_info."""
 
 _logger = logging.getLogger(__name__)
 
@@ -93,6 +96,14 @@ class TlsConnection:
                 await waiter
             finally:
                 self._drain_waiters.remove(waiter)
+
+    def read_segment_stats(self) -> SegmentStats:
+        """A retransmission that the other end reports as a duplicate was no loss."""
+        with suppress(OSError, struct.error):
+            tcp_info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _SEGMENT_FIELDS.size)
+            max_bytes, retransmission_count, duplicate_count = _SEGMENT_FIELDS.unpack(tcp_info)
+            return SegmentStats(max_bytes, max(0, retransmission_count - duplicate_count))
+        return SegmentStats()
 
     def close(self) -> None:
         if self._is_closed:
