@@ -58,7 +58,8 @@ class Download:
         self._changed = changed
         self._start_time = self._progress_time = get_time()
         self._has_stalled = False
-        self._requested = 0
+        self._requested: Counter[Pacer] = Counter()
+        """For each link, the bitmap of the chunks in flight."""
         self._overdue_count = 0
         self.last_source: int | None = None
         """The sender of the latest chunk."""
@@ -96,7 +97,9 @@ class Download:
         while pacer.has_room(self._priority):
             for source in sources if self._overdue_count else ():
                 sources[source] &= ~self._duplicates.get_excluded_chunks(source, now)
-            needed = self.buffer.all_chunks & ~self.buffer.chunks & ~self._requested
+            # A chunk that the site already has does not wait for another site, whose connection may be in backoff.
+            requested = self._requested[pacer] | self._requested[self._context.transfer_engine.lan_downlink]
+            needed = self.buffer.all_chunks & ~self.buffer.chunks & ~requested
             candidates = [
                 peer_id
                 for peer_id, chunks in sources.items()
@@ -166,7 +169,7 @@ class Download:
         )
         request = self.buffer.build_request(self.target.round, first, count, self.is_catch_up, is_behind)
         chunks = (1 << count) - 1 << first
-        self._requested |= chunks
+        self._requested[pacer] |= chunks
         self._request_counts[source] += 1
         start_time = pacer.start(request.size, self._priority)
         link_failure = self._link_failures.setdefault(source, asyncio.get_running_loop().create_future())
@@ -182,7 +185,7 @@ class Download:
             pacer.finish(
                 request.size, self._priority, start_time, fetch.result() if fetch.done() else TimeoutError()
             )
-            self._requested &= ~chunks
+            self._requested[pacer] &= ~chunks
             if not fetch.done():
                 self._slow_sources.add(source)
                 self.failing_sources.add(source)
