@@ -10,7 +10,7 @@ from promise_check.fleet import Fleet, ScenarioError, require_condition
 from promise_check.scenarios import MAX_ATTEMPT_COUNT, OUTAGES, hold_and_heal
 from promise_check.settings import compute_quorum_size
 
-DISSEMINATION_RATE_KBIT = 40_000
+DISSEMINATION_RATE_KBIT = 16_000
 SLOW_SITE_RATE_KBIT = 1000
 MIN_UPLOAD_DURATION = 3
 TRIGGER_TIMEOUT = 120
@@ -43,7 +43,7 @@ async def interrupt_dissemination(fleet: Fleet, apply_outage, hub_slice: slice) 
 
 
 async def run_dissemination_outages(fleet: Fleet) -> None:
-    """Hubs fail when some peers, but no quorum, have the round's model. Each link needs 0.8 s per model."""
+    """Hubs fail when some peers, but no quorum, have the round's model. Each link needs 2 s per model."""
     fleet.network.disable_segmentation_offload()
     with fleet.change_conditions(f"limit to {DISSEMINATION_RATE_KBIT} kbit/s", fleet.members):
         for peer in fleet.members:

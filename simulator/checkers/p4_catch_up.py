@@ -2,6 +2,7 @@
 
 from hubfleet.peer.views import StatusView
 from simulator.checkers.base import Checker
+from simulator.fleet import Fleet
 from simulator.host import Host
 
 CATCH_UP_TIMEOUT_SECONDS = 60.0
@@ -9,6 +10,11 @@ CATCH_UP_TIMEOUT_SECONDS = 60.0
 
 class CatchUpChecker(Checker):
     name = "P4"
+
+    def __init__(self, fleet: Fleet) -> None:
+        super().__init__(fleet)
+        self.timeouts: dict[Host, float] = {}
+        """Replaces CATCH_UP_TIMEOUT_SECONDS for a host whose downlink is outside the conditions of the promise."""
 
     def check_status(self, host: Host, status: StatusView) -> None:
         if status.round is not None and status.round < host.reported_round:
@@ -28,11 +34,12 @@ class CatchUpChecker(Checker):
     def _is_due(self, host: Host) -> bool:
         connectivity = self.fleet.connectivity
         since = max(connectivity.majority_since, connectivity.connected_since[host.id])
-        return since <= self.fleet.now - CATCH_UP_TIMEOUT_SECONDS
+        return since <= self.fleet.now - self.timeouts.get(host, CATCH_UP_TIMEOUT_SECONDS)
 
     def _check_deadline(self, host: Host, held_round: int | None) -> None:
         """A peer connected to a majority for the last 60 s must report what was saved before those 60 s."""
-        expected_round = self.history.get_latest_round_at(self.fleet.now - CATCH_UP_TIMEOUT_SECONDS)
+        timeout = self.timeouts.get(host, CATCH_UP_TIMEOUT_SECONDS)
+        expected_round = self.history.get_latest_round_at(self.fleet.now - timeout)
         if held_round is None or held_round < expected_round:
             since = self.fleet.connectivity.connected_since[host.id]
             self.report_violation(

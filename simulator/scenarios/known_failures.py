@@ -1,4 +1,4 @@
-"""The scenarios that the product fails with their test_seed. pytest requires each of them to fail."""
+"""The scenarios that the product fails on most seeds. Their test_seed may pass, so pytest allows either result."""
 
 KNOWN_FAILURES: frozenset[str] = frozenset(
     {

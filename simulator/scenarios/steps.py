@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Literal
 
 from simulator import store
-from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS
+from simulator.checkers.p4_catch_up import CATCH_UP_TIMEOUT_SECONDS, CatchUpChecker
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.host import Host
 from simulator.scenarios.context import Context, Measurement, RoundNumber
@@ -405,14 +405,17 @@ class ExpectThroughout(Step):
 
 
 @expression
-class DisableChecker(Step):
-    """For a fault that is outside the conditions of the promise with this name."""
+class SetCatchUpTimeout(Step):
+    """For hosts whose downlink is outside the conditions of promise P4. Their rounds must still never decrease."""
 
-    name: str
+    hosts: Hosts
+    seconds: float
 
     def execute(self, context: Context) -> None:
-        checkers = context.simulation.monitor.checkers
-        checkers[:] = [checker for checker in checkers if checker.name != self.name]
+        (checker,) = (
+            item for item in context.simulation.monitor.checkers if isinstance(item, CatchUpChecker)
+        )
+        checker.timeouts.update(dict.fromkeys(select_some(context, self.hosts), self.seconds))
 
 
 @expression

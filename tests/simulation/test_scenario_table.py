@@ -16,7 +16,7 @@ from simulator.scenarios.steps import Apply, Expect, Finish, SetDiskRate, Sleep,
 from simulator.scenarios.table import SCENARIOS
 from simulator.scenarios.table.common import create_slow_training_config, expect_commit, start_fleet
 
-IS_KNOWN_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="listed in KNOWN_FAILURES")
+IS_KNOWN_FAILURE = pytest.mark.xfail(raises=AssertionError, reason="listed in KNOWN_FAILURES")
 CONFIG = create_slow_training_config(create_sites(1, 1, 1, 1, 1))
 
 

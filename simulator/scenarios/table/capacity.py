@@ -18,10 +18,10 @@ from simulator.scenarios.metrics import (
 from simulator.scenarios.runner import Scenario
 from simulator.scenarios.steps import (
     Apply,
-    DisableChecker,
     Expect,
     ExpectWithin,
     Mark,
+    SetCatchUpTimeout,
     SetDiskRate,
     SetTrainingTime,
     Sleep,
@@ -62,7 +62,7 @@ def list_scenarios() -> Iterator[Scenario]:
         "eight-boxes-at-10-mbit",
         create_config((Site(1, 10.0, 10.0),) * 8, Settings(), chunk_count=77, scaled_model_bytes=MODEL_BYTES),
         [
-            DisableChecker("P4"),  # One download takes 64 s.
+            SetCatchUpTimeout(ALL, 64.0 + 18.0),  # One download, and the time that P4 allows for timeouts.
             Apply(Host.start),
             ExpectWithin(4 * 300.0, RoundsBehind(4) == 0, "commit 4 rounds"),
             Expect(LateUpdateCount(ALL, 1, 4) == 0),

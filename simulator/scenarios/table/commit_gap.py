@@ -6,13 +6,14 @@ from hubfleet.ledger.roster import Settings
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import Site
 from simulator.host import Host
-from simulator.scenarios.hosts import ALL, HUBS, Running
+from simulator.scenarios.hosts import ALL, HUBS, Running, SiteOf
 from simulator.scenarios.metrics import AbsentPeerCount, CommitGap, SecondsSinceCommit, UpdateCount
 from simulator.scenarios.runner import Scenario
 from simulator.scenarios.steps import (
     Apply,
-    DisableChecker,
     Expect,
+    Select,
+    SetCatchUpTimeout,
     SetDiskLatency,
     SetLinkRate,
     SetTrainingTime,
@@ -28,6 +29,7 @@ from simulator.scenarios.table.common import (
     FAST_SITE,
     HUNG_SECONDS,
     MODEL_BYTES,
+    TARGET,
     WAIT_FOR_SPREAD,
     create_config,
     expect_commit,
@@ -134,11 +136,16 @@ def _list_slow_link_scenarios() -> Iterator[Scenario]:
         ("coordinator", "uplink", "spread"),
     ):
         # One model needs 21 minutes on such a downlink, which is outside promise P4.
-        exemptions = [DisableChecker("P4")] if direction == "downlink" else []
+        exemptions = [SetCatchUpTimeout(SiteOf(TARGET), HUNG_SECONDS)] if direction == "downlink" else []
         yield _create_scenario(
             f"{role}-{direction}-slow-in-{phase}",
             sites,
-            [*triggers[phase], SetLinkRate(targets[role], direction, 0.5), *exemptions],
+            [
+                *triggers[phase],
+                Select(TARGET, targets[role]),
+                SetLinkRate(TARGET, direction, 0.5),
+                *exemptions,
+            ],
             (Expect(UpdateCount(3) > 11 / 2),),
             hub_count=3,
             chunk_count=80,

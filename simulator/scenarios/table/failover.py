@@ -40,7 +40,6 @@ from simulator.scenarios.metrics import (
 from simulator.scenarios.runner import Scenario
 from simulator.scenarios.steps import (
     Apply,
-    DisableChecker,
     Expect,
     ExpectThroughout,
     ExpectWithin,
@@ -50,6 +49,7 @@ from simulator.scenarios.steps import (
     Partition,
     ResetConnections,
     Select,
+    SetCatchUpTimeout,
     SetDiskLatency,
     SetFirewall,
     SetLinkRate,
@@ -145,16 +145,17 @@ def _list_coordinator_scenarios() -> Iterator[Scenario]:
             ExpectWithin(13.0, HostCount(TARGET & WithStatus("state", "isolated")) == 7, "report isolated"),
         ],
     )
-    yield Scenario(
-        "no-survivor-is-isolated",
-        config,
-        [
-            *start,
-            SetMinDiskLatency(ALL, 2.5),
-            Apply(Host.lose_power, HUBS),
-            ExpectThroughout(30.0, HostCount(WithStatus("state", "isolated")) == 0, "isolated peers"),
-        ],
-    )
+    for suffix, slow_down_disks in (("", SetDiskLatency), ("-constant-delay", SetMinDiskLatency)):
+        yield Scenario(
+            f"no-survivor-is-isolated{suffix}",
+            config,
+            [
+                *start,
+                slow_down_disks(ALL, 2.5),
+                Apply(Host.lose_power, HUBS),
+                ExpectThroughout(30.0, HostCount(WithStatus("state", "isolated")) == 0, "isolated peers"),
+            ],
+        )
     steps = start_fleet(1)
     for stop in STOPS.values():
         lose_coordinator = [Select(TARGET, COORDINATORS[0], 60.0), Apply(stop, TARGET), Sleep(10.0)]
@@ -350,7 +351,10 @@ def _list_reachability_scenarios() -> Iterator[Scenario]:
     for name, fault in (
         ("nothing", [Partition(ALL - TARGET, TARGET, is_one_way=True)]),
         # One model needs 53 minutes at that rate, which is outside promise P4.
-        ("only-heartbeats", [SetLinkRate(TARGET, "downlink", 0.01, is_lan=True), DisableChecker("P4")]),
+        (
+            "only-heartbeats",
+            [SetLinkRate(TARGET, "downlink", 0.01, is_lan=True), SetCatchUpTimeout(TARGET, HUNG_SECONDS)],
+        ),
     ):
         yield Scenario(
             f"H3-hubs-receive-{name}",
