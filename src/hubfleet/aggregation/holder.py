@@ -39,6 +39,8 @@ class HolderClient:
         holder, backups, monitor = holders[0], holders[1:], None
         while True:
             start_time = get_time()
+            if kind == VectorKind.BATCH and self._routes.has_timed_out(holder):
+                return []  # Another vector of this peer has left holder, which is as slow for this one.
             try:
                 copy = self.copy_vector(vector, kind, [holder, *backups])
                 holder, conflicts = await (

@@ -43,6 +43,10 @@ class Routes:
         timeout = SUSPICION_TIMEOUT_FACTOR * context.settings.failure_timeout
         self._suspects[peer_id] = now + (timeout if is_slow else context.heartbeat_interval)
 
+    def has_timed_out(self, peer_id: int) -> bool:
+        """Return whether peer_id is avoided for a timeout, and not only for a quick failure."""
+        return self._suspects.get(peer_id, now := get_time()) > now + self._context.heartbeat_interval
+
     def get_skipped(self) -> set[int]:
         """Return the suspects, and the peers of this site that missed a liveness check which this peer answered."""
         context, now = self._context, get_time()

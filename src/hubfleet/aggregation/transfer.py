@@ -14,6 +14,7 @@ from hubfleet.aggregation.eight_bit import EightBitEncoder
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
+from hubfleet.aggregation.uplink_probe import UplinkProbe
 from hubfleet.aggregation.vector_store import Vector, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
@@ -25,7 +26,7 @@ from hubfleet.runtime.tasks import ResultT, Signal, get_time, run_concurrently, 
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES, Pacer
-from hubfleet.transport.progress import Progress
+from hubfleet.transport.progress import Progress, RateMeter
 
 LAN_WORKER_COUNT = 2
 WAN_WORKER_COUNT = 4  # Fills the pacer's window, also while a download delays the replies.
@@ -59,6 +60,10 @@ class WriteBlocks(Message, frozen=True):
     is_quantized: bool
 
 
+class GetIntakeRate(Message, frozen=True):
+    """Answered with the bytes per second of shards that this peer has recently stored for other sites."""
+
+
 class Transfers:
     def __init__(
         self,
@@ -82,6 +87,10 @@ class Transfers:
         self.slow_holders: dict[int, tuple[int, int]] = {}
         """The holders that have needed a backup, each with the round and the coordinator at that time."""
         self.progress = RelayProgress(context)
+        self.sent_bytes = RateMeter(lambda: context.settings.progress_window)
+        """The payload that other sites have confirmed."""
+        self.uplink_probe = UplinkProbe(context, self.sent_bytes)
+        self._intake_bytes = RateMeter(lambda: context.settings.progress_window)
         self._encoder = EightBitEncoder(context, vector_store)
         self._context = context
         self._vector_store = vector_store
@@ -93,6 +102,7 @@ class Transfers:
         """The peer that last accepted the signatures of each vector."""
         context.messenger.serve(Offer, self._serve_offer)
         context.messenger.serve(WriteBlocks, self._serve_blocks)
+        context.messenger.serve(GetIntakeRate, self._serve_intake_rate)
 
     def estimate_lan_seconds(self) -> float:
         """Return the time for one vector to a relay that all its children send to."""
@@ -196,6 +206,8 @@ class Transfers:
         if present.bit_count() == len(geometry.blocks):
             present >>= 1  # The response to the last block waits until target has stored the vector.
 
+        order = manifest.base_round if is_shard else -1  # The oldest batch expires first.
+
         async def send_blocks(run: range) -> bool:
             is_stored, data = False, None
             for blocks in geometry.split_blocks(run, pacer.request_bytes):
@@ -210,8 +222,10 @@ class Transfers:
                     ]
                 request = WriteBlocks(manifest.id, kind, blocks.start, len(blocks), is_quantized)
                 is_stored |= await engine.send_payload(
-                    pacer, target, request, bool, payload, may_forward=may_forward
+                    pacer, target, request, bool, payload, may_forward=may_forward, order=order
                 )
+                if not context.is_in_site(target):
+                    self.sent_bytes.add_bytes(len(payload), get_time())
                 if kind != VectorKind.UPDATE:
                     self.progress.note_progress(manifest.base_round)
             return is_stored
@@ -346,9 +360,14 @@ class Transfers:
 
         async def store_blocks() -> bool:
             await self._vector_store.write(entry, blocks, payload)
+            if request.kind == VectorKind.SHARD and not self._context.is_in_site(sender):
+                self._intake_bytes.add_bytes(len(payload), get_time())
             return await self._vector_store.is_stored(entry)
 
         return await self._run_while_writable(store_blocks()), b""
+
+    async def _serve_intake_rate(self, sender: int, request: GetIntakeRate, payload: Buffer) -> Reply:
+        return self._intake_bytes.get_rate(get_time()), b""
 
     async def _run_while_writable(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         """Keepalives would make a sender wait for minutes on a write that hangs."""

@@ -5,9 +5,11 @@ A chunk crosses the uplink again only if a plan excludes its holder.
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Callable, Iterable
+from typing import NoReturn
 
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import encode_placement
@@ -15,14 +17,24 @@ from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON, Vector
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.ledger.record import UpdateKey
+from hubfleet.ledger.record import RoundNumber, UpdateKey
+from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.plan import CurrentPlan, Plan, split_into_shards
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
+from hubfleet.transport.channel import Message
 from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
 
 RETRY_HEARTBEATS = 0.25
+
+
+class AwaitUpdate(Message, frozen=True):
+    """The update of key is in its last round. Answered with whether the round stays open for it (promise P3)."""
+
+    key: tuple[PeerId, RoundNumber]
+    is_uploading: bool = False
+    """The sender's upload of it has just made progress, which renews the wait."""
 
 
 class Upload:
@@ -64,7 +76,9 @@ class Upload:
         while True:
             await current_plan.changed.wait_until(lambda: current_plan.plan)
             try:
-                plan = await run_until_first(self._place_chunks(), self._forward_plan_changes())
+                plan = await run_until_first(
+                    self._place_chunks(), self._forward_plan_changes(), self._report_progress()
+                )
             finally:
                 for task, _ in self._senders.values():
                     task.cancel()
@@ -81,6 +95,25 @@ class Upload:
         while True:
             await self._current_plan.changed.wait()
             self._changed.notify()
+
+    async def _report_progress(self) -> NoReturn:
+        """While the uplink carries this batch or those before it, its senders and its last round wait for it."""
+        context, transfers, manifest = self._context, self._transfers, self._vector.manifest
+        while True:
+            sent_bytes, unconfirmed_count = transfers.sent_bytes.total_bytes, len(self._unconfirmed)
+            await asyncio.sleep(context.heartbeat_interval)
+            is_queued = (
+                context.transfer_engine.wan_uplink.has_queue and transfers.sent_bytes.total_bytes > sent_bytes
+            )
+            if not is_queued and len(self._unconfirmed) >= unconfirmed_count:
+                continue
+            transfers.progress.note_progress(manifest.base_round)
+            if (
+                plan := self._current_plan.plan
+            ) and manifest.base_round == context.ledger.expiring_base_round:
+                request = AwaitUpdate(manifest.updates[0].key, is_uploading=True)
+                with contextlib.suppress(OSError):
+                    await context.messenger.call(plan.coordinator, request, bool, may_forward=True)
 
     async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:
         await self._current_plan.changed.wait_until(lambda: self._current_plan.plan != plan)
@@ -103,7 +136,7 @@ class Upload:
         context, chunks = self._context, self._transfers.geometry.chunks
         start_time, self._unconfirmed = get_time(), set(chunks)
         self._is_link_bound = not self._holders
-        best_seconds = math.inf
+        best_seconds, start_bytes = math.inf, self._transfers.sent_bytes.total_bytes
         while True:
             best_seconds = min(best_seconds, self._extrapolate_duration(start_time))
             for task, _ in self._senders.values():
@@ -119,6 +152,10 @@ class Upload:
                 self._start_senders()
             await self._changed.wait(context.heartbeat_interval / 2)
         if self._is_link_bound and best_seconds < math.inf:
+            # Other batches of this peer have shared the uplink.
+            sent_bytes = max(1, self._transfers.sent_bytes.total_bytes - start_bytes)
+            vector_count = sent_bytes / self._transfers.geometry.vector_size
+            best_seconds = min(best_seconds, (get_time() - start_time) / vector_count)
             self._record_duration(self._extrapolate_duration(start_time), best_seconds)
         return plan
 
@@ -157,32 +194,36 @@ class Upload:
                 del self._senders[holder]
 
     def _find_slow_holders(self, plan: Plan) -> tuple[list[int], bool]:
-        """Apply the progress rule. Also return whether the uplink has finished a shard, and then had spare capacity."""
-        context, now = self._context, get_time()
+        """Apply the progress rule. Also return whether the uplink has finished a shard, and then had spare capacity.
+
+        A holder that still answers is left or reported only if a probe has shown that the uplink is not the bottleneck.
+        """
+        context, transfers, now = self._context, self._transfers, get_time()
         remote = [item for holder, (_, item) in self._senders.items() if not context.is_in_site(holder)]
         if context.transfer_engine.wan_uplink.has_queue or all(item.remaining_count for item in remote):
             self._busy_time = now
-        has_idle_link = now - self._busy_time > context.settings.progress_window
-        expected_seconds = (
-            0.0 if has_idle_link else max(self._expected_seconds, 2 * self._estimate_seconds(plan))
-        )
+        is_last_shard = now - self._busy_time > context.settings.progress_window
+        expected_seconds = max(self._expected_seconds, 2 * self._estimate_seconds(plan))
+        suspects = self._list_overdue_holders(plan, 0.0 if is_last_shard else expected_seconds)
+        if not (suspects and transfers.uplink_probe.has_spare_capacity(suspects)):
+            return self._list_overdue_holders(plan, math.inf), False
+        for holder in suspects:
+            end_time = now + self._senders[holder][1].estimate_remaining_seconds(now)
+            if is_last_shard or end_time > self._current_plan.deadline:
+                self._slow_holders.add(holder)
+                transfers.slow_holders[holder] = plan.round, plan.coordinator
+        if self._slow_holders and not is_last_shard:  # Their replacements may be as slow.
+            self._expected_seconds = min((item.estimate_duration(now) for item in remote), default=0.0)
+        return suspects, is_last_shard
+
+    def _list_overdue_holders(self, plan: Plan, expected_seconds: float) -> list[int]:
         # No plan excludes a former hub that has failed before the batch was submitted.
         lost = self._failing_holders.difference(plan.hubs)
-        slow = {
-            holder: item
+        return [
+            holder
             for holder, (_, item) in self._senders.items()
-            if item.needs_backup(now, expected_seconds * (holder not in lost), 0.0)
-        }
-        for holder, progress in slow.items():
-            is_late = now + progress.estimate_remaining_seconds(now) > self._current_plan.deadline
-            if has_idle_link or is_late:
-                self._slow_holders.add(holder)
-                self._transfers.slow_holders[holder] = plan.round, plan.coordinator
-        if (
-            slow and self._slow_holders and not has_idle_link
-        ):  # If this link is the slow one, no other hub is faster.
-            self._expected_seconds = min((item.estimate_duration(now) for item in remote), default=0.0)
-        return list(slow), has_idle_link
+            if item.needs_backup(get_time(), 0.0 if holder in lost else expected_seconds, 0.0)
+        ]
 
     def _estimate_seconds(self, plan: Plan) -> float:
         context, transfers = self._context, self._transfers

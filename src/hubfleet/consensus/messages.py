@@ -79,6 +79,8 @@ class Heartbeat(Message, frozen=True):
     """Bitmap of the peers whose site has needed a backup in this round. They withdraw from the next elections."""
     has_expired_update: bool = False
     """A peer has reported Condition.EXPIRED_UPDATE to this ballot. Only monitoring reads it."""
+    late_failover_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The failovers of this round, under any ballot, that came after a close or after the collect timeout."""
 
     def __post_init__(self) -> None:
         if len(set(self.hubs)) < len(self.hubs):

@@ -24,6 +24,8 @@ ModelKey: TypeAlias = tuple[int, bytes]
 class Advert(Message, frozen=True):
     """The models that the sender can serve: round, SHA-256 prefix, and a chunk bitmap or None for all."""
 
+    is_coalescible = True
+
     models: tuple[tuple[RoundNumber, bytes, bytes | None], ...]
 
     def decode_chunks(self) -> dict[ModelKey, int]:

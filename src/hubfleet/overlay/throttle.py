@@ -21,7 +21,7 @@ class LinkThrottle:
         channels: Collection[Channel],
         send_request: Callable[[Channel, bool], None],
     ) -> None:
-        """channels is a live view of the links, oldest first. send_request sets is_throttled at the other end."""
+        """channels is a live view of the links. send_request sets is_throttled at the other end."""
         self.is_lagging: Callable[[], bool] = lambda: False
         self._context = context
         self._channels = channels
@@ -30,9 +30,9 @@ class LinkThrottle:
         self._flush_time = -math.inf
 
     def update_requests(self) -> None:
-        """While this peer lags, throttle all links from other sites but the oldest."""
+        """While this peer lags, throttle all links from other sites."""
         remote = (channel for channel in self._channels if not self._context.is_in_site(channel.peer_id))
-        throttled = list(remote)[1:] if self.is_lagging() else []
+        throttled = list(remote) if self.is_lagging() else []
         for channel in self._channels:
             if (channel in throttled) != (channel in self._requested):
                 self._send_request(channel, channel in throttled)

@@ -1,6 +1,7 @@
 """Runs the state machine of one ballot: passes it the messages and the time, and carries out its actions."""
 
 import asyncio
+import contextlib
 import logging
 import math
 
@@ -9,6 +10,7 @@ import msgspec
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.reduction import GetMembers, Members, Shard
+from hubfleet.aggregation.transfer import GetIntakeRate
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
 from hubfleet.ledger.bitmap import has_bit, list_bits
@@ -151,14 +153,27 @@ class Coordinator:
             for hub in self.round.assignment.hubs:
                 if not has_bit(recent_peers, hub):
                     self._context.tasks.spawn(self._query_hub(hub, 0))
+            for hub in self.round.assignment.list_reported_hubs():
+                self._context.tasks.spawn(self._query_intake_rate(hub))
+
+    async def _query_intake_rate(self, hub: int) -> None:
+        """A hub that cannot answer counts as receiving nothing."""
+        rate = 0.0
+        with contextlib.suppress(OSError):
+            rate, _ = await self._context.messenger.call(hub, GetIntakeRate(), float, may_forward=True)
+        self.round.assignment.add_intake_rate(hub, rate)
+        self.changed.notify()
 
     async def _fetch_members(self, draft: Draft) -> None:
-        for hub in sorted(draft.shards, key=lambda item: item != self._context.peer_id):
-            members = await self._query_hub(hub, draft.plan_id)
-            if members and compute_message_digest(members) == draft.members_digest:
-                self.round.on_earlier_draft(draft, members, get_time())
-                self.changed.notify()
-                return
+        """The hubs' uplinks may be full of that draft, so one timeout does not show that it is lost."""
+        while self.round.phase <= Phase.COLLECT:
+            for hub in sorted(draft.shards, key=lambda item: item != self._context.peer_id):
+                members = await self._query_hub(hub, draft.plan_id)
+                if members and compute_message_digest(members) == draft.members_digest:
+                    self.round.on_earlier_draft(draft, members, get_time())
+                    self.changed.notify()
+                    return
+            await asyncio.sleep(self._context.heartbeat_interval)
 
     async def _check_content(self, content: RoundContent) -> None:
         def list_peers() -> list[int]:

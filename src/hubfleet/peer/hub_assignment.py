@@ -10,6 +10,7 @@ from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.ledger import Ledger
+from hubfleet.peer.round_timing import RoundTiming
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +42,8 @@ class HubAssignment:
         self._replaced_hubs = 0
         """They do not return in this ballot, since each replacement postpones the close."""
         self._reporting_sites: defaultdict[int, set[str]] = defaultdict(set)
+        self._intake_rates: dict[int, float] = {}
+        """In bytes per second, of the hubs in _reporting_sites."""
         self._roster = ledger.roster
         self._expected_peers = ledger.expected_peers
         self._coordinator = coordinator
@@ -73,22 +76,38 @@ class HubAssignment:
     def mark_slow(self, peer_id: int) -> None:
         self.slow_peers |= self.get_site_peers(peer_id)
 
-    def add_slow_report(self, sender: int, holder: int, now: float) -> None:
-        """A hub is slow if most uploading sites have found that. One of them may be slow itself."""
-        by_id = self._roster.by_id
-        if (
-            holder in self.hubs
-            and sender in by_id
-            and by_id[sender].site not in self._reporting_sites[holder]
-        ):
-            self._reporting_sites[holder].add(by_id[sender].site)
+    def add_slow_report(self, sender: int, holder: int) -> None:
+        if holder in self.hubs and sender in self._roster.by_id:
+            self._reporting_sites[holder].add(self._roster.by_id[sender].site)
+
+    def list_reported_hubs(self) -> list[int]:
+        return [
+            hub for hub in self.hubs if hub in self._reporting_sites and not has_bit(self.slow_peers, hub)
+        ]
+
+    def add_intake_rate(self, hub: int, bytes_per_second: float) -> None:
+        """The highest rate counts, since the senders leave a hub that they have reported."""
+        self._intake_rates[hub] = max(bytes_per_second, self._intake_rates.get(hub, 0.0))
+
+    def mark_slow_receivers(self, timing: RoundTiming, now: float) -> None:
+        """Mark each hub that most uploading sites report, if a replacement would end the round much sooner.
+
+        A hub that receives at the rate of its link is also reported, when the sites have a backlog.
+        """
+        factor = 2 ** (self.backup_count + 1)
+        for hub in filter(self._intake_rates.__contains__, self.list_reported_hubs()):
             uploading = self._liveness.uploading & self._liveness.get_live_peers(now)
             site_count = sum(bool(peers & uploading) for peers in self._site_bitmaps)
-            if len(self._reporting_sites[holder]) > max(1, site_count / 2) and not has_bit(
-                self.slow_peers, holder
-            ):
-                logger.warning("hub %s needs a backup, since it receives too slowly", by_id[holder].name)
-                self.mark_slow(holder)
+            if len(self._reporting_sites[hub]) <= max(1, site_count / 2):
+                continue
+            if not (hubs := self.replace_hubs(self.get_site_peers(hub) | self.slow_peers, now)):
+                continue
+            intake_bytes = len(self._site_bitmaps) * timing.vector_size / len(self.hubs)
+            if intake_bytes > self._intake_rates[hub] * factor * timing.estimate_replacement_seconds(hubs):
+                logger.warning(
+                    "hub %s needs a backup, since it receives too slowly", self._roster.get_name(hub)
+                )
+                self.mark_slow(hub)
 
     def is_liveness_check_over(self, now: float) -> bool:
         """Return whether the live peers of the last record have all responded, or have had time to."""

@@ -15,7 +15,8 @@ ACCEPT       Paxos phase 2, for the model that a quorum has reported. No vote ca
 
 Failover is one transition, back to COLLECT under a new plan, which excludes a peer that is lost, has failed, or
 needs a backup by the progress rule. The sites send only that peer's chunks again. An earlier draft keeps
-spreading meanwhile, and wins if a quorum reports it first.
+spreading meanwhile, and wins if a quorum reports it first. If failovers use up the time of promise P5, the round
+closes without batches, and their holders keep the chunks for the next round.
 """
 
 import enum
@@ -48,6 +49,8 @@ logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the coordinator steps down.
 MAX_SELECTIVE_BALLOT_NUMBER = 3  # After it, a suspect coordinator stays, since no better peer may ever stand.
+MEASUREMENT_SHARE = 0.2  # Of the time that replacing a hub takes, for measuring the rate of its export.
+MAX_LATE_FAILOVER_COUNT = 3  # See Heartbeat.late_failover_count. Doubled for an update in its last round.
 
 
 class Phase(enum.IntEnum):
@@ -113,7 +116,8 @@ class Round:
         self.voters = 0
         self._ballot = ballot
         self._inherited_slow_peers = self.assignment.slow_peers
-        self._is_successor = previous is not None
+        self._previous = previous
+        self._late_failover_count = previous.late_failover_count if previous else 0
         self._timing = timing
         self._ledger = ledger = timing.ledger
         self._roster, self._settings = ledger.roster, ledger.roster.settings
@@ -165,7 +169,7 @@ class Round:
         if response.open_milliseconds is not None and not self._plan_id:
             self._timing.open_time = min(self._timing.open_time, now - response.open_milliseconds / 1000)
         for sender, holder in response.slow_holders:
-            self.assignment.add_slow_report(sender, holder, now)
+            self.assignment.add_slow_report(sender, holder)
         if response.draft_progress:
             self._add_draft_progress(response.draft_progress, now)
         if new_voters := select_flagged(response.entries, Flag.VOTED) & ~self.voters:
@@ -208,6 +212,16 @@ class Round:
             self._placements[request.manifest.id], self._timing.submit_time = request.placement, now
             self._holders |= make_bitmap(holder for holder, _ in request.placement)
         return conflicts
+
+    def on_expiring_update(self, key: UpdateKey, now: float, is_uploading: bool = False) -> bool:
+        """Return whether the update gets the whole wait for an expiring update, which no draft can cut short."""
+        if key[1] != self._ledger.expiring_base_round:
+            return False
+        self._expiring_keys[key] = now
+        if is_uploading:
+            self._timing.expiring_progress_time = now
+        has_draft = self._draft or (self._previous and self._previous.is_closed)
+        return self.phase == Phase.COLLECT and not has_draft and now < self._get_close_time()
 
     def on_content_checked(self, content: RoundContent, is_correct: bool, now: float) -> None:
         """The hubs get no request before this, since they would take a wrong checksum for a fault of their own."""
@@ -282,6 +296,8 @@ class Round:
             self._propose_reported_model(*self._draft, now)
         if Phase.PREPARE < self.phase < Phase.ACCEPT:
             self._replace_workers(now)
+            if self._should_defer_batches(now):
+                self._close_without_batches(now)
         if self.phase == Phase.COLLECT and self._should_close(now):
             self._close(now)
         if self.phase == Phase.REDUCE:
@@ -323,7 +339,7 @@ class Round:
             return
         # The first plan releases the syncs of updates, which would delay the remaining promises.
         is_early = now - self._start_time < PHASE_ONE_HEARTBEATS * self._settings.heartbeat_interval
-        if is_early and not self._is_successor and not self.assignment.is_liveness_check_over(now):
+        if is_early and not self._previous and not self.assignment.is_liveness_check_over(now):
             return
         # Rule S9: a round that cannot be archived would take the disk space that the commit of a prune needs.
         healthy = self.liveness.get_healthy(now) & self._roster.bitmap
@@ -351,7 +367,16 @@ class Round:
                 self._timing.early_close_time, now + self._settings.request_timeout
             )
         self._timing.plan_time = now
-        self._timing.resend_seconds = self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
+        previous = self._previous if self.phase == Phase.PREPARE else None
+        if self.phase != Phase.PREPARE or (previous and (previous.plan_id or previous.is_closed)):
+            self._timing.resend_seconds = self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
+            was_closed = previous.is_closed if previous else self.phase > Phase.COLLECT
+            is_overdue = now > self._timing.open_time + self._settings.collect_timeout
+            self._late_failover_count += was_closed or is_overdue
+        elif now > self._timing.open_time:  # No sender could submit before the first plan.
+            self._timing.resend_seconds = min(
+                self._settings.collect_timeout, self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
+            )
         self._enter_phase(Phase.COLLECT, now)
 
     def _reset_admission(self) -> None:
@@ -369,13 +394,17 @@ class Round:
                 workers = make_bitmap(
                     hub for hub, item in self._shard_progress.items() if item.remaining_count
                 )
-        if (straggler := self._find_straggler(estimated_seconds, now)) is not None:
-            logger.warning(
-                "hub %s needs a backup in phase %s", self._roster.get_name(straggler), self.phase.name
-            )
-            assignment.mark_slow(straggler)
-            if self.phase == Phase.REDUCE and self._content:  # It may be waiting for a former hub.
-                assignment.failed_peers |= self._content.get_holders(straggler) & ~make_bitmap(hubs)
+        assignment.mark_slow_receivers(timing, now)
+        for hub in self._list_stragglers(estimated_seconds, now):
+            holders = self._content.get_holders(hub) if self._content and self.phase == Phase.REDUCE else 0
+            if former_hubs := holders & ~make_bitmap(hubs):
+                # A replacement would wait for them too. The hub is judged once it holds its whole shard.
+                assignment.failed_peers |= former_hubs
+            else:
+                logger.warning(
+                    "hub %s needs a backup in phase %s", self._roster.get_name(hub), self.phase.name
+                )
+                assignment.mark_slow(hub)
         if unusable := assignment.find_unusable(workers, now):
             assignment.exclude_peers(unusable, now)
             self._start_plan(now)
@@ -384,23 +413,32 @@ class Round:
         exported, shards = self._exported_chunks.get_bitmap(now), self._draft[0].shards if self._draft else {}
         return {hub: sum(not has_bit(exported, index) for index in shard) for hub, shard in shards.items()}
 
-    def _find_straggler(self, estimated_seconds: float, now: float) -> int | None:
-        """Apply the progress rule to the slowest hub. Each backup doubles the allowance."""
-        assignment, progress = self.assignment, self._shard_progress
+    def _list_stragglers(self, estimated_seconds: float, now: float) -> list[int]:
+        """Apply the progress rule to the slowest hub, and to the next ones if a hub has finished.
+
+        Each backup doubles the allowance of the later ones.
+        """
+        assignment, timing, progress = self.assignment, self._timing, self._shard_progress
         remaining = sorted((item.estimate_remaining_seconds(now), hub) for hub, item in progress.items())
-        if not remaining or not remaining[-1][0] or has_bit(assignment.slow_peers, hub := remaining[-1][1]):
-            return None
-        if not progress[hub].needs_backup(now, estimated_seconds, 0.0):
-            return None
-        hubs = assignment.replace_hubs(assignment.get_site_peers(hub), now) or assignment.hubs
-        # If every link has become slow, a replacement is no faster than the fastest hub.
-        seconds = self._timing.estimate_shard_seconds(hubs) + min(
-            2 * remaining[0][0], self._timing.get_spare_seconds(now) / 2
-        )
-        seconds += self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
-        factor = 2**assignment.backup_count
-        is_slow = progress[hub].needs_backup(now, factor * estimated_seconds, factor * seconds)
-        return hub if is_slow else None
+        stragglers, replaced, factor = [], 0, 2**assignment.backup_count
+        for _, hub in reversed(remaining):
+            if has_bit(assignment.slow_peers, hub) or not progress[hub].needs_backup(
+                now, estimated_seconds, 0.0
+            ):
+                break
+            replaced |= assignment.get_site_peers(hub)
+            hubs = assignment.replace_hubs(replaced, now) or assignment.hubs
+            # If every link has become slow, a replacement is no faster than the fastest hub.
+            seconds = timing.estimate_shard_seconds(hubs) + min(
+                2 * remaining[0][0], timing.get_spare_seconds(now) / 2
+            )
+            seconds += timing.estimate_resend_seconds(hubs, 1 / len(hubs))
+            if not progress[hub].needs_backup(now, factor * estimated_seconds, factor * seconds):
+                break
+            stragglers.append(hub)
+            if remaining[0][0]:
+                break
+        return stragglers
 
     def get_awaited_peers(self, now: float) -> int:
         """Return the bitmap of the peers without whose update the round does not close before its close time."""
@@ -443,6 +481,30 @@ class Round:
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
         is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
         return not is_expiring and (is_complete or self._has_all_members())
+
+    def _should_defer_batches(self, now: float) -> bool:
+        """Time alone is no reason, or a fleet with slow links would commit only empty rounds."""
+        is_empty = self.phase > Phase.COLLECT and not self._member_ids
+        if is_empty or not self._late_failover_count or now < self._timing.empty_close_time:
+            return False
+        if (
+            self._timing.get_spare_seconds(now)
+            and self._ledger.record.body.batches
+            and not self._expiring_keys
+        ):
+            return True
+        max_count = MAX_LATE_FAILOVER_COUNT * (2 if self._expiring_keys else 1)
+        return self.phase == Phase.COLLECT and self._late_failover_count >= max_count
+
+    def _close_without_batches(self, now: float) -> None:
+        logger.warning(
+            "closing round %d without updates after %d failovers",
+            self._ledger.round + 1,
+            self._late_failover_count,
+        )
+        self._start_plan(now)  # A hub knows the members of a close by its plan id.
+        self._draft = None
+        self._close(now)
 
     def _close(self, now: float) -> None:
         timing, hubs = self._timing, self.assignment.hubs
@@ -490,8 +552,14 @@ class Round:
             self._exported_chunks, self._results = FreshSet(self._failure_timeout), {}
         self._draft, self._draft_time = (draft, members), now
         self._enter_phase(Phase.DISSEMINATE, now)
+        assignment = self.assignment
         for hub, shard in draft.shards.items():
-            self._shard_progress[hub] = Progress(len(shard), now, self._settings.progress_window)
+            # Readers finish their chunks in bursts, so a short window overestimates the rest of a slow export.
+            hubs = assignment.replace_hubs(assignment.get_site_peers(hub), now) or assignment.hubs
+            seconds = MEASUREMENT_SHARE * self._timing.estimate_replacement_seconds(hubs)
+            self._shard_progress[hub] = Progress(
+                len(shard), now, max(self._settings.progress_window, seconds)
+            )
 
     def _propose_reported_model(self, draft: Draft, members: Members, now: float) -> None:
         """A change of the membership also needs the model on a quorum of the new roster (rule S1)."""
@@ -609,5 +677,6 @@ class Round:
             separated_peers=separated_peers,
             excluded_peers=encode_bitmap(assignment.excluded_peers),
             slow_peers=encode_bitmap(assignment.slow_peers),
+            late_failover_count=self._late_failover_count,
         )
         self._actions.append(self._heartbeat)

@@ -5,6 +5,7 @@ import logging
 import math
 
 from hubfleet.aggregation.admission import Submit
+from hubfleet.aggregation.upload import AwaitUpdate
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
 from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.overlay.plan import Plan
@@ -45,6 +46,7 @@ class RoundDriver:
         components.follower.heartbeat_received.subscribe(self._on_heartbeat)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.serve(Submit, self._serve_submit)
+        context.messenger.serve(AwaitUpdate, self._serve_expiring_update)
         context.messenger.serve(ProposeChange, self._serve_change)
 
     @property
@@ -97,6 +99,8 @@ class RoundDriver:
 
     def _get_rank(self, lost: Heartbeat | None) -> int | None:
         own_id, election = self._context.peer_id, self._components.elevator.current
+        if self._components.disseminator.is_lagging:
+            return None  # Its throttled links delay the election's caches and the coordinator's heartbeats.
         successors = []
         if lost:
             hubs = dict.fromkeys((*lost.hubs, *self._context.ledger.record.body.hubs))
@@ -182,6 +186,11 @@ class RoundDriver:
 
     async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
         return await self._require_coordinator().on_submit(request), b""
+
+    async def _serve_expiring_update(self, sender: int, request: AwaitUpdate, payload: Buffer) -> Reply:
+        return self._require_coordinator().round.on_expiring_update(
+            request.key, get_time(), request.is_uploading
+        ), b""
 
     async def _serve_change(self, sender: int, request: ProposeChange, payload: Buffer) -> Reply:
         return await self._require_coordinator().on_change(request), b""

@@ -33,6 +33,8 @@ class RoundTiming:
     """How long they need for that."""
     submit_time: float = -math.inf
     """When the latest batch was accepted."""
+    expiring_progress_time: float = -math.inf
+    """When a hub last confirmed a chunk of an update in its last round."""
 
     @property
     def start_time(self) -> float:
@@ -41,6 +43,13 @@ class RoundTiming:
             self.commit_time,
             self.open_time - self.ledger.roster.settings.round_period * bool(self.ledger.round),
         )
+
+    @property
+    def empty_close_time(self) -> float:
+        """The latest close under promise P5 for a round without batches, which needs no bulk transfer."""
+        settings = self.ledger.roster.settings
+        reserve_seconds = min(COMMIT_RESERVE_SECONDS, 2 * settings.failure_timeout + settings.request_timeout)
+        return self.start_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
 
     def get_spare_seconds(self, now: float) -> float:
         """Return how long the round can go on under promise P5."""
@@ -72,7 +81,12 @@ class RoundTiming:
             return close_time
         expiry_time = close_time + EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
         upload_time = expiry_time + self.vector_size / self.ledger.roster.slowest_uplink_bytes_per_second
-        return max(close_time, upload_time if upload_time < close_limit else min(expiry_time, close_limit))
+        if upload_time < close_limit:
+            expiry_time = upload_time
+        if self.early_close_time == math.inf:  # The stated rates may be missing or too high.
+            progress_timeout = EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
+            expiry_time = max(expiry_time, self.expiring_progress_time + progress_timeout)
+        return max(close_time, min(expiry_time, close_limit))
 
     def _get_limits(self, hubs: Sequence[int], is_empty: bool) -> tuple[float, float]:
         """Return the end of the collect timeout, and the latest close. See promise P5.
@@ -109,6 +123,10 @@ class RoundTiming:
             size / roster.slowest_lone_uplink_bytes_per_second,
         )
         return roster.settings.request_timeout + TRANSFER_MARGIN * seconds
+
+    def estimate_replacement_seconds(self, hubs: Sequence[int]) -> float:
+        """Return how long a new one of hubs needs to receive its shard from every site, and to spread it."""
+        return self.estimate_resend_seconds(hubs, 1 / len(hubs)) + self.estimate_dissemination_seconds(hubs)
 
     def estimate_dissemination_seconds(self, hubs: Sequence[int]) -> float:
         """Return the time for a whole delta on the link of the slowest hub, or the measured time if longer."""

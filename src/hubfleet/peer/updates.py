@@ -1,8 +1,11 @@
 """Accepts this peer's updates, and derives the state of any update from the records."""
 
+import asyncio
+import contextlib
 import math
 
 from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Metrics, Norms, compute_update_digest
+from hubfleet.aggregation.upload import AwaitUpdate
 from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.integrity.checksum import Checksum
@@ -26,6 +29,7 @@ class Updates:
         self._locator = components.locator
         self._outcomes = components.outcomes
         self._drain = components.drain
+        self._follower = components.follower
 
     async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
         """base_round must not be above the ledger's round."""
@@ -53,7 +57,7 @@ class Updates:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
             del vector
-            if await self._wait_for_replica(entry, is_new):
+            if await self._wait_for_replica(entry, is_new) and await self._wait_for_open_round(entry):
                 return update.id
         outcome = await self._outcomes.find_outcome(update.id, update.key)
         if outcome.reason == "superseded":
@@ -94,6 +98,31 @@ class Updates:
             entry.is_unacknowledged |= is_new
             raise UnavailableError("no second peer has stored the update yet; a retry is safe")
         return True
+
+    async def _wait_for_open_round(self, entry: Entry) -> bool:
+        """Return True once a round can still include entry, or False once its key is settled (promise P3).
+
+        In the last round of entry only the coordinator knows that. A peer without a quorum cannot ask it.
+        """
+        context, follower, key = self._context, self._follower, entry.manifest.updates[0].key
+        deadline = get_time() + ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout
+        while context.ledger.settled.is_open(key):
+            if key[1] != context.ledger.expiring_base_round or not follower.is_connected():
+                return True
+            if get_time() > deadline:
+                raise UnavailableError(
+                    f"round {context.ledger.round + 1} is the last that can include base_round {key[1]}, "
+                    "and may already be closed; a retry is safe"
+                )
+            if heartbeat := follower.live_heartbeat:
+                with contextlib.suppress(OSError):
+                    is_awaited, _ = await context.messenger.call(
+                        heartbeat.coordinator, AwaitUpdate(key), bool, may_forward=True
+                    )
+                    if is_awaited:
+                        return context.ledger.settled.is_open(key)
+            await asyncio.sleep(context.heartbeat_interval / 4)
+        return False
 
     async def get_state(self, update_id: str) -> UpdateView:
         ledger, key = self._context.ledger, parse_update_key(update_id)

@@ -4,9 +4,11 @@ TCP alone fills whatever queue a modem has, and control traffic then waits behin
 the bytes in flight, over all connections in one direction, to what completes in TARGET_DELAY.
 """
 
+import bisect
 import enum
+import itertools
 import math
-from collections import Counter, defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -45,7 +47,8 @@ class Pacer:
         self._bytes_per_second = INITIAL_BYTES_PER_SECOND
         self._in_flight_bytes = 0
         self._in_flight_counts: Counter[Priority] = Counter()
-        self._queues: defaultdict[Priority, deque[object]] = defaultdict(deque)
+        self._queues: defaultdict[Priority, list[tuple[int, int]]] = defaultdict(list)
+        self._sequence = itertools.count()
         self._changed = Signal()
 
     @property
@@ -102,10 +105,10 @@ class Pacer:
         self._bytes_per_second = max(self._min_bytes_per_second, min(self._bytes_per_second, rate))
 
     @asynccontextmanager
-    async def reserve(self, size: int, priority: Priority) -> AsyncIterator[None]:
-        """Wait for room for one request of size bytes. Each priority is first come, first served."""
-        ticket, queue = object(), self._queues[priority]
-        queue.append(ticket)
+    async def reserve(self, size: int, priority: Priority, order: int = -1) -> AsyncIterator[None]:
+        """Wait for room for one request of size bytes. Each priority serves the lowest order first, then by arrival."""
+        ticket, queue = (order, next(self._sequence)), self._queues[priority]
+        bisect.insort(queue, ticket)
         try:
             await self._changed.wait_until(lambda: queue[0] is ticket and self.has_room(priority))
         finally:

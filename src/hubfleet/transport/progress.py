@@ -5,6 +5,7 @@ A worker is judged only by its count of finished chunks, so the rule covers ever
 
 import math
 from collections import deque
+from collections.abc import Callable
 
 
 class Progress:
@@ -48,3 +49,26 @@ class Progress:
             now - self._start_time > max(self._window_seconds, expected_seconds)
             and self.estimate_remaining_seconds(now) > self._window_seconds + replacement_seconds
         )
+
+
+class RateMeter:
+    """The bytes per second of one direction of a link."""
+
+    def __init__(self, get_window_seconds: Callable[[], float]) -> None:
+        self.total_bytes = 0
+        self._get_window_seconds = get_window_seconds
+        self._samples: deque[tuple[float, int]] = deque()
+        """The time of each addition within the window, and total_bytes before it."""
+
+    def add_bytes(self, size: int, now: float) -> None:
+        self._samples.append((now, self.total_bytes))
+        self.total_bytes += size
+        self._drop_samples(now)
+
+    def get_rate(self, now: float) -> float:
+        self._drop_samples(now)
+        return (self.total_bytes - self._samples[0][1]) / self._get_window_seconds() if self._samples else 0.0
+
+    def _drop_samples(self, now: float) -> None:
+        while self._samples and self._samples[0][0] < now - self._get_window_seconds():
+            self._samples.popleft()

@@ -29,9 +29,10 @@ class TransferEngine:
         response_type: type[ResponseT],
         payload: Buffer,
         may_forward: bool,
+        order: int,
     ) -> ResponseT:
-        """Raises OSError."""
-        async with pacer.reserve(len(payload), Priority.ROUND):
+        """See Pacer.reserve for order. Raises OSError."""
+        async with pacer.reserve(len(payload), Priority.ROUND, order):
             response, _ = await self._messenger.call(
                 target,
                 request,

@@ -157,3 +157,18 @@ def test_queued_reservations_are_granted_by_priority():
 )
 def test_largest_piece_is_a_fixed_share_of_the_model(model_size, expected_bytes):
     assert Pacer(MAX_WINDOW_BYTES, model_size).request_bytes == expected_bytes
+
+
+def test_lowest_order_is_served_first():
+    pacer, served = Pacer(), []
+
+    async def send_request(order):
+        async with pacer.reserve(MAX_WINDOW_BYTES, ROUND, order):
+            served.append(order)
+            await asyncio.sleep(0)
+
+    async def send_requests():
+        await asyncio.gather(*map(send_request, (9, 9, 7, 3, 5, 3)))
+
+    asyncio.run(send_requests())
+    assert served == [9, 9, 3, 3, 5, 7]

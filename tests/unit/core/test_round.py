@@ -147,6 +147,7 @@ def test_expiring_update_extends_the_round_for_a_bounded_time(is_submitted):
 def test_round_waits_past_its_timeout_while_that_costs_less_than_a_further_round(arrived_count):
     script = RoundScript(create_ledger(collect_timeout=2.0))
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
+    script.respond()
     script.run_for(script.settings.collect_timeout + 10.0)
     assert script.phase == Phase.COLLECT, "no update has arrived"
     script.submit(PEERS[:arrived_count])
@@ -337,6 +338,8 @@ def test_hub_gets_a_backup_in_collect_once_most_sending_sites_report_it_as_slow(
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.UPLOADING)
     for sender in (4, 5, 6, 6):
         script.respond(slow_holders=((sender, 1),))
+    script.round.assignment.add_intake_rate(1, 0.0)
+    script.advance()
     assert script.heartbeat.hubs == (0, 1, 2)
     script.respond(slow_holders=((2, 1),))
     assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 3, 2), [1])

@@ -1,0 +1,12 @@
+# An acknowledged update expired in its last round
+
+- **Found by** an independent test of the data path: fresh updates overtook a stale one, and closed its last round, in 8 of 8 runs. A review found two more ways:
+  the 202 came while the round closed, or the round closed while the site resent its batch for clipping.
+- **Cause.** The owner answered 202 without knowing whether the round would wait, or was even open. And the wait followed the stated link rates, not the upload.
+- **Fix.** In an update's last round, the owner first asks the coordinator (`AwaitUpdate`). If the round may be closed, it waits for the outcome: 202 if included, 422 if expired,
+  or 503 after 3 request timeouts. An urgent heartbeat response would only have narrowed the race. An upload of such an update repeats the request while it makes progress,
+  which keeps the round open up to the latest close of P5.
+- **Cost.** Requests only in an update's last round. With a small `--max-staleness`, a slow site lengthens every round. A peer without a quorum acknowledges as before.
+- **Still open.** An oversized update in a mixed batch needs three uploads: the mixed batch, the ordinary updates and itself. If those take longer than P5 allows (200 s each in the test),
+  and the round is its last, it expires and is reported. Subtracting it from the mixed batch would save an upload, but loses the ordinary updates to rounding. So one of P3 and P5 must yield there.
+- **Tests.** `tests/simulation/test_last_round.py`, `test_round_waits_for_an_expiring_update_that_fresh_ones_overtake`.

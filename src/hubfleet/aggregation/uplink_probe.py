@@ -1,0 +1,70 @@
+"""Measures whether this peer's uplink is the bottleneck of its uploads. See journal/false-slow-hubs.md.
+
+An overdue transfer does not show which end is slow: the stated rate may be wrong, and other transfers share the
+uplink. A payload to a third peer, sent during that transfer, does.
+"""
+
+import math
+from collections.abc import Collection
+from contextlib import suppress
+
+from hubfleet.context import PeerContext
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.runtime.tasks import get_time
+from hubfleet.transport.black_holes import Probe
+from hubfleet.transport.pacer import MAX_REQUEST_BYTES, MIN_SMALL_MODEL_WINDOW_BYTES, TARGET_DELAY
+from hubfleet.transport.progress import RateMeter
+
+SPARE_RATE_FACTOR = 4  # The probe must be this many times as fast as all of this peer's uploads together.
+MAX_LINK_SHARE = 0.05  # Of the uplink's time, for probes.
+
+
+class UplinkProbe:
+    def __init__(self, context: PeerContext, sent_bytes: RateMeter) -> None:
+        """sent_bytes measures the payload that other sites confirm."""
+        self._context = context
+        self._sent_bytes = sent_bytes
+        self._pass_time = self._next_time = -math.inf
+
+    def has_spare_capacity(self, holders: Collection[int]) -> bool:
+        """Return whether a recent probe was much faster than the uploads. Start one, around holders, if it is due."""
+        now = get_time()
+        if now >= self._next_time and (target := self._choose_target(holders)) is not None:
+            self._next_time = math.inf
+            self._context.tasks.spawn(self._send_probe(target))
+        return now - self._pass_time < self._context.settings.progress_window
+
+    def _choose_target(self, holders: Collection[int]) -> int | None:
+        context, roster = self._context, self._context.roster
+        sites = {roster.all_by_id[holder].site for holder in holders}
+        ranks = {
+            member.id: (
+                member.site == context.member.site,
+                not has_bit(context.ledger.expected_peers, member.id),
+                member.site in sites,
+                member.id not in roster.well_connected,
+            )
+            for member in roster.members
+            if member.id != context.peer_id and member.id not in holders
+        }
+        best_rank = min(ranks.values(), default=None)
+        targets = [peer_id for peer_id, rank in ranks.items() if rank == best_rank]
+        return context.rng.choice(targets) if targets else None
+
+    async def _send_probe(self, target: int) -> None:
+        """A saturated uplink delays a request by TARGET_DELAY, however small the share of this peer is."""
+        context, seconds = self._context, 0.0
+        with suppress(OSError):
+            await context.messenger.call(target, Probe(b""), bytes)  # Opens the connection.
+            start_time = get_time()
+            rate = SPARE_RATE_FACTOR * self._sent_bytes.get_rate(start_time)
+            size = math.ceil(
+                min(MAX_REQUEST_BYTES, max(MIN_SMALL_MODEL_WINDOW_BYTES / 2, rate * TARGET_DELAY))
+            )
+            try:
+                await context.messenger.call(target, Probe(b""), bytes, bytes(size))
+            finally:
+                seconds = get_time() - start_time
+            if seconds < TARGET_DELAY and size > rate * seconds:
+                self._pass_time = get_time()
+        self._next_time = get_time() + max(context.heartbeat_interval, seconds / MAX_LINK_SHARE)

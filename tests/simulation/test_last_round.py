@@ -1,0 +1,56 @@
+"""An update that is acknowledged in its last round is included in it (promise P3)."""
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from simulator import Simulation, Site
+from tests.simulation.fleets import create_config, run_to_round
+from tests.simulation.test_faulty_updates import disable_prediction
+
+EXCEEDS_P5 = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="promise P5 leaves no time for a third upload"
+)
+
+
+def list_expired_ids(simulation, last_base_round):
+    """Return the acknowledged updates up to last_base_round that no round includes."""
+    included = {update.update_id for view in simulation.history.views.values() for update in view.updates}
+    acknowledged = simulation.monitor.exactly_once.acknowledgements
+    assert included
+    return [
+        item for item in acknowledged if int(item.split("-")[1]) <= last_base_round and item not in included
+    ]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_update_that_misses_the_close_of_its_last_round_is_not_acknowledged(seed):
+    """Training ends before, during and after the close."""
+    config = create_config(
+        (Site(3, 10.0, 10.0),) * 3,
+        settings=Settings(round_period=0.0, collect_timeout=6.0, max_staleness=0),
+        training_time=5.0,
+        scaled_model_bytes=4e6,
+    )
+    with Simulation(config, seed) as simulation:
+        run_to_round(simulation, 13)
+        assert list_expired_ids(simulation, 11) == []
+
+
+@pytest.mark.parametrize(
+    ("uplink_mbit", "roster_rate_factor"), [(0.4, 25.0), pytest.param(0.125, 1.0, marks=EXCEEDS_P5)]
+)
+def test_update_that_is_resent_for_clipping_in_its_last_round_is_included(
+    monkeypatch, uplink_mbit, roster_rate_factor
+):
+    """An upload takes 63 or 200 s, and the site needs three."""
+    config = create_config(
+        (Site(3, uplink_mbit, 100.0, roster_rate_factor=roster_rate_factor), *[Site(3, 100.0, 100.0)] * 3),
+        settings=Settings(round_period=0.0, collect_timeout=80.0, max_staleness=0),
+        training_time=3.0,
+        coordinates_per_peer=2**16,
+    )
+    disable_prediction(monkeypatch)
+    with Simulation(config, 980200) as simulation:
+        run_to_round(simulation, 1)
+        simulation.workload.faulty_host = simulation.hosts[0]
+        assert len(run_to_round(simulation, 2).updates) == 12

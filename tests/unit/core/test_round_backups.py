@@ -1,0 +1,47 @@
+"""The evidence on which a coordinator replaces a live hub. round_script.PEERS describes the fleet."""
+
+import pytest
+
+from hubfleet.consensus.messages import Flag
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from tests.unit.core.round_script import PEERS, USUAL_FLAGS, RoundScript, create_ledger
+from tests.unit.core.test_round import BACKUP_SECONDS, QUORUM, list_excluded_peers
+
+
+@pytest.mark.parametrize(("intake_mbit", "hubs"), [(90.0, (0, 1, 2)), (5.0, (0, 3, 2))])
+def test_reported_hub_stays_while_it_receives_at_the_rate_of_its_link(intake_mbit, hubs):
+    script = RoundScript(create_ledger(80_000_000))
+    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.UPLOADING)
+    script.respond(slow_holders=tuple((sender, 1) for sender in QUORUM))
+    assert script.heartbeat.hubs == (0, 1, 2)
+    for rate in (intake_mbit * 125_000, 0.0):
+        script.round.assignment.add_intake_rate(1, rate)
+        script.advance()
+        assert script.heartbeat.hubs == hubs
+
+
+def test_reported_hub_stays_if_only_a_slower_peer_can_replace_it():
+    script = RoundScript(create_ledger(80_000_000, last_mbit=1.0))
+    script.flags = {item: USUAL_FLAGS | Flag.UPLOADING | Flag.QUARANTINED * (2 < item < 6) for item in PEERS}
+    script.respond(slow_holders=tuple((sender, 1) for sender in QUORUM))
+    script.round.assignment.add_intake_rate(1, 5.0 * 125_000)
+    script.advance()
+    assert script.heartbeat.hubs == (0, 1, 2)
+
+
+def test_overdue_hubs_are_replaced_together():
+    script = RoundScript(create_ledger(hub_count=4))
+    script.submit()
+    script.return_shards(0)
+    assert script.run_to_next_plan() == pytest.approx(BACKUP_SECONDS, abs=0.6)
+    assert script.heartbeat.hubs == (0, 4, 5, 6)
+
+
+def test_hub_that_waits_for_a_former_hub_stays():
+    script = RoundScript()
+    script.submit(PEERS[:-1])
+    script.submit(PEERS[-1:], holders=(0, 5, 2))
+    script.return_shards(0, 2)
+    script.run_to_next_plan()
+    assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 1, 2), [5])
+    assert list_bits(decode_bitmap(script.heartbeat.slow_peers)) == []

@@ -1,0 +1,44 @@
+"""Every round ends, and no sooner than an acknowledged update in its last round allows."""
+
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
+from hubfleet.peer.round import Phase
+from tests.unit.core.builders import commit_round
+from tests.unit.core.round_script import PEERS, RESULT, RoundScript, create_ledger
+
+
+def test_short_collect_timeout_closes_the_first_plan():
+    script = RoundScript(create_ledger(collect_timeout=1.0))
+    assert script.run_until(lambda: script.phase != Phase.COLLECT) == 1.0
+
+
+def test_round_whose_shards_fail_under_every_ballot_closes_without_batches():
+    script = RoundScript()
+    while script.phase == Phase.COLLECT:
+        assert script.now < COMMIT_INTERVAL_SECONDS
+        script.submit()
+        script.run_for(5.0)
+        ballot = (script.ballot[0] + 1, 0, 0, 0)
+        script = RoundScript(previous=script.heartbeat, now=script.now + 5.0, ballot=ballot)
+    script.report_draft({RESULT: PEERS})
+    assert script.list_included_peers() == []
+    assert COMMIT_INTERVAL_SECONDS - 30 < script.now < COMMIT_INTERVAL_SECONDS
+
+
+def test_slow_round_without_a_failover_keeps_its_batches():
+    script = RoundScript()
+    script.submit()
+    script.return_shards()
+    script.report_draft(is_advancing=True)
+    script.run_for(2 * COMMIT_INTERVAL_SECONDS)
+    script.report_draft({RESULT: PEERS})
+    assert script.list_included_peers() == [*PEERS]
+
+
+def test_round_waits_for_an_expiring_update_that_fresh_ones_overtake():
+    script = RoundScript(commit_round(create_ledger(max_staleness=1)))
+    assert script.round.on_expiring_update((6, 0), script.now)
+    script.submit()
+    script.run_for(script.settings.collect_timeout)
+    assert script.phase == Phase.COLLECT
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    assert not script.round.on_expiring_update((5, 0), script.now)
