@@ -8,6 +8,7 @@ import pytest
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.large_fleet import scale_flow_control
+from simulator.runner import run_seed
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
 
 
@@ -75,3 +76,7 @@ def test_hub_with_a_slow_downlink_is_replaced_before_the_close(has_rates_in_rost
         assert f"hub {hub.name} needs a backup, since it receives too slowly" in timeline.getvalue()
         assert len(run_to_round(simulation, 2).updates) == len(simulation.hosts)
         assert list_slow_hubs(timeline) == [hub.name]
+
+
+def test_seed_that_had_three_hubs_with_slow_disks_has_no_violation():
+    assert run_seed(25002804).violation is None
