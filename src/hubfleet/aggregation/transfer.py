@@ -206,7 +206,7 @@ class Transfers:
         if present.bit_count() == len(geometry.blocks):
             present >>= 1  # The response to the last block waits until target has stored the vector.
 
-        order = manifest.base_round if is_shard else -1  # The oldest batch expires first.
+        order = manifest.base_round  # The oldest vector expires first.
 
         async def send_blocks(run: range) -> bool:
             is_stored, data = False, None

@@ -105,7 +105,7 @@ class Pacer:
         self._bytes_per_second = max(self._min_bytes_per_second, min(self._bytes_per_second, rate))
 
     @asynccontextmanager
-    async def reserve(self, size: int, priority: Priority, order: int = -1) -> AsyncIterator[None]:
+    async def reserve(self, size: int, priority: Priority, order: int = 0) -> AsyncIterator[None]:
         """Wait for room for one request of size bytes. Each priority serves the lowest order first, then by arrival."""
         ticket, queue = (order, next(self._sequence)), self._queues[priority]
         bisect.insort(queue, ticket)
