@@ -47,6 +47,7 @@ from simulator.scenarios.steps import (
     Select,
     SetLinkRate,
     SetPortDelay,
+    SetTrainingTime,
     Sleep,
     WaitForRound,
     WaitForTransfer,
@@ -311,6 +312,8 @@ def _list_second_copy_scenarios() -> Iterator[Scenario]:
         SetLinkRate(TARGET, "uplink", 0.4),
         WaitUntil(AcknowledgedCount(TARGET, base_round=1) == 1, 180),
         SetLinkRate(TARGET, "uplink", 100.0),
+        SetTrainingTime(ALL, 60.0),  # Else the next transfer of TARGET may be another peer's batch.
+        SetTrainingTime(TARGET, 10.0),
         WaitForRound(2, ALL),
         Sleep(1.0),
     ]

@@ -89,9 +89,17 @@ class HolderClient:
         async def copy_to_first() -> tuple[int, list[UpdateKey]] | None:
             return holder, await transfers.push_vector(vector, holder, kind, progress, link)
 
+        def needs_backup() -> bool:
+            """Behind this peer's older vectors, any holder is slower than a backup that bypasses their queue."""
+            return progress.needs_backup(get_time(), expected_seconds, 2 * expected_seconds) and (
+                context.is_in_site(holder)
+                or not transfers.upload_count
+                or transfers.uplink_probe.has_spare_capacity([holder])
+            )
+
         async def copy_to_backup() -> tuple[int, list[UpdateKey]] | None:
             """Return None once the backup is projected to finish first."""
-            while not progress.needs_backup(get_time(), expected_seconds, 2 * expected_seconds):
+            while not needs_backup():
                 await asyncio.sleep(context.heartbeat_interval / 4)
             # The requests to holder fill the window of link.
             backup, backup_link = self._create_progress(), Pacer(model_size=transfers.geometry.vector_size)

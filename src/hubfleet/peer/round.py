@@ -555,7 +555,8 @@ class Round:
         assignment = self.assignment
         for hub, shard in draft.shards.items():
             # Readers finish their chunks in bursts, so a short window overestimates the rest of a slow export.
-            hubs = assignment.replace_hubs(assignment.get_site_peers(hub), now) or assignment.hubs
+            replaced = assignment.get_site_peers(hub) if hub in assignment.hubs else 0
+            hubs = assignment.replace_hubs(replaced, now) or assignment.hubs
             seconds = MEASUREMENT_SHARE * self._timing.estimate_replacement_seconds(hubs)
             self._shard_progress[hub] = Progress(
                 len(shard), now, max(self._settings.progress_window, seconds)
