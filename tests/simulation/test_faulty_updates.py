@@ -144,20 +144,8 @@ def test_mixed_batch_is_split_and_included_in_the_same_round(faulty_id, max_stal
         assert [len(simulation.history.views[number].updates) for number in range(3, 7)] == [17, 16, 17, 17]
 
 
-@pytest.mark.parametrize(
-    ("uplink_mbit", "seed"),
-    [
-        *[(0.4, seed) for seed in range(980200, 980203)],
-        *[(0.125, seed) for seed in range(980200, 980202)],
-        pytest.param(
-            0.125,
-            980202,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, reason="the round closes before the second upload"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", range(980200, 980203))
+@pytest.mark.parametrize("uplink_mbit", [0.4, 0.125])
 def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_was_mixed(
     seed, uplink_mbit, monkeypatch
 ):
