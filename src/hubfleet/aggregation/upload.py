@@ -53,6 +53,8 @@ class Upload:
         self._slow_holders: set[int] = set()
         self._failing_holders: set[int] = set()
         """Those whose latest request has failed."""
+        self._failed_holders: set[int] = set()
+        """Those for which any request has failed."""
         self._is_link_bound = False
         """Whether the duration of the upload measures the uplink: no holder has failed or left it idle."""
         self._expected_seconds = 0.0
@@ -204,9 +206,12 @@ class Upload:
             self._busy_time = now
         is_last_shard = now - self._busy_time > context.settings.progress_window
         expected_seconds = max(self._expected_seconds, 2 * self._estimate_seconds(plan))
-        suspects = self._list_overdue_holders(plan, 0.0 if is_last_shard else expected_seconds)
+        suspects = self._list_overdue_holders(
+            self._failed_holders, 0.0 if is_last_shard else expected_seconds
+        )
         if not (suspects and transfers.uplink_probe.has_spare_capacity(suspects)):
-            return self._list_overdue_holders(plan, math.inf), False
+            # No plan excludes a former hub that has failed before the batch was submitted.
+            return self._list_overdue_holders(self._failing_holders.difference(plan.hubs), math.inf), False
         for holder in suspects:
             end_time = now + self._senders[holder][1].estimate_remaining_seconds(now)
             if is_last_shard or end_time > self._current_plan.deadline:
@@ -216,13 +221,12 @@ class Upload:
             self._expected_seconds = min((item.estimate_duration(now) for item in remote), default=0.0)
         return suspects, is_last_shard
 
-    def _list_overdue_holders(self, plan: Plan, expected_seconds: float) -> list[int]:
-        # No plan excludes a former hub that has failed before the batch was submitted.
-        lost = self._failing_holders.difference(plan.hubs)
+    def _list_overdue_holders(self, failed: set[int], expected_seconds: float) -> list[int]:
+        """expected_seconds does not apply to the holders in failed."""
         return [
             holder
             for holder, (_, item) in self._senders.items()
-            if item.needs_backup(get_time(), 0.0 if holder in lost else expected_seconds, 0.0)
+            if item.needs_backup(get_time(), 0.0 if holder in failed else expected_seconds, 0.0)
         ]
 
     def _estimate_seconds(self, plan: Plan) -> float:
@@ -268,6 +272,7 @@ class Upload:
             except OSError as error:
                 logger.debug("peer %d does not take a shard: %s", holder, error)
                 self._failing_holders.add(holder)
+                self._failed_holders.add(holder)
                 mismatch_count += str(error) == CHECKSUM_ERROR_REASON
                 # One mismatch may be this peer's fault, and so may a mismatch at every hub.
                 if mismatch_count > 1 and any(not item.remaining_count for _, item in self._senders.values()):
