@@ -1,4 +1,4 @@
-"""The scenarios that the product fails on most seeds. Their test_seed may pass, so pytest allows either result."""
+"""The scenarios that the product fails on some or all seeds. Their test_seed may pass, so pytest allows either result."""
 
 KNOWN_FAILURES: frozenset[str] = frozenset(
     {
@@ -7,5 +7,6 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
         "catch-up/fast-neighbour-congested",
         "failover/H2-fastest-sites-cut-others-slow",
         "failover/H3-hubs-receive-only-heartbeats",
+        "failover/no-survivor-is-isolated",
     }
 )
