@@ -14,6 +14,8 @@ from hubfleet.transport.network import MAX_PAYLOAD_BYTES
 class ReadModel(Message, frozen=True):
     """Answered with bytes of a model file or of a delta as the payload."""
 
+    has_bulk_response = True
+
     round: RoundNumber
     sha256: bytes
     offset: Annotated[int, msgspec.Meta(ge=0, le=2**48)]

@@ -25,6 +25,8 @@ class Message(msgspec.Struct, frozen=True, array_like=True):
 
     is_coalescible: ClassVar[bool] = False
     """Whether a throttled channel may delay this notification, and drop it for a later one of its type."""
+    has_bulk_response: ClassVar[bool] = False
+    """Whether the response can take longer than a request timeout, and delays those behind it on its connection."""
 
 
 class Kind(enum.IntEnum):
@@ -76,6 +78,8 @@ class Channel:
         self.sent_time = self.received_time = get_time()
         self.pending_payload_bytes = 0
         """The total payload size of this end's pending requests."""
+        self.pending_bulk_count = 0
+        """The number of this end's pending requests with has_bulk_response."""
         self.unanswered_time = math.inf
         """The start of the current period in which a request, even a cancelled one, is pending and no reply arrives."""
         self.verified_time = -math.inf
@@ -129,6 +133,7 @@ class Channel:
         self._pending[request_id] = loop.create_future()
         self.unanswered_time = min(self.unanswered_time, loop.time())
         self.pending_payload_bytes += len(payload)
+        self.pending_bulk_count += request.has_bulk_response
         hard_deadline = loop.time() + HARD_TIMEOUT_FACTOR * timeout
 
         timer: asyncio.TimerHandle
@@ -149,6 +154,7 @@ class Channel:
         finally:
             timer.cancel()
             self.pending_payload_bytes -= len(payload)
+            self.pending_bulk_count -= request.has_bulk_response
             if self._pending.pop(request_id).cancelled() and len(payload):
                 # Only a reset discards the payload in the kernel's buffer. Messenger retries the other requests.
                 self.connection.reset()

@@ -314,8 +314,10 @@ class Messenger:
             except ConnectionError:
                 channel.close()  # The other end may have closed it as idle, or restarted: dial again.
             except TimeoutError:
-                self._unreachable.add(peer_id)
-                raise
+                # Behind a slow download, the timeout says nothing about peer_id. A new connection does.
+                if request.has_bulk_response or len(payload) or not channel.pending_bulk_count:
+                    self._unreachable.add(peer_id)
+                    raise
         if not (channel := self._find_pooled(peer_id)):
             dial, _ = self._start_dial(peer_id)
             channel = self._find_fallback_link(peer_id) or await asyncio.shield(dial)
