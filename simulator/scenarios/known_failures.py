@@ -1,4 +1,4 @@
-"""The scenarios that the product fails on some or all seeds. Their test_seed may pass, so pytest allows either result."""
+"""The scenarios that the product fails on some or all seeds. pytest allows their test_seed to pass or fail."""
 
 KNOWN_FAILURES: frozenset[str] = frozenset(
     {

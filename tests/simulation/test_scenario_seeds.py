@@ -25,17 +25,17 @@ SEEDS_BY_PATTERN = {
     ),
     # Seeds on which a row has failed.
     "catch-up/lagging-peer-finishes-downloads": [2],
-    "catch-up/only-fast-source-was-slow": [2, 3, 714],
+    "catch-up/only-fast-source-was-slow": [1, 2, 3, 5, 714],
     "commit-gap/coordinator-uplink-slow-in-upload": [715],
     "failover/no-survivor-is-isolated": range(8),
     "slow-links/holder-downlink-slow-after-slow-uplink": [1, 2],
     "slow-links/slow-site-stated-rate-true": [3],
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
-FAILING_NAMES = KNOWN_FAILURES | {"catch-up/only-fast-source-was-slow"}
+FAILING_RUNS = {("catch-up/only-fast-source-was-slow", seed) for seed in (1, 5)}
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in the README's known issues")
 RUNS = [
-    pytest.param(name, seed, marks=[IS_OPEN_BUG] * (name in FAILING_NAMES))
+    pytest.param(name, seed, marks=[IS_OPEN_BUG] * (name in KNOWN_FAILURES or (name, seed) in FAILING_RUNS))
     for pattern, seeds in SEEDS_BY_PATTERN.items()
     for name, scenario in SCENARIOS.items()
     for seed in seeds
