@@ -20,6 +20,7 @@ from tests.simulation.test_archive_repair import (
 )
 from tests.simulation.test_failed_disks import fail_reads_and_writes, hang_disk
 from tests.simulation.test_membership import commit_change, submit_change
+from tests.simulation.test_update_durability import list_holders
 
 
 def get_refusal(simulation, via, **fields):
@@ -307,3 +308,21 @@ def test_box_with_a_failed_disk_is_removed_without_an_option(fail_disk, has_upda
         fail_disk(failed)
 
         commit_change(simulation, via, removed=[failed])
+
+
+def test_leaving_holder_copies_an_update_whose_owner_has_it_and_refuses_the_drain():
+    def raise_timeout():
+        raise TimeoutError("a write hangs, while reads succeed")
+
+    with run_idle_fleet(2, 3, 3) as simulation:
+        owner, pair, others = simulation.hosts[0], simulation.hosts[:2], simulation.hosts[2:]
+        key = owner.name, owner.ledger.round
+        simulation.history.submissions[key] = [Submission(*key, 1, 0, 0.0, simulation.now)]
+        update_id = submit_update(simulation, owner)
+        assert not list_holders(others, update_id)
+        owner.peer.components.vector_store.check_responsive = raise_timeout
+
+        commit_change(simulation, others[0], removed=pair, abandoned_update_owners=(owner.id,))
+
+        included_rounds = simulation.monitor.exactly_once.included_rounds
+        assert update_id in included_rounds or len(list_holders(others, update_id)) >= 2

@@ -34,6 +34,12 @@ class EnsureOtherCopy(Message, frozen=True):
     excluded: frozenset[PeerId]
 
 
+class IsCopyingUpdate(Message, frozen=True):
+    """Answered with whether a drain of the receiver is still copying the update."""
+
+    update_id: str
+
+
 class _Lease:
     def __init__(self, leaving: frozenset[int]) -> None:
         self.leaving = leaving
@@ -61,6 +67,7 @@ class UpdateDrain:
         self._has_marker = False
         self._marker_task: asyncio.Task[None] | None = None
         context.messenger.serve(EnsureOtherCopy, self._serve_copy_request)
+        context.messenger.serve(IsCopyingUpdate, self._serve_copy_state)
 
     @property
     def is_active(self) -> bool:
@@ -175,8 +182,9 @@ class UpdateDrain:
         await self._vector_store.changed.wait_until(lambda: entry.is_complete)
         if self._is_round_faster_than_copies(leaving):
             await self._context.ledger_changed.wait()
+        start_deadline = get_time() + self._context.settings.request_timeout
         while True:
-            is_left_to_owner = await self._is_left_to_owner(entry, leaving)
+            is_left_to_owner = await self._is_left_to_owner(entry, leaving, start_deadline)
             holder = await self._repair.ensure_other_copy(entry, leaving, may_copy=not is_left_to_owner)
             if holder is not None:
                 with suppress(OSError):
@@ -195,13 +203,25 @@ class UpdateDrain:
         copy_seconds = site_bytes / context.member.uplink_bytes_per_second
         return copy_seconds > max(settings.round_period, settings.collect_timeout)
 
-    async def _is_left_to_owner(self, entry: Entry, leaving: frozenset[int]) -> bool:
-        """Return whether another leaving peer owns entry and has it, and so sends it too."""
+    async def _is_left_to_owner(self, entry: Entry, leaving: frozenset[int], start_deadline: float) -> bool:
+        """Return whether another leaving peer owns entry and sends it too. Its drain may begin until start_deadline."""
         update = entry.manifest.updates[0]
         if update.peer == self._context.peer_id or update.peer not in leaving:
             return False
         states = await self._locator.query_peers([update.peer], update.id)
-        return any(state.has_copy for state in states.values())
+        if not any(state.has_copy for state in states.values()):
+            return False
+        if get_time() < start_deadline:
+            return True
+        try:
+            return (await self._history.call(update.peer, IsCopyingUpdate(update.id), bool))[0]
+        except OSError:
+            return False
+
+    async def _serve_copy_state(self, sender: int, request: IsCopyingUpdate, payload: Buffer) -> Reply:
+        entry = self._vector_store.find_update(request.update_id)
+        tasks = (lease.copy_tasks.get(entry) for lease in self._leases.values() if entry)
+        return any(task and not task.done() for task in tasks), b""
 
     async def _serve_copy_request(self, sender: int, request: EnsureOtherCopy, payload: Buffer) -> Reply:
         entry = self._vector_store.find_update(request.update_id)
