@@ -3,15 +3,16 @@
 import json
 import os
 import pty
+import shutil
 import signal
 import subprocess
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import psutil
 import pytest
 
 from hubfleet import Client
-from hubfleet.cluster.ports import reclaim_ports
+from hubfleet.cluster.ports import reclaim_ports, reserve_ports
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.transport.address import parse_address
 from tests.launcher.support import (
@@ -100,6 +101,44 @@ def test_loss_of_the_quorum_ends_the_launcher_with_an_error():
         _, stderr = launcher.communicate(timeout=TIMEOUT_SECONDS)
     assert launcher.returncode == 1 and "quorum" in stderr and "Traceback" not in stderr
     assert not any(map(is_alive, peers))
+
+
+def test_launcher_continues_while_peers_that_were_restarted_by_hand_complete_the_quorum(tmp_path):
+    with start_command(*SMALL_FLEET, "--json", "--directory", tmp_path) as launcher, ExitStack() as stack:
+        for peer in wait_for_peers(launcher)[:3]:
+            peer.terminate()
+            warning = launcher.stderr.readline()
+            assert warning.startswith("warning: peer "), warning
+            path = tmp_path / "peers" / warning.split()[2]
+            command = [*COMMAND, "run", str(path), "--trainer", "synthetic"]
+            process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+            stack.callback(process.kill)
+            latest_round = Client.from_peer_directory(path).wait_for_round(1, TIMEOUT_SECONDS).round
+        while json.loads(launcher.stdout.readline())["round"] < latest_round + 3:
+            pass
+
+        stack.close()
+        _, stderr = launcher.communicate(timeout=TIMEOUT_SECONDS)
+    assert launcher.returncode == 1 and "quorum" in stderr
+
+
+def test_directory_resumes_after_a_member_was_exchanged_for_one_of_another_name(tmp_path):
+    with reserve_ports(2) as ports:
+        with start_command(*SMALL_FLEET, "--json", "--directory", tmp_path) as launcher:
+            wait_for_peers(launcher)
+            inventory_path = tmp_path / "added.csv"
+            inventory_path.write_text(
+                f"name,site,address,api_address\nadded,yard000,127.0.0.1:{ports[0]},127.0.0.1:{ports[1]}\n"
+            )
+            options = "--peer-directory", tmp_path / "peers/peer0", "--admin-directory", tmp_path / "admin"
+            parse_json_lines(run_command("members", "remove", "peer4", "--json", *options))
+            parse_json_lines(run_command("members", "add", "--inventory", inventory_path, "--json", *options))
+            launcher.terminate()
+            launcher.communicate(timeout=TIMEOUT_SECONDS)
+        shutil.rmtree(tmp_path / "peers/peer4")
+        result = run_command("cluster", "up", "--json", "--rounds", 3, "--directory", tmp_path)
+    assert len(parse_json_lines(result)) == 3 and "peer4" not in result.stderr
+    assert (tmp_path / "logs/added.log").exists()
 
 
 def test_directory_resumes_a_stopped_fleet(tmp_path):

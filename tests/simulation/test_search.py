@@ -79,6 +79,35 @@ def test_peers_of_a_large_fleet_find_a_single_member_and_keep_the_link(cut_off_c
             assert absent[0].get_status().state == "active"
 
 
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=False,
+    reason="the scan tries each pair once in 20 scans; a random dial may be earlier",
+)
+def test_large_site_finds_its_only_path_in_time_at_the_probe_rate_of_a_large_fleet(monkeypatch):
+    monkeypatch.setattr(
+        reachability, "SITE_PROBES_PER_SECOND", 160 / 16
+    )  # As for 4,000 peers: one roster per scan.
+    with run_regular_fleet(*[20] * 8) as simulation:
+        absent, others = simulation.hosts[:20], simulation.hosts[20:]
+        for member in others[7::40]:
+            cut_id = simulation.partition(absent, others)
+            round_number = simulation.history.latest_round + 2
+            simulation.wait_for_round(round_number)
+            remaining_cut_ids = [
+                simulation.partition(absent, [host for host in others if host is not member]),
+                simulation.partition(absent[:-1], others),
+            ]
+            simulation.heal_partition(cut_id)
+
+            simulation.run_for(60)
+            assert absent[-1].get_status().round >= round_number
+
+            for cut_id in remaining_cut_ids:
+                simulation.heal_partition(cut_id)
+            simulation.wait_for_round(simulation.history.latest_round, absent)
+
+
 def test_large_minority_probes_each_member_once_per_site_and_scan(monkeypatch):
     monkeypatch.setattr(
         reachability, "SITE_PROBES_PER_SECOND", 36 / 16

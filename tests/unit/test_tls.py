@@ -15,7 +15,7 @@ import pytest
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.provisioning.credentials import CertificateAuthority
-from hubfleet.transport import tls
+from hubfleet.transport import resolver, tls
 from hubfleet.transport.framing import encode_preamble, encode_prefix
 from hubfleet.transport.network import MAX_PAYLOAD_BYTES, WIRE_VERSION
 from hubfleet.transport.tls import TlsNetwork
@@ -96,6 +96,7 @@ async def test_probes_leave_no_descriptor_and_do_not_count_as_failed_handshakes(
 
 @run_on_uvloop
 async def test_cancelled_probes_do_not_queue_lookups_at_a_stalled_resolver(fleet, monkeypatch):
+    monkeypatch.setattr(resolver, "MAX_PROBE_LOOKUP_COUNT", 2)
     client = await fleet.start_endpoint()
     name_server = MockNameServer(monkeypatch)
     for index in range(10):
@@ -113,6 +114,7 @@ class MockNameServer:
 
     def __init__(self, monkeypatch):
         self.addresses, self.queries, self.timed_out = {}, [], threading.Event()
+        self.error_code = socket.EAI_AGAIN
         self._getaddrinfo = socket.getaddrinfo
         monkeypatch.setattr(socket, "getaddrinfo", self.resolve_host)
 
@@ -121,7 +123,7 @@ class MockNameServer:
             self.queries.append((host, threading.current_thread()))
             if host not in self.addresses:
                 self.timed_out.wait(120)
-                raise socket.gaierror(socket.EAI_AGAIN, "timeout")
+                raise socket.gaierror(self.error_code, "timeout")
             host = self.addresses[host]
         return self._getaddrinfo(host, port, flags=socket.AI_NUMERICHOST, **options)
 
@@ -153,6 +155,39 @@ async def test_last_address_is_dialled_while_the_name_server_does_not_answer(fle
     name_server.timed_out.set()
     await client.network.connect(1, address)
     assert len(client.network.list_connections()) == 3
+
+
+@run_on_uvloop
+async def test_last_address_survives_a_timeout_that_a_search_domain_reports_as_an_unknown_name(
+    fleet, monkeypatch
+):
+    name_server, host_resolver = MockNameServer(monkeypatch), resolver.Resolver()
+    name_server.addresses["live"] = "127.0.0.1"
+    expected = await host_resolver.resolve_host("live", 1)
+    name_server.addresses.clear()
+    name_server.error_code = socket.EAI_NONAME
+    name_server.timed_out.set()
+    while len(name_server.queries) < 4:
+        assert await host_resolver.resolve_host("live", 1) == expected
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+@run_on_uvloop
+async def test_live_name_is_probed_while_the_lookups_of_a_lost_site_stall(fleet, monkeypatch, is_cached):
+    client, server = await fleet.start_endpoint(), await fleet.start_endpoint()
+    name_server, address = MockNameServer(monkeypatch), f"live.invalid:{server.port}"
+    name_server.addresses["live.invalid"] = "127.0.0.1"
+    if is_cached:
+        await client.network.probe_port(1, address)
+    lost_count = 2 * resolver.MAX_PROBE_LOOKUP_COUNT if is_cached else 96
+    probes = [client.network.probe_port(2, f"lost{index}.invalid:1") for index in range(lost_count)]
+    lost_probes = asyncio.gather(*probes, return_exceptions=True)
+    await asyncio.sleep(0)
+    try:
+        await client.network.probe_port(1, address)
+    finally:
+        name_server.timed_out.set()
+        await lost_probes
 
 
 @run_on_uvloop

@@ -93,7 +93,7 @@ def run_local_fleet(
             ) as processes:
                 processes.start_all()
                 reporter.start()
-                monitor = FleetMonitor(processes, fleet.roster.quorum_size, reporter)
+                monitor = FleetMonitor(processes, reporter)
                 start_round = None if fleet.is_resumed else 0
                 is_interrupted = asyncio.run(run_until_signal(monitor.run(start_round, rounds)))
         finally:

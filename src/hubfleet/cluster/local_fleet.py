@@ -12,7 +12,7 @@ import msgspec
 from hubfleet.cluster.ports import LOOPBACK_HOST, reclaim_ports, reserve_ports
 from hubfleet.cluster.resources import check_resources
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Roster, Settings
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Settings
 from hubfleet.provisioning.fleet import create_fleet
 from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -43,12 +43,8 @@ class FleetOptions(msgspec.Struct, frozen=True):
 class LocalFleet:
     directory: Path
     options: FleetOptions
-    roster: Roster
+    peer_directories: dict[str, Path]
     is_resumed: bool
-
-    @property
-    def peer_directories(self) -> dict[str, Path]:
-        return {member.name: self.directory / "peers" / member.name for member in self.roster.members}
 
     @property
     def log_directory(self) -> Path:
@@ -119,8 +115,8 @@ def _provision_fleet(directory: Path, given_options: Mapping[str, Any], resource
     )
     create_fleet(rows, model, settings, directory)
     (directory / OPTIONS_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(options)) + b"\n")
-    roster = PeerDirectory(directory / "peers" / rows[0].name).read_genesis().roster
-    return LocalFleet(directory, options, roster, is_resumed=False)
+    paths_by_name = {row.name: directory / "peers" / row.name for row in rows}
+    return LocalFleet(directory, options, paths_by_name, is_resumed=False)
 
 
 def _reopen_fleet(directory: Path, given_options: Mapping[str, Any], resources: ExitStack) -> LocalFleet:
@@ -150,4 +146,5 @@ def _reopen_fleet(directory: Path, given_options: Mapping[str, Any], resources: 
         for address in (peer_directory.config.listen_address, peer_directory.config.api_address)
     ]
     resources.enter_context(reclaim_ports(ports))
-    return LocalFleet(directory, options, peer_directories[0].read_genesis().roster, is_resumed=True)
+    paths_by_name = {peer_directory.config.name: peer_directory.path for peer_directory in peer_directories}
+    return LocalFleet(directory, options, paths_by_name, is_resumed=True)

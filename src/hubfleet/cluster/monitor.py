@@ -20,6 +20,7 @@ _MAX_LONG_POLL_SECONDS = 20
 _IDLE_REQUESTS_PER_SECOND = 20
 _RETRY_DELAY_SECONDS = 0.25
 _TRAINER_FAILURE_TIMEOUT_SECONDS = 10.0
+_QUORUM_LOSS_TIMEOUT_SECONDS = 30.0
 
 
 class FleetListener(Protocol):
@@ -33,9 +34,12 @@ class FleetListener(Protocol):
 
 
 class FleetMonitor:
-    def __init__(self, group: ProcessGroup, quorum_size: int, listener: FleetListener) -> None:
+    def __init__(self, group: ProcessGroup, listener: FleetListener) -> None:
         self._group = group
-        self._quorum_size = quorum_size
+        self._quorum_size = 0
+        """From the latest status."""
+        self._active_names: set[str] = set()
+        """The running peers whose latest status has the state active."""
         self._listener = listener
         self._held_rounds = dict.fromkeys(group.peer_directories, -1)
         """The round of each running peer, or -1 before it reports one."""
@@ -52,7 +56,7 @@ class FleetMonitor:
         """Report round_count rounds after start_round, or without end if round_count is None.
 
         A start_round of None stands for the round that the fleet resumes from. Raises HubfleetError once
-        too few peers run to commit a round, if two peers report different models for one round, or if a round
+        too few peers run to form a quorum, if two peers report different models for one round, or if a round
         would wait for its collect timeout because every trainer has failed.
         """
         connector = aiohttp.TCPConnector(limit=0)
@@ -63,6 +67,7 @@ class FleetMonitor:
                 asyncio.create_task(run_concurrently(followers)),
                 asyncio.create_task(self._report_rounds(start_round, round_count)),
                 asyncio.create_task(self._watch_trainers()),
+                asyncio.create_task(self._watch_quorum()),
             )
             try:
                 finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -96,6 +101,19 @@ class FleetMonitor:
                 self._listener.on_round(view)
             self._model_hashes.pop(round_number - 1, None)
             round_number += 1
+
+    async def _watch_quorum(self) -> None:
+        """Peers that were added or restarted by hand run outside the group, and may complete the quorum."""
+
+        def may_have_quorum() -> bool:
+            return len(self._held_rounds) >= self._quorum_size or bool(self._active_names)
+
+        while await self._changed.wait_until(may_have_quorum, _QUORUM_LOSS_TIMEOUT_SECONDS):
+            await self._changed.wait_until(lambda: not may_have_quorum())
+        raise UnavailableError(
+            f"fewer than {self._quorum_size} peers, the quorum, run: the {len(self._held_rounds)} "
+            f"of this launcher have heard no quorum for {_QUORUM_LOSS_TIMEOUT_SECONDS:g} s"
+        )
 
     async def _watch_trainers(self) -> None:
         def have_all_failed() -> bool:
@@ -140,18 +158,21 @@ class FleetMonitor:
             else:
                 self._record_status(name, status)
                 if is_locked_out(status):
-                    # The peer keeps running without further rounds, and may never see the new quorum size.
+                    # The peer keeps running without further rounds.
                     self._listener.on_warning(f"peer {name} is locked out, so no round waits for it")
                     self._remove_peer(name)
                     return
         description = self._group.describe_exit(name)
-        if len(self._held_rounds) <= self._quorum_size:
-            raise UnavailableError(f"{description}; fewer than {self._quorum_size} peers, the quorum, run")
+        if len(self._held_rounds) == 1:
+            raise UnavailableError(f"{description}; no peer of this launcher runs")
         self._listener.on_warning(description)
         self._remove_peer(name)
 
     def _record_status(self, name: str, status: Status) -> None:
-        self._quorum_size = min(self._quorum_size, status.quorum_size)  # Added peers run elsewhere.
+        self._quorum_size = status.quorum_size
+        self._active_names.discard(name)
+        if status.state == "active":
+            self._active_names.add(name)
         if status.trainer_error and status.trainer_error not in self._reported_trainer_errors:
             self._reported_trainer_errors.add(status.trainer_error)
             self._listener.on_warning(f"the trainer of peer {name} failed: {status.trainer_error}")
@@ -159,6 +180,7 @@ class FleetMonitor:
         if status.trainer_error:
             self._trainer_errors[name] = status.trainer_error
         if status.round is None or status.model_hash is None:
+            self._changed.notify()
             return
         expected_hash = self._model_hashes.setdefault(status.round, status.model_hash)
         if status.model_hash != expected_hash:
@@ -177,5 +199,6 @@ class FleetMonitor:
         if len(self._held_rounds) == 1:
             raise UnavailableError("no peer of this launcher is still a member")
         self._trainer_errors.pop(name, None)
+        self._active_names.discard(name)
         self._peer_counts -= Counter([self._held_rounds.pop(name)])
         self._changed.notify()

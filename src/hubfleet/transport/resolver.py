@@ -10,9 +10,10 @@ import socket
 import threading
 from typing import Any, TypeAlias
 
-MAX_PROBE_LOOKUP_COUNT = 2
+MAX_PROBE_LOOKUP_COUNT = 250
+"""A probe starts no lookup while this many are pending."""
 LOOKUP_WAIT_SECONDS = 0.25
-"""How long a dial waits for a lookup if it has an earlier result, and a probe waits for a free slot."""
+"""How long a dial waits for a lookup if it has an earlier result."""
 
 Endpoints: TypeAlias = list[tuple[socket.AddressFamily, Any]]
 
@@ -26,8 +27,10 @@ class Resolver:
     def __init__(self) -> None:
         self._lookups: dict[str, asyncio.Future[Endpoints | Exception]] = {}
         self._last_endpoints: dict[str, Endpoints] = {}
-        """Used while a name server does not answer. TLS rejects an address that now belongs to another host."""
-        self._probe_slots = asyncio.Semaphore(MAX_PROBE_LOOKUP_COUNT)
+        """Used while lookups fail. TLS rejects an address that now belongs to another host.
+
+        EAI_NONAME removes no entry: with a search domain, getaddrinfo also reports a timeout that way.
+        """
 
     async def resolve_host(self, host: str, port: int, is_probe: bool = False) -> Endpoints:
         """Raises OSError or ValueError. Probes scan the whole roster, so is_probe limits their threads."""
@@ -38,12 +41,11 @@ class Resolver:
         return [(family, (endpoint[0], port, *endpoint[2:])) for family, endpoint in endpoints]
 
     async def _resolve_name(self, host: str, is_probe: bool) -> Endpoints:
-        if needs_slot := is_probe and host not in self._lookups:
-            async with asyncio.timeout(LOOKUP_WAIT_SECONDS):
-                await self._probe_slots.acquire()
+        if is_probe and host not in self._lookups and len(self._lookups) >= MAX_PROBE_LOOKUP_COUNT:
+            if host in self._last_endpoints:
+                return self._last_endpoints[host]
+            raise TimeoutError(f"cannot resolve {host}: {len(self._lookups)} lookups are pending")
         lookup = self._lookups.get(host) or self._start_lookup(host)
-        if needs_slot:
-            lookup.add_done_callback(lambda _: self._probe_slots.release())
         await asyncio.wait([lookup], timeout=LOOKUP_WAIT_SECONDS if host in self._last_endpoints else None)
         if host in self._last_endpoints:
             return self._last_endpoints[host]
@@ -74,6 +76,4 @@ class Resolver:
     def _finish_lookup(self, host: str, result: Endpoints | Exception) -> None:
         if not isinstance(result, Exception):
             self._last_endpoints[host] = result
-        elif isinstance(result, socket.gaierror) and result.errno == socket.EAI_NONAME:
-            self._last_endpoints.pop(host, None)
         self._lookups.pop(host).set_result(result)
