@@ -4,7 +4,7 @@ import errno
 
 import pytest
 
-from hubfleet.errors import UnavailableError
+from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, store
 from simulator.config import create_sites
@@ -271,3 +271,13 @@ def test_state_of_an_update_is_served_while_the_fsync_of_a_copy_hangs(simulation
 
     assert (view.state, view.is_lost) == ("deferred", False) and holder.name not in view.holders
     assert simulation.now - start_time < REPLACEMENT_SECONDS
+
+
+def test_other_content_conflicts_with_an_own_update_that_cannot_be_read(simulation):
+    update_id, owner, _ = find_copies(simulation)
+    owner.corrupt_reads(errno.EIO, (store.get_update_path(update_id),))
+    simulation.run_for(2 * REPLACEMENT_SECONDS)
+    vector = bytes(4 * simulation.config.coordinate_count)
+
+    with pytest.raises(ConflictError, match="already pending"):
+        simulation.call_peer(owner, lambda peer: peer.submit_update(1, 1, vector))

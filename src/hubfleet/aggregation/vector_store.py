@@ -186,6 +186,10 @@ class VectorStore:
         keys = (parse_update_key(name) for name in dict.fromkeys(names) if name not in loaded)
         return [key for key in keys if key and self._context.ledger.settled.is_open(key)]
 
+    def list_unloaded_ids(self, key: UpdateKey) -> list[str]:
+        """Return the ids of the updates of key whose files are here, but could not be loaded."""
+        return [name for name in self._unloaded_names if parse_update_key(name) == key]
+
     def has_data(self, key: UpdateKey) -> bool:
         """Return whether any file holds an update of key: whole or partial, alone or in a sum, or unreadable."""
         is_in_entry = any(key in entry.manifest.keys for entry in self.entries.values())

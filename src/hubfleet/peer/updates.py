@@ -71,7 +71,8 @@ class Updates:
         pending = {
             entry.manifest.base_round: entry.manifest.updates[0] for entry in self._replicator.list_own()
         }
-        if pending.get(update.base_round, update) != update:
+        has_other_file = any(item != update.id for item in self._vector_store.list_unloaded_ids(update.key))
+        if has_other_file or pending.get(update.base_round, update) != update:
             raise ConflictError(f"another update for base round {update.base_round} is already pending")
         if update.base_round not in pending and self._drain.is_active:
             raise UnavailableError("an operator is removing this peer, so it acknowledges no new update")
