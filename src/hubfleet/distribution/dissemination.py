@@ -393,7 +393,9 @@ class ModelDisseminator:
         )
         assert target.parent is not None
         if (parent := await self.read_model(target.round - 1, target.parent)) is None:
-            return  # The store has forgotten it, so it is no longer a target.
+            if self._store.has_model(target.round - 1, target.parent.sha256):  # It is still a target.
+                await self._changed.wait(context.heartbeat_interval / 4)
+            return
         if state and state.draft.delta:
             state.wrong_chunks = await context.disk.run(
                 lambda: find_wrong_chunks(self._projector, state.draft, delta.data)
