@@ -81,7 +81,7 @@ groups:
 
       - alert: HubfleetNoCommit
         expr: >
-          last_over_time(job:hubfleet_round:max[10m]) <= job:hubfleet_round:max offset 10m
+          last_over_time(job:hubfleet_round:max[10m]) <= last_over_time(job:hubfleet_round:max[1d] offset 10m)
           or job:up:max and job:up:max offset 10m unless last_over_time(job:hubfleet_round:max[10m])
         labels: {severity: critical, promise: P5}
         annotations:

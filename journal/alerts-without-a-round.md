@@ -9,3 +9,6 @@
 **Cost.** A total outage raises several critical alerts.
 
 **Test.** The cases `every peer fenced` and `total outage` in `tests/monitoring/test_alerts.py`.
+
+A further test showed that `HubfleetNoCommit` resolved for 10 minutes when the peers returned and still committed nothing, since the earlier sample fell into the gap.
+It now takes the last sample before that time, within a day (case `stall after an outage`).

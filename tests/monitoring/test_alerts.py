@@ -93,6 +93,10 @@ CASES = {
         *[{"hubfleet_round": [*list_rounds()[:20], "stale"]}] * 2,
         ["LatestRoundMissing", "NoCommit"],
     ),
+    "stall after an outage": (
+        *[{"hubfleet_round": [*[1] * 20, "stale", *["_"] * 14, *[1] * 6]}] * 2,
+        ["NoCommit"],
+    ),
     "short restart of every peer": (*[{"hubfleet_round": [*list_rounds()[:38], "stale"]}] * 2, []),
     "alternating disk error": ({"hubfleet_storage_failing": [1, 0] * MINUTE_COUNT}, {}, ["StorageFailing"]),
     "single disk error": ({"hubfleet_storage_failing": [0] * (MINUTE_COUNT - 2) + [1, 0, 0]}, {}, []),
@@ -121,7 +125,7 @@ def build_series(job, instance, changes):
     values_by_name = HEALTHY | changes
     # Each round has a model of its own, and each fleet other models.
     fingerprints = [
-        value if value == "stale" else value * len(job) for value in values_by_name["hubfleet_round"]
+        value if value in ("stale", "_") else value * len(job) for value in values_by_name["hubfleet_round"]
     ]
     for selector, values in ({"hubfleet_model_fingerprint": fingerprints} | values_by_name).items():
         name, _, labels = selector.removesuffix("}").partition("{")
