@@ -146,7 +146,12 @@ def assert_fleet_is_whole(forked: ForkedFleet, workload: Workload, expected_hash
     fleet = workload.fleet
     wait_until(lambda: not any(workload.get_status(name).fork for name in fleet.names), "the fork has ended")
     workload.wait_until_voting(*fleet.names)
-    last_round = workload.run_rounds(2)
+    for _ in range(2):
+        base_round = workload.wait_for_round(0, *fleet.names)
+        workload.wait_for_round(base_round, *fleet.names)
+        for name in fleet.names:  # A rejoined peer takes updates only for a model that it has served.
+            fleet.clients[name].get_model_file(base_round)
+        last_round = workload.run_rounds()
     for name in fleet.names:
         assert list_hashes(forked, name, len(expected_hashes)) == expected_hashes
         published_path = fleet.stores[name].path / "model.safetensors"

@@ -108,14 +108,27 @@ class Workload:
         """Assert that every acknowledged update is in exactly one round, in the ledger and in the weights."""
         names = self.fleet.list_running()
         client = self.fleet.clients[names[0]]
-        committed: set[str] = set()
+        pending, earlier_ids = set(self.acknowledged), set(self.acknowledged)
 
         def are_all_committed() -> bool:
-            pending = self.acknowledged.keys() - committed  # Each further round adds updates.
-            committed.update(i for i in pending if client.get_update_status(i).state == "committed")
-            return committed >= self.acknowledged.keys()
+            pending.difference_update(
+                [i for i in pending if client.get_update_status(i).state == "committed"]
+            )
+            return not pending
+
+        def commit_without_new_updates() -> bool:
+            round_number = self.wait_for_round(0, *names)
+            self.wait_for_round(round_number, *names)
+            if are_all_committed():
+                return True
+            for name in names:
+                self.fleet.clients[name].skip_round(round_number)
+            self.wait_for_round(round_number + 1, *names)
+            return False
 
         self.run_rounds_until(are_all_committed, "every acknowledged update is committed")
+        pending.update(self.acknowledged.keys() - earlier_ids)
+        wait_until(commit_without_new_updates, "the updates of those rounds are committed")
         last_round = self.wait_for_round(0, *names)
         self.wait_for_round(last_round, *names)
         clients = {
