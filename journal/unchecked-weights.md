@@ -11,4 +11,5 @@
 - **Equal bits.** `pow` and `log2` depend on the C library, and Python 3.12 changed `sum` of floats. Either could make correct peers accuse each other, so the limits no longer use them.
   A later change of these rules must raise the wire version.
 - **Cost.** One round trip per round, and two per batch, usually in the site. A silent peer costs a quarter of a heartbeat interval before the next is asked.
+  The first version asked a silent peer again after one request timeout, and a review showed that many of them could then hide a live one (tests/unit/core/test_cross_check.py).
 - **Test.** tests/simulation/test_faulty_weights.py, and `coefficients` in tests/cluster/test_wrong_arithmetic.py

@@ -19,7 +19,6 @@ from hubfleet.aggregation.vector_store import Vector, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import Digest, Update
 from hubfleet.runtime.buffers import Buffer, compute_message_digest
-from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES
@@ -95,11 +94,10 @@ class CrossChecker:
         context, check_key = self._context, object()
         digests = {context.peer_id: own_digest}
         pending: dict[asyncio.Task[bytes | None], int] = {}
-        failure_times: dict[int, float] = {}
+        failed_peers: set[int] = set()  # Asked again only after every other peer.
 
         def select_peer() -> int | None:
-            oldest_time = get_time() - context.settings.request_timeout
-            busy = {*pending.values(), *(peer for peer, time in failure_times.items() if time > oldest_time)}
+            busy = {*pending.values(), *failed_peers}
             candidates = (*list_peers(), *context.roster.by_id)
             return next((peer for peer in candidates if peer not in digests and peer not in busy), None)
 
@@ -109,16 +107,17 @@ class CrossChecker:
                 timeout = HEDGE_HEARTBEATS * context.heartbeat_interval * 2 ** len(pending)
                 if (peer_id := select_peer()) is not None:
                     pending[asyncio.create_task(self._fetch_digest(peer_id, request))] = peer_id
+                else:
+                    failed_peers.clear()
                 if pending:
                     await asyncio.wait(pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
                 else:
                     await asyncio.sleep(timeout)
-                    failure_times.clear()
                 for task in [item for item in pending if item.done()]:
                     if digest := task.result():
                         digests[pending.pop(task)] = digest
                     else:
-                        failure_times[pending.pop(task)] = get_time()
+                        failed_peers.add(pending.pop(task))
         finally:
             del self._inputs[check_key]
             for task in pending:
