@@ -16,6 +16,9 @@ documents admitted values that cannot meet P4 or P5.
 
 Only changed values are validated, so a stored value blocks no other change.
 
+A stored huge timeout no longer crashes a peer, since the heartbeat's times are clamped. Still open: an interval below the round-trip time that `init`, which
+cannot measure it, or an earlier release has stored. Every timeout derives from it, so a fix needs timeouts that adapt to the path, which was not attempted.
+
 **Cost.** Rounds of 9 minutes or more can no longer be configured.
 
 **Tests.** `tests/unit/test_roster_commands.py` and `tests/simulation/test_change_outcomes.py`.

@@ -103,9 +103,9 @@ class Run:
         simulation, parameters = self.simulation, self._parameters
         faulty_round_count = parameters.round_count - HEALED_ROUND_COUNT
         with simulation, self._elections.observe_cycles():
-            self._poll_rounds()
-            simulation.start_all()
             try:
+                self._poll_rounds()
+                simulation.start_all()
                 simulation.wait_for_round(1)
                 self._outages.start_faults(parameters.faults, faulty_round_count)
                 if parameters.has_daily_outages:
