@@ -5,9 +5,11 @@ all answered, and `status` named no remedy.
 
 **Cause.** Moved stores are no quorum, so they need the answers of all peers. An unused or fenced answer did not count.
 
-**Fix.** An unused answer counts if the moved stores are a quorum, and nobody knows that peer as started or as a **candidate**. A quorum of other peers saves a
+**Fix.** An unused answer counts if nobody knows that peer as started or as a **candidate**. A quorum of other peers saves a
 candidate before it claims its store. Without that, spec/moves.pml forks with one old directory and a re-imaged late peer (`NO_CANDIDATE`). With it, only
 [old copies of a quorum](rollbacks.md#what-no-protocol-can-do) can hide the start. In every other such wait, `status` now names `hubfleet recover`, which keeps every running peer.
+
+A first version also required the moved stores to be a quorum. An independent test showed that a moved minority then waited, and the model needs no such condition.
 
 **Cost.** A new box needs one more quorum read before its claim.
 

@@ -53,7 +53,7 @@ hidden byte agreement, witness_is_unreached, entry_index;
 #define IS_LATE_PEER_NEW (witnesses[LATE_PEER] == 0 && (witnesses[CANDIDATE] == 0 || MUTATION == NO_CANDIDATE))
 #define HAS_ALL_ANSWERS \
     ((FENCED == 0 || MUTATION == FENCED_ANSWER_COUNTS) && moved != 0 \
-     && (unused == 0 || IS_QUORUM(moved) && IS_LATE_PEER_NEW))
+     && (unused == 0 || IS_LATE_PEER_NEW))
 #define MAY_CLAIM_WITHOUT_QUORUM \
     ((CONTAINS(moved, self) || MUTATION == UNUSED_STORE_CLAIMS_WITH_MOVED) \
      && (!CONTAINS(restored_sources, self) || MUTATION == SOURCE_COUNTS_AS_DESTINATION))

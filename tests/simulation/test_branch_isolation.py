@@ -148,3 +148,26 @@ def test_stored_record_of_another_branch_does_not_stop_the_start():
         assert not host.get_status().fork
         view = simulation.call_peer(host, lambda peer: peer.get_round(next_round))
         assert view.record_hash == majority[0].ledger.find_record_hash(next_round).hex()
+
+
+def test_record_ahead_of_an_intact_state_file_does_not_block_an_earlier_round():
+    """The returning peer stores a record that its only neighbours have not seen committed, and then stops."""
+    with open_simulation(2, 1, 2) as simulation:
+        returning, *others = simulation.hosts
+        returning.kill()
+        run_rounds(simulation, others, 5)
+        lagging, ahead = others[0], others[1:]
+        lagging.kill()
+        lagging_round = lagging.ledger.round
+        run_rounds(simulation, ahead, 2)
+        stop_hosts(ahead)
+        recent_path, _ = store.get_record_paths(lagging_round + 2)
+        files = {path: data for host in ahead for path, data in host.disk.files.copy_files().items()}
+        data = next(files[path] for path in store.get_record_paths(lagging_round + 2) if path in files)
+        returning.disk.files.overwrite_file(recent_path, data)
+
+        start_hosts([returning, lagging])
+        simulation.run_for(20.0)
+
+        assert returning.get_status().fence_reason is None
+        assert returning.ledger.round == lagging.ledger.round

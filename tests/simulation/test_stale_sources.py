@@ -135,6 +135,8 @@ def test_moved_minority_and_an_unused_peer_do_not_claim_without_a_quorum():
         moved = founders[:2]
         for host in moved:
             host.move_store()
+        for host in founders[2:]:
+            host.kill()
 
         start_hosts(simulation, [*moved, late])
         simulation.run_for(30)
@@ -173,3 +175,19 @@ def move_majority_and_wipe_member(simulation):
     start_hosts(simulation, hosts[:4])
     simulation.run_for(30)
     return hosts
+
+
+def test_moved_minority_continues_with_a_member_that_has_never_started():
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        founders = simulation.hosts[:4]
+        start_hosts(simulation, founders)
+        simulation.found_fleet(founders[0])
+        simulation.wait_for_round(2, founders)
+        for host in founders[:2]:
+            host.move_store()
+
+        start_hosts(simulation, [*founders[:2], simulation.hosts[4]])
+        simulation.run_for(20)
+
+        assert all(host.get_status().is_voter for host in simulation.hosts)
+        simulation.finish()

@@ -219,6 +219,6 @@ class Generation:
             return not sponsors & ~self._intact and not started & roster.bitmap & ~sponsors
         # A quorum of other peers saves a candidate before its claim, so only a quorum of old copies can hide that.
         claimants = started | ledger.started | self.registry.candidate_bitmap | self._known.candidate_bitmap
-        if roster.is_quorum(self._moved) and not self._unused & claimants:
+        if self._moved & ~self._intact and not self._unused & claimants:
             return is_complete
         return is_complete and is_unfounded(ledger, started, self._highest_round)

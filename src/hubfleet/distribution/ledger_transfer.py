@@ -4,6 +4,7 @@ A peer that skips rounds receives their record hashes, which prove that its own 
 """
 
 import logging
+from collections.abc import Callable
 from itertools import chain
 
 from hubfleet.context import PeerContext
@@ -59,7 +60,8 @@ async def fetch_record_hash(context: PeerContext, source: Channel, round_number:
 
 
 class LedgerTransfer:
-    def __init__(self, context: PeerContext, store: RoundStore) -> None:
+    def __init__(self, context: PeerContext, store: RoundStore, is_fenced: Callable[[], bool]) -> None:
+        self._is_fenced = is_fenced
         self._context = context
         self._store = store
         context.messenger.serve(GetLedger, self._serve_ledger)
@@ -71,11 +73,18 @@ class LedgerTransfer:
         # After damage to the state file, the stored records are ahead of the ledger, and show this peer's branch.
         store = self._store
         stored = await store.read_commit(later.round)
-        if stored is None and any(
-            number > later.round and store.has_record(number)
-            for number in chain(store.recent_rounds, store.archived_rounds)
+        # An intact state file names every reported round, so a record ahead of it binds the peer to no branch.
+        if (
+            stored is None
+            and self._is_fenced()
+            and any(
+                number > later.round and store.has_record(number)
+                for number in chain(store.recent_rounds, store.archived_rounds)
+            )
         ):
-            raise ValueError(f"no stored record proves round {later.round} of peer {source.peer_id}")
+            successor = await store.read_commit(later.round + 1)
+            if successor is None or successor.record.body.parent_hash != later.record.hash:
+                raise ValueError(f"no stored record proves round {later.round} of peer {source.peer_id}")
         if stored and stored.record.hash != later.record.hash:
             raise ValueError(f"peer {source.peer_id} has another record of round {later.round}")
         return later

@@ -50,14 +50,16 @@ class GetRecord(Message, frozen=True):
 
 
 class RecordExchange:
-    def __init__(self, context: PeerContext, links: Links, store: RoundStore) -> None:
+    def __init__(
+        self, context: PeerContext, links: Links, store: RoundStore, is_fenced: Callable[[], bool]
+    ) -> None:
         self.changed = Signal(context.ledger_changed)
         self.conflict_callbacks: list[Callable[[Channel], None]] = []
         """Called with the link to a neighbour that may be on another branch. One subscriber must retire it."""
         self._context = context
         self._store = store
         self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
-        self._transfer = LedgerTransfer(context, store)
+        self._transfer = LedgerTransfer(context, store, is_fenced)
         self._requested_hash: bytes | None = None
         self._awaited_hash: bytes | None = None
         self._latest_rounds: dict[Channel, int] = {}

@@ -71,7 +71,7 @@ class PeerComponents:
         )
 
         # A commit is announced first, so that neighbours have it before anything about the next round.
-        self.records = records = RecordExchange(context, links, store)
+        self.records = records = RecordExchange(context, links, store, lambda: state.fence is not None)
         self.elevator = elevator = Elevator(
             context,
             links,
