@@ -3,12 +3,14 @@
 import errno
 import random
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from hubfleet.consensus.state import mark_portable
+from hubfleet.consensus.state import State, mark_portable
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.views import StatusView
+from hubfleet.storage.durable import decode_with_checksum
 from simulator import store
 from simulator.arithmetic import ArithmeticFault, ErrorKind
 from simulator.backup import Backup, RestoreMethod
@@ -53,6 +55,8 @@ class Host(Machine):
         self._displaced_states: set[Inode] = set()
         """The state files that an operator took out of the store, so that the peer could not retire them."""
         self.damage_count = 0
+        self._lost_incarnation = 0
+        """The highest incarnation that a store had drawn, but not activated, at a destructive disk fault."""
         self.erased_round = -1
         """The latest saved round when the store was last wiped or restored."""
         self.synced_paths: set[str] = set()
@@ -232,7 +236,10 @@ class Host(Machine):
             self._fleet.record_fault(self.name, "has joined")
         if self.is_intact or status.round is None:
             return
-        if self.may_find_damage or status.fence_reason or not status.is_voter or status.state != "active":
+        # A destroyed store's incarnation may spread late, and its successor cannot tell it from a running copy's.
+        may_be_superseded = self._lost_incarnation > (self.peer.components.state.incarnation or 0)
+        is_active_voter = status.is_voter and status.state == "active"
+        if self.may_find_damage or may_be_superseded or status.fence_reason or not is_active_voter:
             self._repaired_round = None
         elif self._repaired_round is None:
             self._repaired_round = status.round
@@ -247,6 +254,10 @@ class Host(Machine):
 
     def _mark_damaged(self) -> None:
         self._allow_fence()
+        with suppress(OSError, ValueError):
+            state = decode_with_checksum(self.disk.files.get_file(store.STATE_PATH).data, State)
+            if state.incarnation and not state.is_activated:
+                self._lost_incarnation = max(self._lost_incarnation, state.incarnation)
         self.damage_count += 1
         self.destroyed_paths.update(self.disk.files.get_files())
 

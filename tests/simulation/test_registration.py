@@ -1,9 +1,13 @@
 """Rule S10: a store that is replaced or copied while it first registers must not let a vote be forgotten."""
 
+import msgspec
 import pytest
 
+from hubfleet.consensus.registry import Registry
+from hubfleet.consensus.state import STATE_PATH
+from hubfleet.storage.durable import encode_with_checksum
 from simulator import Simulation
-from tests.simulation.test_founding import run_until_durable, start_hosts
+from tests.simulation.test_founding import read_state, run_until_durable, start_hosts
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 
@@ -50,3 +54,34 @@ def test_destination_of_an_interrupted_move_is_fenced_after_its_source_has_voted
 
         simulation.run_until(lambda: "old copy" in (host.get_status().fence_reason or ""), 10, "the fence")
         simulation.finish()
+
+
+def test_store_that_a_destroyed_one_may_supersede_is_not_intact():
+    """The first replacement's incarnation reaches one peer, which is off while the second one registers."""
+    fence_count = 0
+    for seed in range(6):
+        with Simulation(create_config(2, 2, 1), seed) as simulation:
+            start_fleet(simulation)
+            host, witness = simulation.hosts[:2]
+            host.wipe_disk()
+            host.start()
+            run_until_durable(simulation, lambda state: state.incarnation, 1)
+            incarnation = read_state(host).incarnation
+            host.wipe_disk()
+            witness.kill()
+            state = msgspec.structs.replace(
+                read_state(witness), registry=Registry.from_incarnations({host.id: incarnation})
+            )
+            witness.disk.files.overwrite_file(STATE_PATH, encode_with_checksum(state))
+            host.start()
+            simulation.wait_for_round(simulation.history.latest_round + 4, [host])
+            second_incarnation = read_state(host).incarnation
+            is_lower = second_incarnation < incarnation
+            assert host.is_intact != is_lower
+
+            start_hosts(simulation, [witness])
+
+            fence_count += is_lower
+            assert (read_state(host).incarnation != second_incarnation) == is_lower
+            simulation.finish()
+    assert fence_count
