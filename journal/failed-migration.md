@@ -14,7 +14,7 @@ which crashed the peer after the migration. In a store of the current version a 
 
 Making `kept_record_count` a signed field was rejected: stores of version 3 with a prune would no longer replay.
 
-**Cost.** A store that already holds such a change stays with 0.2.4, and is not migrated. An old store that was restored in part now exits instead of being fenced.
+**Cost.** A store that already holds such a change needs [the old release's rules](legacy-changes.md). An old store that was restored in part now exits instead of being fenced.
 
 **Tests.** `test_intact_old_store_that_does_not_replay_is_refused_unchanged` in tests/compatibility/test_upgrade_order.py, and
 `test_value_of_another_type_is_refused_but_is_no_damage`, which replaces a test that expected damage. The fixtures `store-v2-pruned` and `store-v3` each hold a prune.

@@ -24,7 +24,15 @@ from tests.compatibility.stored_fleet import (
     open_fleet,
 )
 
-FIXTURE_NAMES = ["store-v1", "store-v2", "store-v2-pruned", "store-v3", "store-v4"]
+FIXTURE_NAMES = [
+    "store-v1",
+    "store-v2",
+    "store-v2-pruned",
+    "store-v2-window-pruned",
+    "store-v2-without-limits",
+    "store-v3",
+    "store-v4",
+]
 
 
 def verify_stored_rounds(fleet: StoredFleet, expected_rounds: list[dict]) -> None:

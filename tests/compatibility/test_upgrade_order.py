@@ -37,7 +37,7 @@ def write_version_2(path, value):
 
 
 def move_prune_into_staleness_window(data_directory):
-    """Release 0.2.4 commits such a prune with a roster digest that lacks kept_record_count."""
+    """The log then yields a roster with other epochs than the one that the record commits to."""
     path = data_directory / "changes"
     first, prune = decode_with_checksum(path.read_bytes(), tuple[CommittedChange, ...])
     write_version_2(path, (first, CommittedChange(5, prune.signed)))

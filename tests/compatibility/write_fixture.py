@@ -4,6 +4,9 @@
 
 It uses only documented commands and the Client, so PYTHONPATH can name the src directory of a release.
 Never rewrite a fixture: its purpose is that later versions open the bytes of an earlier one.
+
+Release 0.2.4 with store version 2 wrote two fixtures with --last-program, the command of store version 3:
+store-v2-window-pruned with the other defaults, and store-v2-without-limits with --oldest-round 0.
 """
 
 import argparse
@@ -53,11 +56,13 @@ def provision_fleet(directory: Path) -> Path:
     return directory / "fleet"
 
 
-def record_history(fleet: StoredFleet, oldest_round: int) -> dict[str, object]:
+def record_history(fleet: StoredFleet, oldest_round: int, last_program: Path | None) -> dict[str, object]:
     """Commit ROUND_COUNT rounds with a roster change and a prune, leave an update unsettled, and return the history."""
     commands = {
         CHANGE_BASE_ROUND: "members update --max-staleness 4",
-        PRUNE_BASE_ROUND: f"prune --before {oldest_round} --yes",
+        PRUNE_BASE_ROUND: (
+            f"prune --before {oldest_round} --yes" if oldest_round else "members update --no-update-limits"
+        ),
     }
     fleet.start(*SITE_BY_PEER)
     fleet.wait_for_round(0)
@@ -66,7 +71,8 @@ def record_history(fleet: StoredFleet, oldest_round: int) -> dict[str, object]:
         time.sleep(SETTLE_SECONDS)  # Every peer answers the liveness check, and the archive confirms.
         if base_round in commands:
             options = f"{commands[base_round]} --peer-directory peers/a --admin-directory admin"
-            subprocess.run(build_command(*options.split()), cwd=fleet.directory, check=True)
+            program = [last_program] if last_program and base_round == PRUNE_BASE_ROUND else build_command()
+            subprocess.run([*program, *options.split()], cwd=fleet.directory, check=True)
         else:
             for name in SITE_BY_PEER:
                 fleet.submit_update(name, base_round)
@@ -81,11 +87,11 @@ def record_history(fleet: StoredFleet, oldest_round: int) -> dict[str, object]:
     }
 
 
-def write_fixture(output_directory: Path, oldest_round: int) -> None:
+def write_fixture(output_directory: Path, oldest_round: int, last_program: Path | None) -> None:
     with tempfile.TemporaryDirectory() as temporary_directory:
         fleet_directory = provision_fleet(Path(temporary_directory))
         with open_fleet(fleet_directory) as fleet:
-            expected = record_history(fleet, oldest_round)
+            expected = record_history(fleet, oldest_round, last_program)
         for name in SITE_BY_PEER:
             subprocess.run(build_command("prepare-move", fleet_directory / "peers" / name), check=True)
         shutil.copytree(fleet_directory, output_directory, ignore=shutil.ignore_patterns(*OMITTED_NAMES))
@@ -96,6 +102,10 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("output_directory", type=Path, help="must not exist")
     parser.add_argument(
-        "--oldest-round", type=int, default=6, help="of the prune; at most 3 for release 0.2.4"
+        "--oldest-round",
+        type=int,
+        default=6,
+        help="of the prune; at most 3 for release 0.2.4; 0 turns off the update limits instead",
     )
+    parser.add_argument("--last-program", type=Path, help="the hubfleet command that signs the last change")
     write_fixture(**vars(parser.parse_args()))

@@ -21,7 +21,7 @@ from hubfleet.distribution.round_store import (
     compute_disk_timeout,
 )
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.change import CommittedChange
+from hubfleet.ledger.change import CommittedChange, apply_legacy_changes
 from hubfleet.ledger.fork import Branches
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.ledger import Ledger, Snapshot
@@ -280,7 +280,8 @@ class DurableState:
         if body.round < provisioned.round:
             return provisioned
         changes: tuple[CommittedChange, ...] = ()
-        if body.roster_digest != provisioned.roster.digest:
+        unchanged_rosters = provisioned.roster, apply_legacy_changes(provisioned.roster, ())
+        if all(body.roster_digest != roster.digest for roster in unchanged_rosters):
             changes = decode_with_checksum(await self._read_log(CHANGES_PATH), tuple[CommittedChange, ...])
         hashes = b""
         size = (body.round - snapshot.ancestry_first_round) * DIGEST_SIZE - len(snapshot.ancestor_hashes)

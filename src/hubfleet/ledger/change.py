@@ -110,6 +110,22 @@ def apply_changes(roster: Roster, entries: Sequence[CommittedChange]) -> Roster:
     return draft.build_roster()
 
 
+def apply_legacy_changes(roster: Roster, entries: Sequence[CommittedChange]) -> Roster:
+    """Like apply_changes, for rounds that a release with store version 1 or 2 proposed. entries may be empty.
+
+    That release ignored update_limits and deleted the records of all pruned rounds, even if a newer command had
+    written the first roster or the change. So its roster digests cover neither that field nor kept_record_count.
+    """
+    return _reset_version_3_fields(apply_changes(_reset_version_3_fields(roster), entries))
+
+
+def _reset_version_3_fields(roster: Roster) -> Roster:
+    if roster.settings.update_limits is msgspec.UNSET and not roster.kept_record_count:
+        return roster
+    settings = msgspec.structs.replace(roster.settings, update_limits=msgspec.UNSET)
+    return msgspec.structs.replace(roster, settings=settings, kept_record_count=0)
+
+
 class _Draft:
     def __init__(self, roster: Roster) -> None:
         self._members = dict(roster.by_id)
@@ -150,8 +166,11 @@ class _Draft:
                     f"pruned_round_count must be from {self._pruned_round_count} to {round_number - 1}, "
                     f"not {count}"
                 )
+            # A prune of store version 2 may have deleted records inside the staleness window.
+            deleted_record_count = self._pruned_round_count - self._kept_record_count
+            oldest_record_round = max(deleted_record_count, self._get_oldest_base_round(round_number))
             self._pruned_round_count = count
-            self._kept_record_count = max(0, count - self._get_oldest_base_round(round_number))
+            self._kept_record_count = max(0, count - oldest_record_round)
         self._timeline = change.timeline or self._timeline
         self._settings = change.settings or self._settings
         self._epochs.append(Epoch(round_number + 1, id_count, self._settings.max_staleness))

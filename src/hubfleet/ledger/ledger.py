@@ -10,7 +10,7 @@ from typing import Self
 
 from hubfleet.ledger.ancestry import Ancestry
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
-from hubfleet.ledger.change import CommittedChange, SignedChange, apply_changes
+from hubfleet.ledger.change import CommittedChange, SignedChange, apply_changes, apply_legacy_changes
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.record import Adjustment, Batch, Commit, EncodedRecord, ModelManifest, Record, Rejection
 from hubfleet.ledger.roster import Roster
@@ -55,19 +55,29 @@ class Ledger:
         commit = snapshot.commit.to_commit()
         body = commit.record.body
         entries = tuple(entry for entry in changes if entry.round <= body.round)
-        roster = apply_changes(self.roster, entries)
-        if body.settled_digest != snapshot.settled.digest or body.roster_digest != roster.digest:
-            raise ValueError(f"the snapshot of round {body.round} does not match its record")
         ancestry = Ancestry(body.round)
         if body.ancestry_digest:
             first_round, hashes = snapshot.ancestry_first_round, earlier_hashes + snapshot.ancestor_hashes
             ancestry = self.ancestry if first_round <= self.round else Ancestry(first_round)
             missing_size = (body.round - ancestry.stop_round) * DIGEST_SIZE
             ancestry = ancestry.extend(hashes[len(hashes) - missing_size :])
+        roster = self._replay_changes(entries, ancestry.first_round)
+        if body.settled_digest != snapshot.settled.digest or body.roster_digest != roster.digest:
+            raise ValueError(f"the snapshot of round {body.round} does not match its record")
         ledger = type(self)(commit, snapshot.settled, roster, ancestry, self.changes + entries)
         if ancestry.digest != (body.ancestry_digest or ancestry.digest) or not ledger.may_descend_from(self):
             raise ValueError(f"the record of round {body.round} does not descend from round {self.round}")
         return ledger
+
+    def _replay_changes(self, entries: Sequence[CommittedChange], last_legacy_round: int) -> Roster:
+        """Return the roster after entries, each applied by the rules of the release that proposed its round.
+
+        last_legacy_round is the first_round of the later ledger's Ancestry, to which its record commits.
+        """
+        roster, legacy_count = self.roster, sum(entry.round <= last_legacy_round for entry in entries)
+        if self.round < last_legacy_round:
+            roster, entries = apply_legacy_changes(roster, entries[:legacy_count]), entries[legacy_count:]
+        return apply_changes(roster, entries)
 
     def may_descend_from(self, earlier: "Ledger") -> bool:
         """Return whether earlier may be an ancestor. True is a proof from ancestry.first_round on."""
@@ -209,15 +219,16 @@ class Ledger:
         body = commit.record.body
         if body.round != self.round + 1 or body.parent_hash != self.record.hash:
             raise ValueError(f"the record of round {body.round} does not follow round {self.round}")
-        roster = self.build_roster(body.change)
-        if body.roster_digest != roster.digest or body.model.size != self.record.body.model.size:
-            raise ValueError(f"the record of round {body.round} changes the roster or the model size")
-        settled = self._settle(body.batches, body.rejections, roster)
-        if settled.digest != body.settled_digest:
-            raise ValueError(f"the record of round {body.round} commits to other settled keys")
         ancestry = self.ancestry.extend(self.record.hash)
         if not body.ancestry_digest and not self.record.body.ancestry_digest:
             ancestry = Ancestry(body.round)  # A release with store version 1 or 2 proposed the record.
         elif body.ancestry_digest != ancestry.digest:
             raise ValueError(f"the record of round {body.round} commits to other ancestors")
-        return type(self)(commit, settled, roster, ancestry, self.changes + self._list_entries(body.change))
+        entries = self._list_entries(body.change)
+        roster = self._replay_changes(entries, ancestry.first_round)
+        if body.roster_digest != roster.digest or body.model.size != self.record.body.model.size:
+            raise ValueError(f"the record of round {body.round} changes the roster or the model size")
+        settled = self._settle(body.batches, body.rejections, roster)
+        if settled.digest != body.settled_digest:
+            raise ValueError(f"the record of round {body.round} commits to other settled keys")
+        return type(self)(commit, settled, roster, ancestry, self.changes + entries)
