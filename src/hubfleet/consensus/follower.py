@@ -184,6 +184,13 @@ class Follower:
         if followed is None or followed.ballot != heartbeat.ballot:
             if heartbeat.is_stepping_down or (followed and self.is_live and _outranks(followed, heartbeat)):
                 return
+            if (
+                followed
+                and followed.coordinator == self._context.peer_id
+                and heartbeat.ballot < followed.ballot
+            ):
+                # A delayed has_quorum can end this peer's ballot. Its followers would ignore the lower ballot.
+                self._links.broadcast(Suspicion(followed.ballot, followed.sequence))
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live
             self._tree.start_ballot()
             self._liveness_check_end_time = max(self._liveness_check_end_time, get_time() + 0.9 * interval)
