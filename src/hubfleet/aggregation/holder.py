@@ -93,8 +93,8 @@ class HolderClient:
             """Behind this peer's older vectors, any holder is slower than a backup that bypasses their queue."""
             return progress.needs_backup(get_time(), expected_seconds, 2 * expected_seconds) and (
                 context.is_in_site(holder)
-                or not transfers.upload_count
                 or transfers.uplink_probe.has_spare_capacity([holder])
+                or not transfers.upload_count
             )
 
         async def copy_to_backup() -> tuple[int, list[UpdateKey]] | None:
@@ -116,7 +116,10 @@ class HolderClient:
                     return None
             except OSError as error:
                 logger.debug("peer %d is no backup: %s", others[0], error)
-            return await asyncio.Future[tuple[int, list[UpdateKey]]]()  # The first copy goes on alone.
+            while True:  # The first copy goes on alone. The probes show whether this peer is fit for a hub.
+                if not context.is_in_site(holder):
+                    transfers.uplink_probe.has_spare_capacity([holder])
+                await asyncio.sleep(context.heartbeat_interval)
 
         start_time = get_time()
         result = await run_until_first(copy_to_first(), copy_to_backup())

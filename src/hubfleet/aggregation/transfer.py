@@ -121,7 +121,8 @@ class Transfers:
     def has_slow_uplink(self) -> bool:
         """Return whether the uplink is far below its stated rate, and too slow for one upload per round."""
         limit_seconds = max(self._context.settings.collect_timeout, 4 * self.get_stated_seconds())
-        return self.measured_uplink_seconds > limit_seconds
+        is_slow_now = self.uplink_probe.get_saturated_rate() * limit_seconds < self.geometry.vector_size
+        return is_slow_now or self.measured_uplink_seconds > limit_seconds
 
     async def push_vector(
         self,

@@ -24,19 +24,26 @@ class UplinkProbe:
         """sent_bytes measures the payload that other sites confirm."""
         self._context = context
         self._sent_bytes = sent_bytes
-        self._pass_time = self._next_time = -math.inf
+        self._pass_time = self._next_time = self._request_time = -math.inf
+        self._has_failed = False
 
     def has_spare_capacity(self, holders: Collection[int]) -> bool:
         """Return whether a recent probe was much faster than the uploads. Start one, around holders, if it is due."""
-        now = get_time()
+        self._request_time = now = get_time()
         if now >= self._next_time and (target := self._choose_target(holders)) is not None:
             self._next_time = math.inf
             self._context.tasks.spawn(self._send_probe(target))
         return now - self._pass_time < self._context.settings.progress_window
 
+    def get_saturated_rate(self) -> float:
+        """Return the bytes per second of the uploads while the uplink makes one overdue, else infinity."""
+        now = get_time()
+        is_overdue = now - self._request_time < self._context.settings.progress_window
+        return self._sent_bytes.get_rate(now) if is_overdue and self._has_failed else math.inf
+
     def _choose_target(self, holders: Collection[int]) -> int | None:
         context, roster = self._context, self._context.roster
-        sites = {roster.all_by_id[holder].site for holder in holders}
+        sites = {roster.by_id[holder].site for holder in holders if holder in roster.by_id}
         ranks = {
             member.id: (
                 member.site == context.member.site,
@@ -65,6 +72,7 @@ class UplinkProbe:
                 await context.messenger.call(target, Probe(b""), bytes, bytes(size))
             finally:
                 seconds = get_time() - start_time
-            if seconds < TARGET_DELAY and size > rate * seconds:
+            self._has_failed = seconds >= TARGET_DELAY or size <= rate * seconds
+            if not self._has_failed:
                 self._pass_time = get_time()
         self._next_time = get_time() + max(context.heartbeat_interval, seconds / MAX_LINK_SHARE)
