@@ -6,7 +6,9 @@
 - **Fix.** In an update's last round, the owner first asks the coordinator (`AwaitUpdate`). If the round may be closed, it waits for the outcome: 202 if included, 422 if expired,
   or 503 after 3 request timeouts. An urgent heartbeat response would only have narrowed the race. An upload of such an update repeats the request while it makes progress,
   which keeps the round open up to the latest close of P5.
-- **Cost.** Requests only in an update's last round. With a small `--max-staleness`, a slow site lengthens every round. A peer without a quorum acknowledges as before.
+- **Two more ways**, found by an independent test of that fix. A roster change closed the round without that wait. And after a slow hub's backup, the round closed again without the
+  update of the hub's site, whose resend shared the uplink with the earlier draft. The wait now also holds at an early close, and while an earlier draft that has the update advances.
+- **Cost.** A change or a fenced peer waits for such an upload too. Requests only in an update's last round. With a small `--max-staleness`, a slow site lengthens every round. A peer without a quorum acknowledges as before.
 - **Still open.** An oversized update in a mixed batch needs three uploads: the mixed batch, the ordinary updates and itself. If those take longer than P5 allows (200 s each in the test),
   and the round is its last, it expires and is reported. Subtracting it from the mixed batch would save an upload, but loses the ordinary updates to rounding. So one of P3 and P5 must yield there.
-- **Tests.** `tests/simulation/test_last_round.py`, `test_round_waits_for_an_expiring_update_that_fresh_ones_overtake`.
+- **Tests.** `tests/simulation/test_last_round.py`, `tests/unit/core/test_round_deadlines.py`.

@@ -4,7 +4,7 @@
 
 | what had changed | now |
 | --- | --- |
-| Scripted tests with up to 8 seeds became rows with one | `test_scenario_seeds.py` runs those seeds, and the ones on which a row has failed |
+| Scripted tests with up to 8 seeds became rows with one | `test_scenario_seeds.py` runs those seeds, and the ones on which a row has failed. `coordinator-loses-power-2-times` fails on seed 1: the second loss comes 30 s before the latest close, so 3 updates are included instead of 8, and the others one round later |
 | Four rows disabled the P4 checker for all peers | It runs in every row. Only a peer whose downlink is outside the promise gets another timeout, 82 s in `eight-boxes-at-10-mbit` |
 | `holder-downlink-slow-after-slow-uplink` was expected to fail | Its trigger caught another transfer, 20 s before the timed copy began. With fixed training times it passes the same limit |
 | `fast-neighbour-congested` was expected to fail | Open: 29 s for a limit of 26.7 s. The first two requests go to the congested source, and take a request timeout |

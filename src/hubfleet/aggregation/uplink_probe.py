@@ -72,7 +72,7 @@ class UplinkProbe:
                 await context.messenger.call(target, Probe(b""), bytes, bytes(size))
             finally:
                 seconds = get_time() - start_time
-            self._has_failed = seconds >= TARGET_DELAY or size <= rate * seconds
+                self._has_failed = seconds >= TARGET_DELAY or size <= rate * seconds
             if not self._has_failed:
                 self._pass_time = get_time()
         self._next_time = get_time() + max(context.heartbeat_interval, seconds / MAX_LINK_SHARE)

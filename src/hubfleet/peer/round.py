@@ -185,6 +185,14 @@ class Round:
             self._results[result] = known.get(result, 0) | make_bitmap(peer_ids)
         if progress.is_advancing or self._results != known:
             self._progress_time = now
+            if self.phase == Phase.COLLECT and self._has_unsubmitted_expiring_update(self._draft[1]):
+                self._timing.expiring_progress_time = now
+
+    def _has_unsubmitted_expiring_update(self, members: Members) -> bool:
+        """Return whether a close now would expire an update that members has. Its resend may share a hub's uplink."""
+        keys = {key for key in self._expiring_keys if not self.admission.has_key(key)}
+        updates = (update for batch in members.batches for update in batch.iterate_updates())
+        return bool(keys) and any(update.key in keys for update in updates)
 
     def on_earlier_draft(self, draft: Draft, members: Members, now: float) -> None:
         """Go on with the draft of an earlier ballot, unless this one has closed the round itself."""

@@ -34,7 +34,7 @@ class RoundTiming:
     submit_time: float = -math.inf
     """When the latest batch was accepted."""
     expiring_progress_time: float = -math.inf
-    """When a hub last confirmed a chunk of an update in its last round."""
+    """When the upload of an update in its last round, or an earlier draft that has it, last made progress."""
 
     @property
     def start_time(self) -> float:
@@ -83,9 +83,9 @@ class RoundTiming:
         upload_time = expiry_time + self.vector_size / self.ledger.roster.slowest_uplink_bytes_per_second
         if upload_time < close_limit:
             expiry_time = upload_time
-        if self.early_close_time == math.inf:  # The stated rates may be missing or too high.
-            progress_timeout = EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
-            expiry_time = max(expiry_time, self.expiring_progress_time + progress_timeout)
+        # The stated rates may be missing or too high.
+        progress_timeout = EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
+        expiry_time = max(expiry_time, self.expiring_progress_time + progress_timeout)
         return max(close_time, min(expiry_time, close_limit))
 
     def _get_limits(self, hubs: Sequence[int], is_empty: bool) -> tuple[float, float]:

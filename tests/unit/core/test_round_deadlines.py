@@ -42,3 +42,27 @@ def test_round_waits_for_an_expiring_update_that_fresh_ones_overtake():
     assert script.phase == Phase.COLLECT
     script.run_until(lambda: script.phase == Phase.REDUCE)
     assert not script.round.on_expiring_update((5, 0), script.now)
+
+
+def test_early_close_waits_for_an_expiring_update_while_it_uploads():
+    script = RoundScript(create_ledger(max_staleness=0))
+    script.propose_change(settings=script.settings)
+    for _ in range(20):
+        script.round.on_expiring_update((6, 0), script.now, is_uploading=True)
+        script.run_for(5.0)
+    assert script.phase == Phase.COLLECT
+    assert script.run_until(lambda: script.phase != Phase.COLLECT) < 30
+
+
+def test_advancing_draft_is_not_replaced_by_one_without_its_expiring_update():
+    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=10.0))
+    script.submit()
+    script.return_shards()
+    script.report_draft(exported_chunks=[0, 1, 2, 3], is_advancing=True)
+    script.run_to_next_plan()
+    script.respond(expiring_owners=(2,))
+    script.submit([peer_id for peer_id in PEERS if peer_id != 2])
+    script.run_for(200.0)
+    assert script.phase == Phase.COLLECT
+    script.report_draft({RESULT: PEERS})
+    assert script.list_included_peers() == [*PEERS]
