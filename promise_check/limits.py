@@ -8,7 +8,7 @@ an interval that covers these readings, and is a single value where they agree.
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ from promise_check.settings import Settings
 from promise_check.workload import create_initial_weights
 
 MAX_COUNT_MEDIANS = 100
+SPREAD_EXPONENT = 8
 QUARTILE_TOLERANCE = 1e-3  # Relative. The manual does not say how the quartile is interpolated.
 CLIP_THRESHOLDS = {"parameters": (15, 4), "statistics": (150, 40)}  # In medians, and in peaks.
 NORM_TOLERANCE = 1e-5  # Relative. A peer may sum the squares in float32.
@@ -39,9 +40,18 @@ def _compute_median(intervals: Iterable[Interval]) -> Interval:
     return Interval(statistics.median_low(lows), statistics.median_high(highs))
 
 
-def _bound_median_ratio(ratio: int, peer_count: int) -> Interval:
-    """An uneven fleet widens a multiple of the median, by at most a tenth of its size and at most to its square."""
-    return Interval(ratio, ratio * min(max(1, peer_count / 10), ratio))
+def _bound_median_ratio(ratio: int, values: Collection[Interval]) -> Interval:
+    """Return the bounds of the multiple of the median to which the spread of `values` widens `ratio`."""
+    max_ratio = ratio * min(max(1, len(values) / 10), ratio)
+    median = _compute_median(values)
+    central = [item for item in values if item.high >= median.low / ratio and item.low <= median.high * ratio]
+    if any(item.low < median.high / ratio or item.high > median.low * ratio for item in central):
+        return Interval(ratio, max_ratio)  # The readings differ in which values count for the spread.
+    median = _compute_median(central)
+    deviation = statistics.median_high(
+        max(item.high / median.low, median.high / item.low) for item in central
+    )
+    return Interval(ratio, min(max_ratio, max(ratio, deviation**SPREAD_EXPONENT)))
 
 
 class Table:
@@ -125,7 +135,8 @@ class NormLimit:
         median_count, peak_count = CLIP_THRESHOLDS[self.kind]
         base_count = CLIP_THRESHOLDS["parameters"][0]
         median_counts = [
-            median_count / base_count * item for item in _bound_median_ratio(base_count, len(table.latest))
+            median_count / base_count * item
+            for item in _bound_median_ratio(base_count, table.latest.values())
         ]
         sender_counts = [
             len(
@@ -175,11 +186,13 @@ def _create_floors(settings: Settings) -> dict[str, Floor]:
     return {kind: Floor(kind_values, value_count) for kind, kind_values in values.items()}
 
 
-def _list_capped_counts(sample_count: int, counts: list[int], median: Interval, peer_count: int) -> list[int]:
+def _list_capped_counts(
+    sample_count: int, counts: list[int], median: Interval, ratios: Interval
+) -> list[int]:
     """Return the allowed `capped_sample_count` for each reading of the median."""
     results = []
     for value in median:
-        for ratio in _bound_median_ratio(MAX_COUNT_MEDIANS, peer_count):
+        for ratio in ratios:
             cap, uncapped_sum = (
                 MAX_COUNT_MEDIANS * value,
                 sum(count for count in counts if count <= ratio * value),
@@ -209,13 +222,15 @@ def _list_clip_factors(
 
 
 def _find_round_errors(
-    history: History, record: dict, count_median: Interval, peer_count: int, limits: dict[str, NormLimit]
+    history: History, record: dict, latest_counts: Collection[Interval], limits: dict[str, NormLimit]
 ) -> Iterator[str]:
     sites, shared_factors, wrong_factors = history.settings.assign_sites(), set(), []
     counts = [update["sample_count"] for update in record["updates"]]
+    count_median = _compute_median(latest_counts)
+    count_ratios = _bound_median_ratio(MAX_COUNT_MEDIANS, latest_counts)
     for update in record["updates"]:
         key, factor = get_update_key(update), update["clip_factor"]
-        allowed = _list_capped_counts(update["sample_count"], counts, count_median, peer_count)
+        allowed = _list_capped_counts(update["sample_count"], counts, count_median, count_ratios)
         if not min(allowed) <= update["capped_sample_count"] <= max(allowed):
             yield f"{key} has capped_sample_count {update['capped_sample_count']}, expected {allowed}"
         low, high = _list_clip_factors(
@@ -255,7 +270,5 @@ def check_limits(history: History) -> Iterator[str]:
             ]
             limit.advance_round(members, norms, counts)
         if counts.latest:
-            for error in _find_round_errors(
-                history, record, _compute_median(counts.latest.values()), len(counts.latest), limits
-            ):
+            for error in _find_round_errors(history, record, counts.latest.values(), limits):
                 yield f"in round {number}, {error}"

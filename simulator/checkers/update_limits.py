@@ -8,6 +8,7 @@ from simulator.fleet import Fleet
 from simulator.history import Submission
 
 MAX_COUNT_RATIO = 100
+SPREAD_EXPONENT = 8
 MEMORY_PRECISION = 1.003
 """A record remembers the norm of a peer that is not in the round to within this factor."""
 
@@ -32,13 +33,9 @@ class LimitModel:
             self._latest_counts[update.peer] = update.sample_count
             if not submission.is_absurd:
                 self._max_ordinary_value = max(self._max_ordinary_value, abs(submission.value))
-        low, high = self._bound_count_limit(view.round) if pairs else (0, 0)
+        low, high, widening = self._bound_count_limit(view.round) if pairs else (0, 0, 1)
         uncapped = sum(
             item.sample_count for item in view.updates if item.capped_sample_count == item.sample_count
-        )
-        # The limit of an uneven fleet is wider, by at most a tenth of its size.
-        widening = (
-            min(max(1, len({peer for peer, _ in history.submissions}) / 10), MAX_COUNT_RATIO) if pairs else 1
         )
         for update, submission in pairs:
             if update.capped_sample_count == update.sample_count:
@@ -59,7 +56,7 @@ class LimitModel:
     def _get_max_value(self) -> float:
         return MEMORY_PRECISION * max(self._max_ordinary_value, 2.0)
 
-    def _bound_count_limit(self, round_number: int) -> tuple[int, float]:
+    def _bound_count_limit(self, round_number: int) -> tuple[int, float, float]:
         """The coordinator may also have seen any update that is not included so far, and has ignored removed peers."""
         candidates = {peer: [count] for peer, count in self._latest_counts.items()}
         for (peer, base_round), submissions in self._fleet.history.submissions.items():
@@ -77,4 +74,16 @@ class LimitModel:
             )
             sets = (required + optional[:count] for count in range(len(optional) + 1))
             bounds.append(MAX_COUNT_RATIO * select(statistics.median(counts) for counts in sets if counts))
-        return int(bounds[0]), bounds[1]
+        widening = min(max(1.0, len(candidates) / 10), MAX_COUNT_RATIO)
+        if candidates.keys() == certain and all(len(set(counts)) == 1 for counts in candidates.values()):
+            widening = min(widening, _compute_widening([counts[0] for counts in candidates.values()]))
+        return int(bounds[0]), bounds[1], widening
+
+
+def _compute_widening(counts: list[int]) -> float:
+    """Return the largest factor by which the spread of counts may widen MAX_COUNT_RATIO."""
+    median = statistics.median_low(counts)
+    central = [count for count in counts if max(count / median, median / count) <= MAX_COUNT_RATIO]
+    median = statistics.median_low(central)
+    deviation = statistics.median_high(max(count / median, median / count) for count in central)
+    return max(1.0, deviation**SPREAD_EXPONENT / MAX_COUNT_RATIO)

@@ -62,10 +62,13 @@ def test_restored_peer_is_fenced(create_workload: WorkloadFactory, method: str) 
     fleet.kill(victim, *witnesses)
     run_script(fleet, victim, restore)
 
-    fleet.start(*lagging)
-    # An original that reaches no peer reports its round as isolated, so its neighbours must listen first.
-    wait_until(lambda: all(fleet.clients[name].get_overlay().links for name in lagging), "the link is up")
-    fleet.start(victim)
+    if method == "original_moved_back":
+        # Only its neighbours know of the copy. If it reaches none in time, it reports its round as isolated.
+        fleet.start(*lagging)
+        wait_until(lambda: all(fleet.clients[name].get_overlay().links for name in lagging), "the link is up")
+        fleet.start(victim)
+    else:
+        fleet.start(victim, *lagging)
 
     workload.get_status(victim)
     deadline = time.monotonic() + 3 * fleet.settings.failure_timeout

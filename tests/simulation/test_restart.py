@@ -1,6 +1,7 @@
 """What a peer answers before it knows the latest round: never an error that a client takes as final."""
 
 import asyncio
+import math
 
 import pytest
 
@@ -91,7 +92,8 @@ def test_deleted_model_of_a_vote_fences_no_peer_that_holds_a_later_round():
         state._write = write_only_records_after_a_vote
         simulation.run_until(lambda: voted_rounds, 120, "a vote")
         # Without a write of its state file, host holds the later rounds but reports none.
-        simulation.monitor.checkers[:] = [item for item in simulation.monitor.checkers if item.name != "P4"]
+        (checker,) = (item for item in simulation.monitor.checkers if item.name == "P4")
+        checker.timeouts[host] = math.inf
         disseminator = host.peer.components.disseminator
         simulation.run_until(lambda: disseminator.held_round >= voted_rounds[0] + 3, 600, "the later rounds")
         simulation.partition([host], simulation.hosts[1:])

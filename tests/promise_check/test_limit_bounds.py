@@ -1,0 +1,31 @@
+"""The checkers allow a wider limit only as far as the spread of the values justifies it."""
+
+import random
+
+import pytest
+
+from hubfleet.aggregation.limits import _compute_median_ratio
+from promise_check.limits import Interval, _bound_median_ratio
+from simulator.checkers.update_limits import _compute_widening
+
+
+@pytest.mark.parametrize("peer_count", [11, 20, 1000])
+def test_even_fleet_has_no_wider_limit(peer_count):
+    counts = [10**9, *range(1000, 1000 + peer_count - 1)]
+    assert _bound_median_ratio(100, [Interval(count, count) for count in counts]) == (100, 100)
+    assert _compute_widening(counts) == 1
+
+
+@pytest.mark.parametrize("ratio", [15, 100])
+def test_bounds_contain_the_ratio_of_the_peers(ratio):
+    rng = random.Random(ratio)
+    for _ in range(2000):
+        sigma = rng.uniform(0, 3)
+        values = [1 + int(rng.lognormvariate(5, sigma)) for _ in range(rng.randint(1, 60))]
+        intervals = [
+            Interval(value / rng.choice((1, 1.003)), value * rng.choice((1, 1.2))) for value in values
+        ]
+        actual = _compute_median_ratio(values, ratio)
+        low, high = _bound_median_ratio(ratio, intervals)
+        assert low <= actual <= high * (1 + 1e-12)
+        assert ratio != 100 or actual <= 100 * _compute_widening(values) * (1 + 1e-12)
