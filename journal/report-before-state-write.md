@@ -10,3 +10,6 @@ moved back just after the peer had reported that round. The peer was not fenced,
 **Cost.** One write of the state file before each report. A peer that cannot write that file stays at its last round, and reports `storage_error`.
 
 **Test.** `test_hard_link_backup_from_before_a_reported_round_is_fenced`.
+
+An independent test on real processes then found a slow disk that never reported a round: the state write waited for every unsaved record, and new ones kept
+coming. It now waits only for those up to its own ledger (`test_peer_whose_record_writes_are_slower_than_the_rounds_still_reports_them`).

@@ -97,3 +97,13 @@ def test_state_file_does_not_name_a_round_whose_record_a_kill_left_unsynced():
         host.start()
         simulation.run_for(1)
         assert host.get_status().fence_reason is None
+
+
+def test_peer_whose_record_writes_are_slower_than_the_rounds_still_reports_them():
+    with run_fleet(2, 2, 1, training_time=0.05, settings=Settings(0.0, 0.5)) as simulation:
+        host = simulation.hosts[0]
+        host.set_extra_disk_latency(2.0)
+        simulation.run_for(20)
+        expected_round = simulation.history.latest_round
+
+        simulation.run_until(lambda: host.get_status().round >= expected_round, 60, "the report")

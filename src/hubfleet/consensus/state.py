@@ -366,16 +366,20 @@ class DurableState:
             finally:
                 timer.cancel()
 
+    async def _save_commits(self, commits: list[Commit]) -> None:
+        for commit in commits:
+            await self._store.save_commit(commit)
+            self._unsaved_commits = [item for item in self._unsaved_commits if item is not commit]
+
     async def _write(self) -> None:
         context, disk = self._context, self._context.disk
         # A fence is durable before anything else is written. Otherwise records come first: the state
         # that forgets a vote is written only after the commit that makes the vote obsolete.
         is_first_write = self._saved_generation == 0 and (self.fence is not None or self.is_unused)
-        if not is_first_write and (self.fence is None or self._is_fence_saved):
-            while self._unsaved_commits:
-                commit = self._unsaved_commits[0]
-                await self._store.save_commit(commit)
-                self._unsaved_commits = [item for item in self._unsaved_commits if item is not commit]
+        saves_commits = not is_first_write and (self.fence is None or self._is_fence_saved)
+        if saves_commits:
+            # This write can then name that round as held.
+            await self._save_commits(self._unsaved_commits[:1])
         generation, fence, held = self._requested_generation, self.fence, self._held
         ledger = context.ledger
         state = State(
@@ -398,6 +402,9 @@ class DurableState:
             abandoned_rounds=self.abandoned_rounds,
         )
 
+        if saves_commits:
+            # Only the commits up to state, or rounds that are faster than the disk would postpone it for ever.
+            await self._save_commits(self._unsaved_commits)
         is_claimed, expected_identity = self.is_claim_saved and self.incarnation is not None, self._identity
 
         def write_state() -> tuple[State, str]:
