@@ -225,14 +225,19 @@ def test_copy_beside_the_original_never_votes_with_it(create_workload: WorkloadF
 def test_clone_beside_the_original_never_votes_with_it(create_workload: WorkloadFactory) -> None:
     """Like the clone of a disk image, the hard link keeps the identity of the state file. No round commits."""
     workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
-    original = workload.fleet.names[0]
+    original, _, *paused = workload.fleet.names
     workload.run_rounds()
     time.sleep(
         workload.fleet.settings.failure_timeout
     )  # The promise for the next round replaces the state file.
+    workload.fleet.pause(*paused)
 
     with run_copy(workload.fleet, original, keeps_state_inode=True) as clone_client:
-        wait_until(lambda: not workload.is_voting(original), "the original stops voting")
+        # Only an answer that arrives before the quorum is complete exposes the clone.
+        wait_until(lambda: clone_client.get_overlay().links, "the clone has a link")
+        time.sleep(2 * workload.fleet.settings.failure_timeout)
+        workload.fleet.resume(*paused)
+        wait_until(lambda: workload.get_status(original).fence_reason, "the original is fenced")
 
         assert "another copy" in workload.get_status(original).fence_reason
         assert not clone_client.get_status().is_voter
