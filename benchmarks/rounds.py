@@ -82,7 +82,7 @@ def run_benchmark(arguments: argparse.Namespace, fleet: LocalFleet) -> dict[str,
     max_error = verify_rounds(
         views, lambda number: (model_directory / str(number)).read_bytes(), arguments.seed
     )
-    sites = {member.name: member.site for member in fleet.roster.members}
+    sites = {name: PeerDirectory(path).config.site for name, path in fleet.peer_directories.items()}
     return {
         "peers": arguments.peers,
         "sites": fleet.options.sites,

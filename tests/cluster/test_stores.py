@@ -182,9 +182,10 @@ def test_full_disk_acknowledges_nothing_and_recovers(
         fill_disk(data_path / "filler")
         time.sleep(0.1)
 
-    with pytest.raises(UnavailableError):
+    with pytest.raises(UnavailableError, match="No space left"):
         workload.submit_update(victim, base_round, timeout=0)
-    assert "No space left" in workload.get_status(victim).storage_error
+    # A refused vector withdraws no vote. The state write that it triggers does.
+    assert "No space left" in wait_until(lambda: workload.get_status(victim).storage_error, "the error")
     round_number = workload.run_rounds(2, others)
     assert victim not in fleet.clients[others[0]].get_round(round_number).voters
     assert (workload.get_status(victim).round or 0) < round_number
