@@ -25,6 +25,7 @@ from hubfleet.transport.messenger import Reply
 CACHE_HEARTBEATS = 0.5
 RETRY_HEARTBEATS = 0.25
 ANSWER_HEARTBEATS = 0.5  # The time that the peers get to answer a new liveness check.
+LATE_ANSWER_HEARTBEATS = 2  # For a peer that has missed the first heartbeats of a round.
 MAX_DEFERRED_NOTICE_COUNT = 4  # Per peer, the oldest first.
 
 
@@ -57,8 +58,19 @@ class FleetStatusExchange:
         self._fleet_status: FleetStatus | None = None
         self._fleet_status_time = -math.inf
         self._lock = asyncio.Lock()
+        self._heard_counts: dict[int, int] = {}
+        """From the latest heartbeat of the open round, and of the one before it."""
+        components.follower.heartbeat_received.subscribe(self._record_heard_count)
         components.voter.list_notices = self._list_own_notices
         components.context.messenger.serve(GetFleetStatus, self._serve_fleet_status)
+
+    def _record_heard_count(self) -> None:
+        if heartbeat := self._components.follower.heartbeat:
+            previous_count = self._heard_counts.get(heartbeat.round - 1, 0)
+            self._heard_counts = {
+                heartbeat.round - 1: previous_count,
+                heartbeat.round: heartbeat.heard_peer_count,
+            }
 
     async def fetch_fleet_status(self) -> FleetStatus | None:
         """Return a finished liveness check, or None if nobody provides one within the request timeout."""
@@ -146,6 +158,12 @@ class FleetStatusExchange:
         if self._has_just_committed():
             silent_peers = context.ledger.record.live_peers & ~liveness.ever_live_peers
             live_peers, healthy = live_peers | silent_peers, healthy | silent_peers
+            # The record omits the peers with a disk error, so the round does not wait for their answers.
+            is_early = (
+                self._round_log.get_idle_seconds() < LATE_ANSWER_HEARTBEATS * context.heartbeat_interval
+            )
+            if is_early and live_peers.bit_count() < self._heard_counts.get(context.ledger.round, 0):
+                raise RefusedError("the liveness check is in progress")
         elif live_peers.bit_count() < max(1, follower.heard_peer_count):
             raise RefusedError("the liveness check is in progress")
         oldest_time = now - 1.5 * context.heartbeat_interval
