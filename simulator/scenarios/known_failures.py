@@ -1,4 +1,4 @@
-"""The scenarios that the product fails on some or all seeds. pytest allows their test_seed to pass or fail."""
+"""The scenarios that the product fails on some or all seeds. pytest marks them as expected to fail."""
 
 KNOWN_FAILURES: frozenset[str] = frozenset(
     {

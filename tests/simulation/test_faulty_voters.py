@@ -26,10 +26,6 @@ def test_two_peers_with_a_wrong_hash_depose_no_healthy_coordinator(is_restarted)
         simulation.wait_for_round(simulation.history.latest_round + 6, healthy)
 
 
-async def fail_to_read(round_number, manifest):
-    await asyncio.sleep(0.01)  # Like a real read, it lets virtual time advance before the retry.
-
-
 def test_restarted_peers_with_a_wrong_hash_and_no_model_to_test_it_on_do_not_object():
     with run_fleet(3, 3, 3, settings=PERIODIC) as simulation:
         simulation.run_for(10.0)
@@ -48,7 +44,7 @@ def test_restarted_peers_with_a_wrong_hash_and_no_model_to_test_it_on_do_not_obj
             for host in faulty:
                 host.start()
                 patches.enter_context(
-                    mock.patch.object(host.peer.components.disseminator, "read_model", fail_to_read)
+                    mock.patch.object(host.peer.components.disseminator, "read_model", return_value=None)
                 )
             simulation.run_for(10.0)
         simulation.wait_for_round(3, healthy)

@@ -62,7 +62,6 @@ def plant_unseen_hard_links(monkeypatch):
 
 def plant_trust_in_unused_bundles(monkeypatch):
     monkeypatch.setattr(StartupCatchUp, "_check_store", lambda catch_up: None)
-    monkeypatch.setattr(StartupCatchUp, "_check_forgotten_promise", lambda catch_up: None)
     monkeypatch.setattr(StartupCatchUp, "_is_sufficient", lambda catch_up, result: True)
 
 

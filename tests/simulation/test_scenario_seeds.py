@@ -27,7 +27,7 @@ SEEDS_BY_PATTERN = {
     "catch-up/lagging-peer-finishes-downloads": [2],
     "catch-up/only-fast-source-was-slow": [1, 2, 3, 5, 714],
     "commit-gap/coordinator-uplink-slow-in-upload": [715],
-    "failover/no-survivor-is-isolated": range(8),
+    "failover/no-survivor-is-isolated": [*range(8), 22, 24],
     "slow-links/failover-with-unacknowledged-update": [1, 6],
     "slow-links/holder-downlink-slow-after-slow-uplink": [1, 2],
     "slow-links/slow-site-stated-rate-true": [3],

@@ -16,12 +16,18 @@ from simulator.scenarios.steps import Apply, Expect, Finish, SetDiskRate, Sleep,
 from simulator.scenarios.table import SCENARIOS
 from simulator.scenarios.table.common import create_slow_training_config, expect_commit, start_fleet
 
-IS_KNOWN_FAILURE = pytest.mark.xfail(raises=AssertionError, reason="listed in KNOWN_FAILURES")
+SEED_INDEPENDENT_FAILURES = {"catch-up/fast-neighbour-congested"}
+MARKS_BY_NAME = {
+    name: pytest.mark.xfail(
+        strict=name in SEED_INDEPENDENT_FAILURES, raises=AssertionError, reason="listed in KNOWN_FAILURES"
+    )
+    for name in KNOWN_FAILURES
+}
 CONFIG = create_slow_training_config(create_sites(1, 1, 1, 1, 1))
 
 
 @pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=[IS_KNOWN_FAILURE] * (name in KNOWN_FAILURES)) for name in SCENARIOS]
+    "name", [pytest.param(name, marks=MARKS_BY_NAME.get(name, ())) for name in SCENARIOS]
 )
 def test_scenario_meets_its_limits(name):
     scenario = SCENARIOS[name]

@@ -1,0 +1,60 @@
+# Review of the checks that changed after 782c75e
+
+A fault test may not be relaxed to pass. Every modified or deleted line in `tests/`, `simulator/`, `testbed/`, `promise_check/` and `spec/`, from 782c75e
+to 6b5e950, was therefore read apart from the change that caused it. The verdicts are model-labelled, and the figures are measured. Changes that only follow
+a new name or signature are not listed. No change was found to hide a wrong model, a fork, or a lost round or update.
+
+## Seeds that passed at 782c75e and are now expected to fail
+
+The suite of 782c75e ran none of these seeds. Any change of timing moves a failure to other seeds, so each row ran on a range of seeds at both commits.
+
+| row | marked seeds | failed at 782c75e | failed now | verdict |
+| --- | --- | --- | --- | --- |
+| `coordinator-loses-power-2-times` | 1 | 3 of 24 | 11 of 24 | **Regression.** A round after two failovers more often defers most of its updates |
+| `only-fast-source-was-slow` | 1, 5 | 5 of 16 | 5 of 16 | The same rate, on other seeds. The miss of P5 is open |
+| `no-survivor-is-isolated`, with the random disk delay | All | 6 of 40 | 2 of 40 | No regression. The row of 782c75e, with a constant delay, must still pass. Seeds 0 to 7 pass, so 22 and 24 were added to show the bug |
+
+## Weaker than necessary, and restored
+
+| check | what had been dropped | now |
+| --- | --- | --- |
+| `promise_check/limits.py` | Every fleet of over 10 peers could have the widest limit, up to 225 and 10,000 medians, also an even one | The bound follows the spread, by the manual's formula. `outliers` and `odd_training` pass |
+| `simulator/checkers/update_limits.py` | The same for counts, and removed peers widened it too | The same, whenever the coordinator's table of counts is certain. `test_limit_bounds.py` tests both bounds |
+| `test_deleted_model_of_a_vote_fences_no_peer…` | The P4 checker, for all peers | It runs. Only the peer that cannot write its state file has no deadline |
+| `test_restored_peer_is_fenced` | All four restores started after their neighbours | Three start with them again. They also passed when started 5 s before them |
+| `plant_trust_in_unused_bundles` | It also disabled `_check_forgotten_promise` | That runs, and 4 of 14 seeds expose the bug |
+| `test_restarted_peers_with_a_wrong_hash_and_no_model…` | Its failing read took time, which hid a loop that never yielded | The read fails at once again, so the test covers the fix of that loop |
+| `KNOWN_FAILURES` | No mark was strict | Strict for `fast-neighbour-congested`, which failed on 5 of 5 seeds. Each other row passed on some seeds |
+
+## Following intended behaviour, and as strict as that allows
+
+| check | change | why it holds |
+| --- | --- | --- |
+| `test_restored_peer_is_fenced[original_moved_back]` | The neighbours start first | The test was wrong under load: only they know of the copy, and a peer that reaches none reports its round as `isolated`. It may still report no round once they answer |
+| `plant_trust_in_unused_bundles`, `plant_unchecked_sums` | They also disable `_is_sufficient`, and the second computation of a sum | With either left on, none of 60 seeds reaches the checker under test |
+| `test_planted_bugs`, `test_bug_in_another_checkout_is_caught` | Doubled coefficients replace a delta that is applied twice | No defence is disabled any more. A new test requires that the old bug commits no update |
+| `holder-downlink-slow-after-slow-uplink` | Fixed training times, and no mark | The test was wrong: on seeds 2 and 3 its 14 s began 16.6 and 8.4 s before the update was submitted. The fault and the limit are the same, and 8 of 8 seeds pass |
+| `test_removal_checks`, `test_removal_safety`, `test_members`, `test_membership`, the promise check's site removals | More removals need `--accept-update-loss`, and a refusal names only the silent boxes | The first two files require the refusal and its exact names. A removal without the option is still tested, a staleness window later |
+| `test_dead_box_of_a_large_fleet_has_a_small_share…` | Deleted | It bounded an inference that [lost a round](removal-missed-distant-copies.md). Nothing bounds the cost of that removal now |
+| `test_two_wiped_peers_do_not_acknowledge…` | Another message | A new test keeps the old one, for peers that have joined |
+| `Host.track_repair` | A host is not intact while a destroyed store may supersede it | [That fence is required](late-incarnation.md). The host can stay exempt for the rest of its run, but only after a fault between the draw and the activation of an incarnation |
+| `test_lagging_state_file` (2), `test_restart` | They wait for the held round | A peer reports only what its state file names. The assertions are unchanged |
+| `test_bare_quorum_commits…`, `test_working_space_units` | A refused vector replaces `storage_error`, and inodes have a count of their own | The round must still include every update |
+| `test_round` (2) | A response before the timeout, and a measured intake rate | A hub is replaced only on evidence. The assertions are unchanged |
+| `test_forks` | Clients download the model after a rejoin | A delta for an abandoned round is refused until then |
+| `test_moved_minority_and_an_unused_peer_do_not_claim…` | The other founders are off | With them every peer answers, which `spec/moves.pml` allows, and a new test requires |
+| `test_checks`: the peak in an empty round | Inverted | It required [the bug](peak-in-empty-rounds.md) |
+| `test_checksummed_files`, `test_statistics` (2), `test_runner`, `test_credentials`, `test_tls` | Other expected results, or a patched constant | Each is still exact |
+| `test_client`, `test_provisioning` | A shorter collect timeout and heartbeat interval | The old values are refused now. Both stay on the same side of the tested limit |
+| `spec/founding.pml` | A restore discards a history that no store knows of | Only for the newly modelled move of an unregistered store. A copy of a registered one is always informed |
+
+## Stricter
+
+| check | change |
+| --- | --- |
+| The removal checker | Each leaving holder must be named in that removal, and a copy that was lost before the signature is no excuse |
+| The P4 checker | Four rows had disabled it. Only their slow peers have another timeout now |
+| `dissemination_outages` | 16 Mbit/s again, at which it [fails](weakened-scenarios.md) |
+| `test_limits`, `test_checksum` | No ordinary update may be limited, and every wrong model must raise |
+| `Workload.verify_history` | It also waits for the updates that it submits itself |
+| `test_stored_fleets`, `test_founding_model` | More fixtures, configurations and mutations |
