@@ -7,7 +7,7 @@
 **Cause.** A request needed a connection of its own, since links carry no payloads. Members searched for absent peers only after a first roster change.
 
 **Fix.** After a failed dial, requests use a link to that peer, and the dial is repeated in the background. The search runs in every fleet. A member retires such a link after
-60 heartbeats, so a peer whose last link is retired dials it again at once.
+60 heartbeats, so a peer [resumes its last link](site-without-dials-not-found.md).
 
 **Cost.** On such a link, heartbeats can wait behind a chunk. Each run of absent peers costs 3 dials per 8 heartbeats.
 

@@ -5,7 +5,8 @@ import itertools
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from simulator import FleetConfig, Simulation, create_sites
+from hubfleet.overlay.links import REDRAW_HEARTBEATS
+from simulator import FleetConfig, Simulation, Violation, create_sites
 from tests.simulation.test_membership import commit_change
 
 SETTINGS = Settings(round_period=300.0, collect_timeout=15.0)
@@ -46,3 +47,57 @@ def test_peer_that_is_no_gateway_and_cannot_dial_is_found_without_a_roster_chang
         absent.start()
 
         simulation.run_until(lambda: (absent.get_status().round or 0) >= 4, 40, "the catch-up")
+
+
+@pytest.mark.parametrize(
+    "is_in_liveness_check",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=Violation, strict=False, reason="no member searches for a listed peer"
+            ),
+        ),
+    ],
+)
+def test_site_whose_peers_cannot_dial_each_other_catches_up(is_in_liveness_check):
+    with Simulation(FleetConfig(create_sites(12, 12, 12), SETTINGS)) as simulation:
+        others, site = simulation.hosts[:24], simulation.hosts[24:]
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        while is_in_liveness_check and simulation.history.latest_round < 2:
+            simulation.run_for(0.01)
+        for host in site:
+            host.kill()
+        simulation.wait_for_round(2, others)
+        simulation.network.dropped_dials.update(
+            (source.id, target.id) for source, target in itertools.product(site, simulation.hosts)
+        )
+        simulation.run_for(35.0)
+
+        for host in site:
+            host.start()
+
+        simulation.run_until(lambda: all(host.get_status().round == 2 for host in site), 60, "the catch-up")
+
+
+def test_peers_that_cannot_dial_keep_their_last_link_when_its_dialler_retires_it():
+    with Simulation(FleetConfig(create_sites(6, 6, 6), Settings(30.0, 15.0))) as simulation:
+        others, site = simulation.hosts[:12], simulation.hosts[12:]
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        for host in site:
+            host.kill()
+        simulation.wait_for_round(3, others)
+        simulation.network.dropped_dials.update(
+            (source.id, target.id) for source, target in itertools.product(site, simulation.hosts)
+        )
+        for host in site:
+            host.start()
+        simulation.run_for(60.0)
+
+        for _ in range(4 * REDRAW_HEARTBEATS):
+            simulation.run_for(simulation.settings.heartbeat_interval)
+            assert all(host.peer.components.links.channels for host in site)
+        assert all(host.get_status().state == "active" for host in site)

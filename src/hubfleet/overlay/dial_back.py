@@ -39,7 +39,8 @@ class DialBackProbe:
             self._context.rng.choice(channels).send(DialBackRequest())
 
     def _on_link_up(self, channel: Channel) -> None:
-        if not self._links.channels[channel] and not self._context.is_in_site(channel.peer_id):
+        is_inbound = not self._links.channels[channel] and channel not in self._links.resumed_channels
+        if is_inbound and not self._context.is_in_site(channel.peer_id):
             self._set_status(is_reachable=True)
         self.send_request_if_due()
 

@@ -34,6 +34,8 @@ class Link(Message, frozen=True):
 
     is_throttled: bool | None = None
     """The new value of Channel.is_throttled at the receiver. Releases up to 0.2.2 ignore it."""
+    is_resumed: bool = False
+    """The receiver has retired the sender's last link. It continues, and only the sender may now retire it."""
 
 
 class Unlink(Message, frozen=True):
@@ -44,6 +46,8 @@ class Links:
     def __init__(self, context: PeerContext, has_quorum_contact: Callable[[], bool]) -> None:
         self.channels: dict[Channel, bool] = {}
         """The links, oldest first, and whether this peer dialled each."""
+        self.resumed_channels: set[Channel] = set()
+        """The links that continue after an Unlink, and so count as dialled by the end that accepted them."""
         self.up_callbacks: list[Callable[[Channel], None]] = []
         self.down_callbacks: list[Callable[[Channel], None]] = []
         self.throttle = LinkThrottle(
@@ -208,7 +212,8 @@ class Links:
         for is_in_site, (_, target_count) in self._get_target_counts().items():
             dialled = self._list_dialled(is_in_site)
             for channel in dialled[: max(0, len(dialled) - target_count)]:
-                self.retire(channel)
+                if len(self.channels) > 1:
+                    self.retire(channel)
 
     def _start_dial(self, is_in_site: bool) -> bool:
         """Dial a random peer that is not yet a neighbour. Return False if none was found."""
@@ -263,28 +268,32 @@ class Links:
         self._changed.notify()
 
     def _on_link(self, channel: Channel, message: Link) -> None:
-        if not channel.is_link:
+        if not channel.is_link or (message.is_resumed and channel not in self.channels):
             if len(self.channels) >= MAX_LINK_COUNT:
                 channel.close()
                 return
-            self._add(channel, is_dialled=False)
+            self._add(channel, is_dialled=False, is_resumed=message.is_resumed)
         if message.is_throttled is not None:
             channel.is_throttled = message.is_throttled
             channel.flush_notifications()
 
     def _on_unlink(self, channel: Channel, message: Unlink) -> None:
-        """A member that has found this peer retires the link in time, although it may be the only path."""
-        was_last = list(self.channels) == [channel]
+        """Resume what may be the only path, since this peer may be unable to dial. A second Unlink is final."""
+        paths = self.list_remote() if self.may_have_only_path() else []
+        should_resume = [channel] in (list(self.channels), paths) and channel not in self.resumed_channels
         self._remove(channel)
-        if was_last and self._retry_times.get(channel.peer_id, -math.inf) <= get_time():
-            self.add_link(channel.peer_id)
+        if should_resume:
+            channel.send(Link(is_resumed=True))
+            self._add(channel, is_dialled=True, is_resumed=True)
 
     def _on_gossip(self, channel: Channel, gossip: PartitionGossip) -> None:
         if self._scan.is_running:
             self._partition.merge_gossip(gossip)
 
-    def _add(self, channel: Channel, is_dialled: bool) -> None:
+    def _add(self, channel: Channel, is_dialled: bool, is_resumed: bool = False) -> None:
         channel.is_link = True
+        if is_resumed:
+            self.resumed_channels.add(channel)
         self.channels[channel] = is_dialled
         for callback in self.up_callbacks:
             callback(channel)
@@ -296,6 +305,7 @@ class Links:
 
     def _remove(self, channel: Channel) -> None:
         if self.channels.pop(channel, None) is not None:
+            self.resumed_channels.discard(channel)
             for callback in self.down_callbacks:
                 callback(channel)
             self._changed.notify()

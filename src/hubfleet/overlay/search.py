@@ -22,9 +22,10 @@ class PeerSearch:
     def list_absent_peers(self) -> list[int]:
         """Return the absent peers to dial, since they may know no address that they can reach.
 
-        Each peer in record.live_peers dials the absent peers that follow it in the roster. A peer cannot dial
-        a member that it does not know. So the NEWEST_COUNT newest members dial every absent peer, and other
-        added or moved members dial those that no record has listed in live_peers since _entry_round.
+        Each peer in record.live_peers dials the absent peers that follow it in the roster, or else its share of
+        all absent peers. A peer cannot dial a member that it does not know.
+        So the NEWEST_COUNT newest members dial every absent peer, and other added or moved members dial those
+        that no record has listed in live_peers since _entry_round.
         """
         context = self._context
         roster, live_peers = context.roster, context.ledger.record.live_peers
@@ -43,7 +44,25 @@ class PeerSearch:
             self._informed |= live_peers if context.ledger.round > self._entry_round else 0
             seen = self._informed | live_peers
             absent += [peer_id for peer_id in following[len(absent) :] if not has_bit(seen, peer_id)]
-        return absent
+        return list(dict.fromkeys(absent + self._select_share(peer_ids)))
+
+    def _select_share(self, peer_ids: list[int]) -> list[int]:
+        """Divide the absent peers among the live peers whose successor in peer_ids is live.
+
+        Peers that cannot dial each other need a link each, and one searcher neither dials nor keeps that many.
+        """
+        context, live_peers = self._context, self._context.ledger.record.live_peers
+        searchers = [
+            peer_id
+            for peer_id, successor in itertools.pairwise(peer_ids + peer_ids[:1])
+            if has_bit(live_peers, peer_id) and has_bit(live_peers, successor)
+        ]
+        if context.peer_id not in searchers:
+            return []
+        absent = [peer_id for peer_id in peer_ids if not has_bit(live_peers, peer_id)]
+        return absent[
+            (searchers.index(context.peer_id) + context.ledger.round) % len(searchers) :: len(searchers)
+        ]
 
     def _update_entry_round(self) -> None:
         context = self._context

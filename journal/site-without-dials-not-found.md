@@ -1,0 +1,18 @@
+# A site whose peers could not dial each other was found too slowly
+
+**Found by** a simulated restart of a site of 12 whose dials all fail, as they do without a name server, while retesting [the earlier fix](linked-peer-cannot-dial.md).
+
+**How it showed.** In 6 of 6 seeds, a peer lacked the latest round after 60 s. In longer runs, peers that had been found became isolated again, and missed later rounds.
+
+**Cause.** One member searched for the whole run of absent peers, 3 in 8 heartbeats, and kept few of those links. When a link was retired, its peer tried to dial it again, which it could not do.
+
+**Fix.** The other live members divide the absent peers among themselves: the same seeds catch up in 23 to 24 s. A peer whose last link is retired resumes it on the open connection,
+and does not retire its own last link. So does a recently isolated peer with its last link to another site: once members searched in every fleet, the one that found
+a cut-off site retired its only path (`test_peers_of_a_large_fleet_find_a_single_member_and_keep_the_link`).
+
+**Cost.** Each absent peer is dialled once more in 8 heartbeats. `Link` has one more field.
+
+**Tests.** `test_site_whose_peers_cannot_dial_each_other_catches_up`, `test_peers_that_cannot_dial_keep_their_last_link_when_its_dialler_retires_it`.
+
+**Still open.** Members take the absent peers from the latest record. A peer that stops between a round's liveness check and its download is listed there, so only a random dial finds it before
+the next commit: 3 of 6 seeds missed 60 s. Only the coordinator knows who is absent now, and no message spreads that. The first test shows this as an expected failure.
