@@ -1,5 +1,7 @@
 """Rule S11: no peer, record or update passes from one branch of a fork to the other."""
 
+import fnmatch
+
 import pytest
 
 from hubfleet.aggregation.vector_store import VectorKind
@@ -86,6 +88,53 @@ def test_delta_for_an_abandoned_round_is_refused_until_the_current_model_is_down
 
         simulation.call_peer(host, lambda peer: peer.get_model(base_round))
         assert submit_zeros(simulation, host, base_round)
+
+
+def rejoin_with_sparse_archive(simulation, kept_rounds):
+    """Return a peer that has left its branch with a damaged state file, and its stored updates of that branch.
+
+    Of its records it keeps the latest and kept_rounds. The continuing branch has reached the same round number.
+    """
+    (host, other), majority = create_fork(simulation, (8, 0))
+    stored_round = host.ledger.round
+    pattern = store.get_update_path(f"*-{stored_round - 1}-*")
+    update_ids = [path.split("/")[1] for path in fnmatch.filter(host.disk.files.get_files(), pattern)]
+    other.start()
+    wait_until_reported(simulation, [other, *majority])
+    host.flip_bit("state")
+    remove_records([host], set(range(1, stored_round)) - set(kept_rounds))
+    recover_fleet(simulation, majority[0])
+    run_rounds(simulation, majority, stored_round - majority[0].ledger.round)
+    simulation.workload.is_submitting = False
+    host.start()
+    simulation.run_until(lambda: host.is_running and host.get_status().round, 120, "the catch-up")
+    assert host.ledger.roster.timeline and host.ledger.round == stored_round
+    return host, update_ids
+
+
+@pytest.mark.parametrize("kept_rounds", [(), (2,), (1, 2, 3, 4), (2, 5)], ids=str)
+def test_delta_for_an_abandoned_round_without_a_stored_record_is_refused(kept_rounds):
+    """The branches differ from round 3 on."""
+    with open_simulation(2, 1, 2) as simulation:
+        host, _ = rejoin_with_sparse_archive(simulation, kept_rounds)
+
+        with pytest.raises(InvalidUpdateError, match="abandoned"):
+            submit_zeros(simulation, host, host.ledger.round - 1)
+
+        first_round = 3 if kept_rounds else 1
+        assert host.peer.components.state.abandoned_rounds == (first_round, host.ledger.round)
+
+
+def test_stored_update_for_an_abandoned_round_without_a_stored_record_is_moved_aside():
+    with open_simulation(2, 1, 2) as simulation:
+        host, (update_id,) = rejoin_with_sparse_archive(simulation, ())
+        simulation.workload.is_submitting = True
+
+        run_rounds(simulation, simulation.hosts, 3)
+
+        assert simulation.call_peer(host, lambda peer: peer.get_update(update_id)).state == "rejected"
+        files = host.disk.files.get_files()
+        assert any(path.startswith("abandoned/") and path.endswith(update_id) for path in files)
 
 
 @pytest.mark.parametrize("lost_round_count", [1, 2])

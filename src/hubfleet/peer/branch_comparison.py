@@ -36,6 +36,8 @@ class Divergence:
     other_timeline_ids: list[bytes]
     """The timeline ids of the other peer's recoveries, oldest first. Their signatures are verified."""
     is_other_frozen: bool
+    first_unproven_round: int
+    """own_branch.first_round, or the first of the rounds directly before it of which this peer has no record."""
 
 
 class BranchComparison:
@@ -78,12 +80,15 @@ class BranchComparison:
             return None
         # Links between two branches are redialled repeatedly, so the bisection starts at the known forks.
         hints = [branch.first_round - offset for branch in context.branches for offset in (0, 1)]
+        proven_round = 0
         while first_round - equal_round > 1:
             inside = (number for number in hints if equal_round < number < first_round)
             probe = next(inside, (equal_round + first_round) // 2)
-            equal_round, first_round = (
-                (equal_round, probe) if await is_different(probe) else (probe, first_round)
-            )
+            known_round = await self._find_known_round(probe)
+            if await is_different(known_round):
+                first_round = known_round
+            else:
+                equal_round, proven_round = probe, known_round
         other, _ = await channel.call(GetBranch(first_round), BranchReport, timeout)
         own = await self._build_report(first_round)
         if not (own.branch and other.branch) or context.ledger.timeline_id != timeline_id:
@@ -92,7 +97,16 @@ class BranchComparison:
             return None
         changes = map(context.decode_change, other.recoveries)
         timeline_ids = [change.timeline.id for change in changes if change.timeline]
-        return Divergence(own.branch, other.branch, timeline_ids, other.is_frozen)
+        return Divergence(
+            own.branch, other.branch, timeline_ids, other.is_frozen, min(proven_round + 1, first_round)
+        )
+
+    async def _find_known_round(self, round_number: int) -> int:
+        """Return the latest round up to round_number that is in the ledger or has a stored record."""
+        store = self._components.store
+        while round_number > self._context.ledger.round and not await store.read_commit(round_number):
+            round_number -= 1
+        return round_number
 
     def _get_latest_round(self) -> int:
         return max(self._context.ledger.round, self._components.disseminator.held_round)

@@ -101,7 +101,7 @@ class ForkMonitor:
     async def _handle_divergence(self, divergence: Divergence) -> None:
         ledger, awaited_id = self._context.ledger, self._context.awaited_timeline_id
         own_ids, other_ids = [b"", *ledger.recoveries], [b"", *divergence.other_timeline_ids]
-        first_round = divergence.own_branch.first_round
+        first_round = divergence.first_unproven_round
         if awaited_id is not None:
             # A frozen peer's ledger can end in a record that only its recovery adopts, so it shows no fork.
             if awaited_id in other_ids:
