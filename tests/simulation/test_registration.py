@@ -85,3 +85,56 @@ def test_store_that_a_destroyed_one_may_supersede_is_not_intact():
             assert (read_state(host).incarnation != second_incarnation) == is_lower
             simulation.finish()
     assert fence_count
+
+
+def run_until_saved(simulation, host, predicate):
+    """Stop in the millisecond in which predicate holds for the durable state of host."""
+    deadline = simulation.now + 30
+    while not ((state := read_state(host)) and predicate(state)):
+        if simulation.now > deadline:
+            raise TimeoutError(f"{host.name} has not saved the expected state")
+        simulation.run_for(0.001)
+
+
+@pytest.mark.parametrize(
+    "is_activation_saved",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="both stores have the same registry entry"
+            ),
+        ),
+    ],
+)
+def test_store_that_was_swapped_twice_during_its_registration_does_not_vote(is_activation_saved):
+    """Both stores have incarnation 0. With is_activation_saved, the second stops before it announces that."""
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        *founders, late = simulation.hosts
+        start_hosts(simulation, founders)
+        simulation.found_fleet(founders[0])
+        simulation.wait_for_round(1, founders)
+        late.start()
+        run_until_saved(simulation, late, lambda state: not state.is_unused)
+        late.kill()
+        first_store = late.create_backup(uses_hard_links=True)
+        late.restore_unused_bundle()
+        late.start()
+        run_until_saved(
+            simulation, late, lambda state: state.is_activated if is_activation_saved else not state.is_unused
+        )
+        late.kill()
+        second_store = late.create_backup(uses_hard_links=True)
+        late.restore_backup(first_store, "move")
+        late.start()
+        run_until_saved(simulation, late, lambda state: state.is_activated)
+        simulation.run_until(lambda: read_state(late).acceptor.promised, 600, "a promise of the first store")
+
+        late.restore_backup(second_store, "move")
+        late.start()
+
+        simulation.run_until(
+            lambda: late.get_status().is_voter or late.get_status().fence_reason, 10, "the quorum read"
+        )
+        assert "old copy" in (late.get_status().fence_reason or "")
