@@ -1,7 +1,7 @@
 # A peer with a damaged state file abandoned too few rounds
 
 **Found by** reading the comparison of branches, and reproduced in the simulator. The branches differed from round 3 on. A peer with a damaged state file and
-no record of rounds 1 to 11 abandoned only round 12. It then acknowledged a delta for the abandoned round 11, and kept its copy of an update for that round.
+no record of rounds 1 to 11 abandoned only round 12. It then acknowledged a delta for the abandoned round 11, and its pending update for that round was committed on the continuing branch.
 
 **Cause.** Such a peer knows only the hashes of its stored records, and the bisection counted a round without one as equal.
 

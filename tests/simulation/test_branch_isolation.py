@@ -1,7 +1,5 @@
 """Rule S11: no peer, record or update passes from one branch of a fork to the other."""
 
-import fnmatch
-
 import pytest
 
 from hubfleet.aggregation.vector_store import VectorKind
@@ -90,15 +88,13 @@ def test_delta_for_an_abandoned_round_is_refused_until_the_current_model_is_down
         assert submit_zeros(simulation, host, base_round)
 
 
-def rejoin_with_sparse_archive(simulation, kept_rounds):
-    """Return a peer that has left its branch with a damaged state file, and its stored updates of that branch.
+def rejoin_with_sparse_archive(simulation, minority, majority, kept_rounds):
+    """Return the first host of minority once it has left its branch with a damaged state file.
 
     Of its records it keeps the latest and kept_rounds. The continuing branch has reached the same round number.
     """
-    (host, other), majority = create_fork(simulation, (8, 0))
+    host, other = minority
     stored_round = host.ledger.round
-    pattern = store.get_update_path(f"*-{stored_round - 1}-*")
-    update_ids = [path.split("/")[1] for path in fnmatch.filter(host.disk.files.get_files(), pattern)]
     other.start()
     wait_until_reported(simulation, [other, *majority])
     host.flip_bit("state")
@@ -109,14 +105,14 @@ def rejoin_with_sparse_archive(simulation, kept_rounds):
     host.start()
     simulation.run_until(lambda: host.is_running and host.get_status().round, 120, "the catch-up")
     assert host.ledger.roster.timeline and host.ledger.round == stored_round
-    return host, update_ids
+    return host
 
 
 @pytest.mark.parametrize("kept_rounds", [(), (2,), (1, 2, 3, 4), (2, 5)], ids=str)
 def test_delta_for_an_abandoned_round_without_a_stored_record_is_refused(kept_rounds):
     """The branches differ from round 3 on."""
     with open_simulation(2, 1, 2) as simulation:
-        host, _ = rejoin_with_sparse_archive(simulation, kept_rounds)
+        host = rejoin_with_sparse_archive(simulation, *create_fork(simulation, (8, 0)), kept_rounds)
 
         with pytest.raises(InvalidUpdateError, match="abandoned"):
             submit_zeros(simulation, host, host.ledger.round - 1)
@@ -127,7 +123,16 @@ def test_delta_for_an_abandoned_round_without_a_stored_record_is_refused(kept_ro
 
 def test_stored_update_for_an_abandoned_round_without_a_stored_record_is_moved_aside():
     with open_simulation(2, 1, 2) as simulation:
-        host, (update_id,) = rejoin_with_sparse_archive(simulation, ())
+        host, update_ids = simulation.hosts[0], []
+
+        def submit_pending_update(side):
+            if host in side:
+                simulation.workload.submit_delays[host] = 3600.0  # Keeps the host's base rounds open.
+                run_rounds(simulation, side, 8)
+                update_ids.append(submit_zeros(simulation, host, host.ledger.round - 1))
+
+        rejoin_with_sparse_archive(simulation, *create_fork(simulation, (0, 0), submit_pending_update), ())
+        (update_id,) = update_ids
         simulation.workload.is_submitting = True
 
         run_rounds(simulation, simulation.hosts, 3)
