@@ -1,7 +1,7 @@
 # A second late failover defers most updates more often
 
 - **Found by** a review of the seeds that are expected to fail: `coordinator-loses-power-2-times` fails 11 of 24 seeds, and failed 3 of 24 on 782c75e. It passed 12 of 12 just before the
-  [fixes of slow hubs](false-slow-hubs.md), so those most likely caused the regression.
+  [fixes of slow hubs](false-slow-hubs.md), and [a bisection](review-of-changed-checks.md) puts most of the rise at 22acd47.
 - **How it shows.** The row cuts the second coordinator's power when the first peer has stored the model. In the run that was traced, that peer was the coordinator itself,
   and the draft never completed without it. At most 30 s are left for the resend, so the round includes 1 to 3 updates instead of at least 8. It commits after 556 to 563 s, and the next round has the others.
 - **Cause.** Not established. The first model is now stored about 1 s sooner. Reverting the change of duplicate chunk requests changes nothing. One seed passes before the changes of the order and the backups of

@@ -1,16 +1,16 @@
 # Review of the checks that changed after 782c75e
 
 A fault test may not be relaxed to pass. Every modified or deleted line in `tests/`, `simulator/`, `testbed/`, `promise_check/` and `spec/`, from 782c75e
-to 6b5e950, was therefore read apart from the change that caused it. The verdicts are model-labelled, and the figures are measured. Changes that only follow
+to 1f8a5ab, was therefore read apart from the change that caused it. The verdicts are model-labelled, and the figures are measured. Changes that only follow
 a new name or signature are not listed. No change was found to hide a wrong model, a fork, or a lost round or update.
 
 ## Seeds that passed at 782c75e and are now expected to fail
 
 The suite of 782c75e ran none of these seeds. Any change of timing moves a failure to other seeds, so each row ran on a range of seeds at both commits.
 
-| row | marked seeds | failed at 782c75e | failed now | verdict |
+| row | marked seeds | failed at 782c75e | failed later | verdict |
 | --- | --- | --- | --- | --- |
-| `coordinator-loses-power-2-times` | 1 | 3 of 24 | 11 of 24 | **Regression.** A round after two failovers more often defers most of its updates |
+| `coordinator-loses-power-2-times` | 1 | 3 of 24 | 11 of 24 | **Regression.** A round after two failovers more often defers most of its updates. Of seeds 0 to 15, 2 fail at 782c75e, 1 just before 7af50fa, 3 at 1e6d77c and 8 at its child 22acd47 |
 | `only-fast-source-was-slow` | 1, 5 | 5 of 16 | 5 of 16 | The same rate, on other seeds. The miss of P5 is open |
 | `no-survivor-is-isolated`, with the random disk delay | All | 6 of 40 | 2 of 40 | No regression. The row of 782c75e, with a constant delay, must still pass. Seeds 0 to 7 pass, so 22 and 24 were added to show the bug |
 
@@ -40,6 +40,8 @@ The suite of 782c75e ran none of these seeds. Any change of timing moves a failu
 | `Host.track_repair` | A host is not intact while a destroyed store may supersede it | [That fence is required](late-incarnation.md). The host can stay exempt for the rest of its run, but only after a fault between the draw and the activation of an incarnation |
 | `test_lagging_state_file` (2), `test_restart` | They wait for the held round | A peer reports only what its state file names. The assertions are unchanged |
 | `test_bare_quorum_commits…`, `test_working_space_units` | A refused vector replaces `storage_error`, and inodes have a count of their own | The round must still include every update |
+| `test_full_disk_acknowledges_nothing_and_recovers` | It waits for `storage_error` | Only the failed write of the state file sets it. The refusal must now name the cause |
+| `test_clone_beside_the_original…` | The quorum is paused until the original has answered | A later answer is a documented limit, with a test that is expected to fail |
 | `test_round` (2) | A response before the timeout, and a measured intake rate | A hub is replaced only on evidence. The assertions are unchanged |
 | `test_forks` | Clients download the model after a rejoin | A delta for an abandoned round is refused until then |
 | `test_moved_minority_and_an_unused_peer_do_not_claim…` | The other founders are off | With them every peer answers, which `spec/moves.pml` allows, and a new test requires |
