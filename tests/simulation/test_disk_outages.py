@@ -6,6 +6,7 @@ import pytest
 
 from hubfleet.ledger.roster import Settings
 from simulator.filesystem import make_os_error
+from simulator.store import get_model_paths
 from tests.simulation.test_archive_repair import run_fleet
 from tests.simulation.test_failed_disks import hang_disk
 from tests.simulation.test_membership import commit_change
@@ -99,3 +100,38 @@ def test_failed_removal_of_a_pruned_model_is_retried(monkeypatch):
         simulation.run_for(30.0)
 
         assert not list_pruned_models()
+
+
+def test_bare_quorum_commits_although_the_file_of_one_voted_model_stays_unreadable(monkeypatch):
+    with run_fleet(*[1] * 5) as simulation:
+        victim, *_ = hosts = simulation.hosts[:3]
+        for host in simulation.hosts[3:]:
+            host.kill()
+        for host in hosts:  # No peer learns of a commit, so the next ballot must report the votes.
+            host.peer.components.records.commit = lambda record_hash, voters: None
+        simulation.run_until(
+            lambda: all(host.peer.components.state.saved.acceptor.vote for host in hosts), 60, "the votes"
+        )
+        record = victim.peer.components.state.acceptor.decode_voted_record()
+        for host in hosts:
+            host.kill()
+        victim.start()
+        simulation.run_for(5.0)
+        path, files, read = (
+            get_model_paths(record.round, record.body.model.sha256.hex())[0],
+            victim.disk.files,
+            victim.disk.read,
+        )
+        bad_inode = files.find_inode(path)
+
+        def read_unless_bad(name, *arguments):
+            if files.find_inode(name) is bad_inode:
+                raise OSError(errno.EIO, "Input/output error")
+            return read(name, *arguments)
+
+        monkeypatch.setattr(victim.disk, "read", read_unless_bad)
+        for host in hosts[1:]:
+            host.start()
+
+        simulation.wait_for_round(record.round + 1, hosts)
+        assert simulation.history.views[record.round].record_hash == record.hash.hex()

@@ -114,6 +114,8 @@ class Voter:
             if not await self._store.verify_model(record.round, record.body.model.sha256):
                 if self._store.has_unreadable_model(record.round, record.body.model.sha256):
                     # No promise is as safe as a fence, and an error on a quorum's disks may still end.
+                    # If it does not, a copy from another voter replaces the file.
+                    self._disseminator.set_candidate(record)
                     await asyncio.sleep(self._context.heartbeat_interval)
                     return
                 self._catch_up.on_model_lost(record.round, record.body.model.sha256)
