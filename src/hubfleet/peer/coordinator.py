@@ -54,6 +54,7 @@ class Coordinator:
             previous,
             RoundTiming(
                 context.ledger,
+                context.settings,
                 vector_store.geometry.vector_size,
                 open_time,
                 follower.commit_time,

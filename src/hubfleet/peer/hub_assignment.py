@@ -9,7 +9,6 @@ from typing import TypeAlias
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
-from hubfleet.ledger.ledger import Ledger
 from hubfleet.peer.round_timing import RoundTiming
 
 logger = logging.getLogger(__name__)
@@ -21,7 +20,7 @@ ExtendHubs: TypeAlias = Callable[[list[int], int], list[int]]
 class HubAssignment:
     def __init__(
         self,
-        ledger: Ledger,
+        timing: RoundTiming,
         coordinator: int,
         liveness: LivenessTracker,
         previous: Heartbeat | None,
@@ -44,8 +43,9 @@ class HubAssignment:
         self._reporting_sites: defaultdict[int, set[str]] = defaultdict(set)
         self._intake_rates: dict[int, float] = {}
         """In bytes per second, of the hubs in _reporting_sites."""
-        self._roster = ledger.roster
-        self._expected_peers = ledger.expected_peers
+        self._roster = timing.ledger.roster
+        self._settings = timing.settings
+        self._expected_peers = timing.ledger.expected_peers
         self._coordinator = coordinator
         self._liveness = liveness
         self._extend_hubs = extend_hubs
@@ -111,7 +111,7 @@ class HubAssignment:
 
     def is_liveness_check_over(self, now: float) -> bool:
         """Return whether the live peers of the last record have all responded, or have had time to."""
-        has_expired = now - self._start_time > self._roster.settings.heartbeat_interval
+        has_expired = now - self._start_time > self._settings.heartbeat_interval
         return (
             has_expired
             or not self._expected_peers & ~self._liveness.ever_live_peers & ~self.unreachable_peers
@@ -128,7 +128,7 @@ class HubAssignment:
     def find_unusable(self, peers: int, now: float) -> int:
         """Return the bitmap of those of peers that must hold no chunks."""
         usable = self.get_candidates(now) | 1 << self._coordinator
-        if now - self._start_time < self._roster.settings.request_timeout:
+        if now - self._start_time < self._settings.request_timeout:
             # Replacing a hub that is merely slow to respond would waste what was sent to it.
             usable |= ~self._liveness.ever_live_peers & ~self.unreachable_peers & ~self.slow_peers
         # A coordinator that hears no quorum is more likely to be cut off itself.

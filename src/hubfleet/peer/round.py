@@ -111,7 +111,7 @@ class Round:
         self.may_raise_ballot = may_raise_ballot
         """False from when a change raises the ballot until it is refused, so it restarts the round once (rule S5)."""
         self.liveness = LivenessTracker(failure_timeout)
-        self.assignment = HubAssignment(timing.ledger, ballot[2], self.liveness, previous, extend_hubs, now)
+        self.assignment = HubAssignment(timing, ballot[2], self.liveness, previous, extend_hubs, now)
         self.admission = BatchAdmission(timing.ledger, projector.layout)
         self.voters = 0
         self._ballot = ballot
@@ -120,7 +120,7 @@ class Round:
         self._late_failover_count = previous.late_failover_count if previous else 0
         self._timing = timing
         self._ledger = ledger = timing.ledger
-        self._roster, self._settings = ledger.roster, ledger.roster.settings
+        self._roster, self._settings = ledger.roster, timing.settings
         self._geometry = geometry
         self._projector = projector
         self._rng = rng

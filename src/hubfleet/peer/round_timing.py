@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Settings
 
 COMMIT_RESERVE_SECONDS = 60.0
 """The least time that a round leaves after its close, under promise P5."""
@@ -18,6 +18,8 @@ DEGRADED_BYTES_PER_SECOND = 1.25e6
 @dataclass
 class RoundTiming:
     ledger: Ledger
+    settings: Settings
+    """PeerContext.settings at the start of the ballot."""
     vector_size: int
     open_time: float
     """When the round first opened, or will open, under any coordinator (rule S5). Infinite while unknown."""
@@ -41,13 +43,13 @@ class RoundTiming:
         """When the interval of promise P5 began. The previous commit was at most one round period before open_time."""
         return max(
             self.commit_time,
-            self.open_time - self.ledger.roster.settings.round_period * bool(self.ledger.round),
+            self.open_time - self.settings.round_period * bool(self.ledger.round),
         )
 
     @property
     def empty_close_time(self) -> float:
         """The latest close under promise P5 for a round without batches, which needs no bulk transfer."""
-        settings = self.ledger.roster.settings
+        settings = self.settings
         reserve_seconds = min(COMMIT_RESERVE_SECONDS, 2 * settings.failure_timeout + settings.request_timeout)
         return self.start_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
 
@@ -65,7 +67,7 @@ class RoundTiming:
         same. is_expiring says that one of them is in its last round (promise P3).
         """
         settings, dissemination_seconds = (
-            self.ledger.roster.settings,
+            self.settings,
             self.estimate_dissemination_seconds(hubs),
         )
         timeout_time, close_limit = self._get_limits(hubs, is_empty=missing_ratio == math.inf)
@@ -94,7 +96,7 @@ class RoundTiming:
         The first leaves time to lose all hubs, and the second to commit. Closing a round that is_empty gains nothing.
         """
         settings, dissemination_seconds = (
-            self.ledger.roster.settings,
+            self.settings,
             self.estimate_dissemination_seconds(hubs),
         )
         timeout_time = self.open_time + settings.collect_timeout
@@ -122,7 +124,7 @@ class RoundTiming:
             # A site of one peer can lose its second copy with a hub, and then sends the whole update again.
             size / roster.slowest_lone_uplink_bytes_per_second,
         )
-        return roster.settings.request_timeout + TRANSFER_MARGIN * seconds
+        return self.settings.request_timeout + TRANSFER_MARGIN * seconds
 
     def estimate_replacement_seconds(self, hubs: Sequence[int]) -> float:
         """Return how long a new one of hubs needs to receive its shard from every site, and to spread it."""
@@ -137,5 +139,5 @@ class RoundTiming:
         """Return when a hub is overdue with its shard. Without any rate, nothing suggests that it is soon."""
         roster = self.ledger.roster
         if self.dissemination_seconds is None and any(roster.by_id[hub].uplink_mbit is None for hub in hubs):
-            return roster.settings.collect_timeout / 2
+            return self.settings.collect_timeout / 2
         return self.estimate_dissemination_seconds(hubs)

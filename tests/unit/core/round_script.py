@@ -76,7 +76,12 @@ class RoundScript:
         """The unanswered request of each hub."""
         timing, rng = (
             RoundTiming(
-                self.ledger, self.ledger.record.body.model.size, open_time, 0.0, DISSEMINATION_SECONDS
+                self.ledger,
+                self.settings,
+                self.ledger.record.body.model.size,
+                open_time,
+                0.0,
+                DISSEMINATION_SECONDS,
             ),
             random.Random(ballot[0]),
         )
