@@ -74,6 +74,8 @@ class _NormLimit:
     max_norm: float
     floor: float
     model_norm: float
+    upper_median_ratio: float
+    """The upper median of the norms over the lower one."""
 
     def compute_clip_factor(self, norm: float) -> float:
         """norm is above threshold. The floor fades above model_norm, since no new class needs such a step."""
@@ -84,6 +86,11 @@ class _NormLimit:
 
 def _get_item(items: Sequence[_Item], index: int, default: _Item) -> _Item:
     return items[index] if index < len(items) else default
+
+
+def _compute_norm_growth(count_ratio: float) -> float:
+    """Beyond MAX_COUNT_RATIO, which only an uneven fleet reaches, a norm can grow in proportion to its count."""
+    return max(1.0, math.sqrt(count_ratio), count_ratio / math.sqrt(MAX_COUNT_RATIO))
 
 
 def _compute_median_ratio(values: Collection[float], min_ratio: float) -> float:
@@ -123,6 +130,7 @@ class Limits:
         self.max_sample_count = _compute_median_ratio(counts, MAX_COUNT_RATIO) * statistics.median(counts)
         self._capped_count = MAX_COUNT_RATIO * statistics.median(counts)
         self._usual_count = statistics.median_low(counts)
+        self._upper_median_count = statistics.median_high(counts)
         self._norm_limits = [self._compute_norm_limit(index, value_count) for index in range(len(NORM_KINDS))]
 
     @classmethod
@@ -183,15 +191,18 @@ class Limits:
             max_norm=max_norm if self._peer_ids else math.inf,
             floor=FLOOR_MAGNITUDES * magnitude,
             model_norm=magnitude * math.sqrt(value_count),
+            upper_median_ratio=statistics.median_high(descending) / median if descending else 1.0,
         )
 
-    def _compute_threshold_factor(self, update: Update) -> float:
+    def _compute_threshold_factor(self, update: Update, limit: _NormLimit) -> float:
         """More samples mean more steps, and a larger norm. The factor of a capped count is 1."""
         if update.sample_count > self.max_sample_count:
             return 1.0
-        ratio = max(1.0, update.sample_count / self._usual_count)
-        # If half of the fleet is large, ratio can exceed MAX_COUNT_RATIO, and a norm can grow in proportion.
-        return max(math.sqrt(ratio), ratio / math.sqrt(MAX_COUNT_RATIO))
+        ratio = update.sample_count / self._usual_count
+        # If half of the fleet has far larger counts, its norms show whether they grow in proportion.
+        upper_growth = _compute_norm_growth(update.sample_count / self._upper_median_count)
+        growth = min(_compute_norm_growth(ratio), limit.upper_median_ratio * upper_growth)
+        return max(math.sqrt(ratio), growth)
 
     def find_rejection_reason(self, item: MeasuredUpdate) -> str | None:
         for kind, limit, norm in zip(NORM_KINDS, self._norm_limits, item.norms, strict=False):
@@ -204,16 +215,15 @@ class Limits:
     def measure_excess(self, item: MeasuredUpdate) -> float:
         """Return the largest ratio of a norm to its threshold. The update is clipped if that is above 1."""
         pairs = zip(self._norm_limits, item.norms, strict=False)
-        factor = self._compute_threshold_factor(item.update)
-        return max(norm / limit.threshold for limit, norm in pairs) / factor
+        return max(self._compute_excess(item.update, limit, norm) for limit, norm in pairs)
+
+    def _compute_excess(self, update: Update, limit: _NormLimit, norm: float) -> float:
+        return norm / limit.threshold / self._compute_threshold_factor(update, limit)
 
     def compute_clip_factor(self, item: MeasuredUpdate) -> float:
         pairs = zip(self._norm_limits, item.norms, strict=False)
-        factor = self._compute_threshold_factor(item.update)
-        return min(
-            (limit.compute_clip_factor(norm) for limit, norm in pairs if norm / limit.threshold / factor > 1),
-            default=1.0,
-        )
+        exceeded = [pair for pair in pairs if self._compute_excess(item.update, *pair) > 1]
+        return min((limit.compute_clip_factor(norm) for limit, norm in exceeded), default=1.0)
 
     def can_weight_together(self, batch: Sequence[MeasuredUpdate]) -> bool:
         """Return whether one coefficient serves the sample-weighted mean of batch, or all of it is rejected."""
