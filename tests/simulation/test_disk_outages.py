@@ -4,6 +4,7 @@ import errno
 
 import pytest
 
+from hubfleet.api.metrics import PeerMetrics
 from hubfleet.ledger.roster import Settings
 from simulator.filesystem import make_os_error
 from simulator.store import get_model_paths
@@ -102,36 +103,56 @@ def test_failed_removal_of_a_pruned_model_is_retried(monkeypatch):
         assert not list_pruned_models()
 
 
+def restart_quorum_with_an_unreadable_vote(simulation, monkeypatch, do_replacements_fail):
+    """Leave 3 of 5 peers running, the first of which cannot read its voted model. Return the voted record."""
+    victim, *_ = hosts = simulation.hosts[:3]
+    for host in simulation.hosts[3:]:
+        host.kill()
+    for host in hosts:  # No peer learns of a commit, so the next ballot must report the votes.
+        host.peer.components.records.commit = lambda record_hash, voters: None
+    simulation.run_until(
+        lambda: all(host.peer.components.state.saved.acceptor.vote for host in hosts), 60, "the votes"
+    )
+    record = victim.peer.components.state.acceptor.decode_voted_record()
+    for host in hosts:
+        host.kill()
+    victim.start()
+    simulation.run_for(5.0)
+    path = get_model_paths(record.round, record.body.model.sha256.hex())[0]
+    files, read = victim.disk.files, victim.disk.read
+    bad_inode = files.find_inode(path)
+
+    def read_unless_bad(name, *arguments):
+        if files.find_inode(name) is bad_inode or (do_replacements_fail and name == path):
+            raise OSError(errno.EIO, "Input/output error")
+        return read(name, *arguments)
+
+    monkeypatch.setattr(victim.disk, "read", read_unless_bad)
+    for host in hosts[1:]:
+        host.start()
+    return record
+
+
 def test_bare_quorum_commits_although_the_file_of_one_voted_model_stays_unreadable(monkeypatch):
     with run_fleet(*[1] * 5) as simulation:
-        victim, *_ = hosts = simulation.hosts[:3]
-        for host in simulation.hosts[3:]:
-            host.kill()
-        for host in hosts:  # No peer learns of a commit, so the next ballot must report the votes.
-            host.peer.components.records.commit = lambda record_hash, voters: None
-        simulation.run_until(
-            lambda: all(host.peer.components.state.saved.acceptor.vote for host in hosts), 60, "the votes"
-        )
-        record = victim.peer.components.state.acceptor.decode_voted_record()
-        for host in hosts:
-            host.kill()
-        victim.start()
-        simulation.run_for(5.0)
-        path, files, read = (
-            get_model_paths(record.round, record.body.model.sha256.hex())[0],
-            victim.disk.files,
-            victim.disk.read,
-        )
-        bad_inode = files.find_inode(path)
+        record = restart_quorum_with_an_unreadable_vote(simulation, monkeypatch, do_replacements_fail=False)
 
-        def read_unless_bad(name, *arguments):
-            if files.find_inode(name) is bad_inode:
-                raise OSError(errno.EIO, "Input/output error")
-            return read(name, *arguments)
-
-        monkeypatch.setattr(victim.disk, "read", read_unless_bad)
-        for host in hosts[1:]:
-            host.start()
-
-        simulation.wait_for_round(record.round + 1, hosts)
+        simulation.wait_for_round(record.round + 1, simulation.hosts[:3])
         assert simulation.history.views[record.round].record_hash == record.hash.hex()
+
+
+def test_peer_that_can_read_no_copy_of_its_voted_model_reports_its_disk(monkeypatch):
+    async def get_metric(peer):
+        return PeerMetrics(peer, lambda: None).registry.get_sample_value("hubfleet_storage_failing")
+
+    with run_fleet(*[1] * 5) as simulation:
+        hosts = simulation.hosts[:3]
+        record = restart_quorum_with_an_unreadable_vote(simulation, monkeypatch, do_replacements_fail=True)
+        simulation.run_for(30.0)
+
+        for _ in range(20):
+            simulation.run_for(0.7)
+            assert [simulation.call_peer(host, get_metric) for host in hosts] == [1, 0, 0]
+        monkeypatch.undo()
+        simulation.wait_for_round(record.round + 1, hosts)
+        assert simulation.call_peer(hosts[0], get_metric) == 0

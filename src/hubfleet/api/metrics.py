@@ -72,7 +72,7 @@ class PeerMetrics(Collector):
             ("fenced", "1 if the store is fenced.", status.fence_reason is not None),
             (
                 "storage_failing",
-                "1 if the last write to any part of the data directory failed.",
+                "1 if a part of the data directory cannot be written, or the voted model cannot be read.",
                 status.storage_error is not None
                 or self._peer.components.context.write_failures.has_failure(),
             ),

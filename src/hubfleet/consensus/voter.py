@@ -12,7 +12,7 @@ from hubfleet.consensus.paxos import Acceptor, Vote
 from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.distribution.records import RecordExchange
-from hubfleet.distribution.round_store import RoundStore
+from hubfleet.distribution.round_store import RECENT_DIRECTORY, RoundStore
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.runtime.tasks import Signal, get_time
 
@@ -116,6 +116,7 @@ class Voter:
                     # No promise is as safe as a fence, and an error on a quorum's disks may still end.
                     # If it does not, a copy from another voter replaces the file.
                     self._disseminator.set_candidate(record)
+                    self._context.write_failures.record_failure(RECENT_DIRECTORY)
                     await asyncio.sleep(self._context.heartbeat_interval)
                     return
                 self._catch_up.on_model_lost(record.round, record.body.model.sha256)
@@ -142,6 +143,7 @@ class Voter:
         self._state.acceptor = acceptor
         await self._state.save()
         self._durable_acceptor = acceptor
+        self._context.write_failures.record_success(RECENT_DIRECTORY)
         self.report_changes()
 
     def _on_heartbeat(self) -> None:

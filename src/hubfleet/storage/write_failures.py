@@ -1,4 +1,4 @@
-"""Which parts of the data directory cannot be written, for operators. It never affects the protocol."""
+"""Which parts of the data directory cannot be written or read back. It never affects the protocol."""
 
 from hubfleet.runtime.tasks import get_time
 
