@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from hubfleet.errors import InvalidUpdateError
 from hubfleet.model.layout import Layout
 from hubfleet.training.fitting import compute_update, copy_model, describe_error
 from hubfleet.training.loader import load_trainer
@@ -60,8 +61,12 @@ def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) ->
         private_model = model if getattr(trainer, "accepts_shared_weights", False) else copy_model(model)
         update = compute_update(trainer, layout, context, model, private_model, vector)
         del private_model
-        if update:  # A NaN must end this process, since it may persist in the state of an optimizer.
-            layout.measure_norms(vector)
+        try:
+            if update:
+                layout.measure_norms(vector)
+        except InvalidUpdateError as error:  # Its traceback would have no frame of the trainer.
+            connection.sendall(encode_message(Failed(describe_error(error))))
+            return  # A NaN must end this process, since it may persist in the state of an optimizer.
         connection.sendall(
             encode_message(Fitted(update.sample_count, update.metrics) if update else Fitted())
         )

@@ -72,6 +72,12 @@ def test_nan_in_the_state_of_a_trainer_costs_one_round():
     assert (outcome[1], error) == (ONES, None)
 
 
+def test_nan_is_reported_without_a_traceback(capfd):
+    write_trainer(fit="self.step *= np.nan")
+    assert "contains a NaN" in run_rounds(1)[1]
+    assert "Traceback" not in capfd.readouterr().err
+
+
 def test_trainer_may_parse_its_arguments():
     write_trainer(start="argparse.ArgumentParser().parse_args()")
     assert run_rounds(1)[1] is None
