@@ -1,6 +1,7 @@
 """The bounds on model-sized transfers, with a mock peer."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 from aiohttp import web
@@ -8,7 +9,8 @@ from aiohttp.test_utils import TestClient, TestServer
 from prometheus_client import CollectorRegistry
 
 from hubfleet.api.routes import Routes
-from hubfleet.api.slots import PREEMPTION_SECONDS
+from hubfleet.api.slots import PREEMPTION_SECONDS, RequestSlots
+from hubfleet.errors import UnavailableError
 
 HELD_ROUND = 100
 
@@ -63,5 +65,25 @@ def test_fifth_upload_waits_until_one_of_four_is_acknowledged():
 
             is_acknowledged.set()
             assert [response.status for response in await uploads] == [202] * 5
+
+    asyncio.run(run_script())
+
+
+def test_two_slow_clients_of_one_slot_both_finish_beside_a_fast_one(monkeypatch):
+    monkeypatch.setattr("hubfleet.api.slots.PREEMPTION_SECONDS", 0.02)
+
+    async def run_script():
+        slots = RequestSlots(1)
+
+        async def transfer_with_retries(seconds):
+            for _ in range(20):
+                with contextlib.suppress(UnavailableError):
+                    async with slots.acquire(mock.Mock()) as slot:
+                        return await slot.wait_for_client(asyncio.sleep(seconds, "done"))
+
+        transfers = asyncio.gather(transfer_with_retries(0.5), transfer_with_retries(0.5))
+        while not transfers.done():
+            assert await transfer_with_retries(0.001) == "done"
+        assert transfers.result() == ["done", "done"]
 
     asyncio.run(run_script())

@@ -18,6 +18,7 @@ QUEUE_TIMEOUT_SECONDS = 30.0
 """A queued request is refused once no request has received a slot for this long."""
 PREEMPTION_SECONDS = 2.0
 """How long, in total, the newest slot may wait for its client while other requests are queued."""
+BACKOFF_RESET_SECONDS = 600.0
 
 
 def release_tracebacks(error: BaseException | None) -> None:
@@ -52,18 +53,21 @@ class Slot:
             self._timeout = None
             self._client_seconds += get_time() - self._wait_start_time
 
-    def preempt_if_slow(self) -> None:
+    def preempt_if_slow(self, limit_seconds: float) -> bool:
         now = get_time()
-        is_slow = self._client_seconds + now - self._wait_start_time > PREEMPTION_SECONDS
+        is_slow = self._client_seconds + now - self._wait_start_time > limit_seconds
         if is_slow and self._timeout and not self._timeout.expired():
             self._is_preempted = True
             self._timeout.reschedule(now)
+            return True
+        return False
 
 
 class RequestSlots:
     """Slots are granted in order of arrival.
 
     Only the newest slot can be preempted. So the queue always advances, and the older slow transfers finish.
+    A single slot is always the newest, so there each preemption doubles the time that the next transfers get.
     """
 
     def __init__(self, slot_count: int) -> None:
@@ -71,7 +75,15 @@ class RequestSlots:
         self._slots: list[Slot] = []
         self._queue = asyncio.Lock()
         self._released = Signal()
-        self._grant_time = 0.0
+        self._grant_time = self._preemption_time = 0.0
+        self._preemption_seconds = PREEMPTION_SECONDS
+
+    def _preempt_newest(self) -> None:
+        if self._grant_time > self._preemption_time + BACKOFF_RESET_SECONDS:
+            self._preemption_seconds = PREEMPTION_SECONDS
+        if self._slots[-1].preempt_if_slow(self._preemption_seconds) and self._slot_count == 1:
+            self._preemption_seconds *= 2
+            self._preemption_time = get_time()
 
     @asynccontextmanager
     async def acquire(self, request: web.Request) -> AsyncIterator[Slot]:
@@ -81,7 +93,7 @@ class RequestSlots:
             while request.transport and len(self._slots) >= self._slot_count:
                 if get_time() > max(arrival_time, self._grant_time) + QUEUE_TIMEOUT_SECONDS:
                     raise UnavailableError(f"other requests held every slot for {QUEUE_TIMEOUT_SECONDS:g} s")
-                self._slots[-1].preempt_if_slow()
+                self._preempt_newest()
                 await self._released.wait(PREEMPTION_SECONDS / 20)
             if request.transport is None:
                 raise UnavailableError("the client has closed the connection")
