@@ -58,7 +58,21 @@ def find_statistics(header: bytes, model: Buffer | None = None) -> tuple[str, ..
         if is_statistic.get(tensor.name) is False and model is not None and tensor.element_count in sizes:
             content = _identify_content(tensor, model)
             is_statistic[tensor.name] = content in contents and content not in tied_kinds
+    statistics = [tensor for tensor in tensors if is_statistic.get(tensor.name)]
+    is_statistic |= dict.fromkeys(_list_aliases(statistics, tensors, model), True)
     return tuple(tensor.name for tensor in tensors if is_statistic.get(tensor.name))
+
+
+def _list_aliases(originals: Sequence[Tensor], tensors: Sequence[Tensor], model: Buffer | None) -> list[str]:
+    """Return the tensors that equal one of originals and are not constant, whatever their names suggest."""
+    distinctive = [tensor for tensor in originals if tensor.element_count and _is_distinctive(tensor, model)]
+    sizes = {tensor.element_count for tensor in distinctive}
+    contents = {_identify_content(tensor, model) for tensor in distinctive}
+    return [
+        tensor.name
+        for tensor in tensors
+        if tensor.element_count in sizes and _identify_content(tensor, model) in contents
+    ]
 
 
 def _get_natural_order(tensor: Tensor) -> tuple[str, str]:

@@ -62,3 +62,9 @@ def test_equal_constant_tensors_have_one_kind_only_if_a_name_leaves_doubt():
 @pytest.mark.xfail(strict=True, reason="round 0 is the same as that of a layer with a bias")
 def test_nameless_variance_of_zeros_without_a_mean_is_a_statistic():
     assert 1 in classify_list([KERNEL, ZEROS])
+
+
+def test_named_parameter_that_is_tied_to_a_named_statistic_has_its_kind():
+    centers = np.arange(-3, 3, dtype=np.float32).reshape(2, 3)
+    tensors = {"head.weight": centers, "prior.mean": centers, "z": centers, "body.weight": 2 * centers}
+    assert classify_tensors(tensors) == {"head.weight", "prior.mean", "z"}
