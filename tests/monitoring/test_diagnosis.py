@@ -336,3 +336,9 @@ def test_returning_peer_states_nothing_false_about_a_healthy_fleet(is_restarted,
             assert health.level != "stalled" and "disks" not in health.summary, health.summary
             assert set(health.unreachable_sites) <= {host.site}, health.summary
             fleet.simulation.run_for(0.25)
+
+
+def test_site_that_is_in_the_latest_round_has_no_lag_without_a_staleness_window():
+    with run_fleet(2, 2, 1, max_staleness=0) as fleet:
+        sites = fleet.fetch_overview(fleet.hosts[0]).sites
+        assert [(site.state, site.lag) for site in sites] == [("healthy", 0)] * 3

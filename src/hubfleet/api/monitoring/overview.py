@@ -33,7 +33,7 @@ def build_overview(observation: Observation, round_log: RoundLog, held_keys: Ite
 
 
 def compute_site_lags(ledger: Ledger) -> dict[str, int]:
-    """Return the lag of each site that has a settled update in the staleness window."""
+    """Return the lag of each site that has a settled update in the staleness window or the latest round."""
     lags: dict[str, int] = {}
     unseen = ledger.roster.bitmap
     for base_round, bitmap in sorted(ledger.settled.bitmaps.items(), reverse=True):
@@ -41,6 +41,10 @@ def compute_site_lags(ledger: Ledger) -> dict[str, int]:
             unseen &= ~peers
             for peer_id in list_bits(peers):
                 lags.setdefault(ledger.roster.by_id[peer_id].site, ledger.round - 1 - base_round)
+    for batch in ledger.record.body.batches:  # A base round leaves the window with its last round.
+        for update in batch.iterate_updates():
+            if member := ledger.roster.by_id.get(update.peer):
+                lags.setdefault(member.site, ledger.round - 1 - update.base_round)
     return lags
 
 
