@@ -27,6 +27,8 @@ def test_failing_part_of_the_disk_is_reported_without_a_gap_until_it_is_repaired
             simulation.run_for(0.7)
             assert simulation.call_peer(host, get_metric) == 1
         assert "disk error: p3" in fleet.fetch_health(fleet.hosts[0]).problems
+        (problem,) = (item for item in fleet.fetch_health(host).problems if "this peer's disk fails" in item)
+        assert "Input/output error" in problem
         host.disk.sync_fault = None
         simulation.run_until(lambda: simulation.call_peer(host, get_metric) == 0, 120, "a successful write")
         simulation.run_for(SETTLE_SECONDS)

@@ -68,12 +68,13 @@ class ReplicaRepair:
             [item for item in group if item != context.peer_id and item not in excluded]
             for group in (known_holders, *self._routes.list_standby_groups(*update.key, excluded))
         ]
-        is_standby = False
+        is_standby = has_owner_answered = False
         failed: dict[int, None] = {}
         async with aclosing(self._query_groups(groups, update.id)) as answers:
             async for states in answers:
                 if not all(state.is_open for state in states.values()):
                     return None
+                has_owner_answered |= update.peer in states
                 holder = next((peer_id for peer_id, state in states.items() if state.has_copy), None)
                 if holder is None and may_copy and is_standby:
                     # An owner does not relay its own update, so a copy there would add no path to the hubs.
@@ -86,6 +87,8 @@ class ReplicaRepair:
                 is_standby = True
         # A forwarded copy crosses several links, so it comes after every direct one.
         holder = await self._copy_to_first(entry, list(failed), may_forward=True)
+        if holder is None and may_copy and has_owner_answered:  # That adds no path, but a second disk.
+            holder = await self._copy_to_first(entry, [update.peer])
         if holder is not None:
             entry.other_holder = holder
         return holder

@@ -275,7 +275,7 @@ class VectorStore:
         if evicts_cache:
             disk.evict_cache(path)
         trailer = disk.read(path, geometry.vector_size)
-        manifest = decode_with_checksum(trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest)
+        manifest = _decode_trailer(trailer)
         vector = disk.read(path, 0, geometry.vector_size)
         digests = compute_block_digests(vector, geometry.block_size)
         _check_update(manifest, digests)
@@ -384,7 +384,7 @@ class VectorStore:
                 elif is_out_of_space(error):
                     self._note_lack_of_space(error)
                 elif not isinstance(error, CorruptionError):
-                    self._context.write_failures.record_failure(posixpath.dirname(entry.path))
+                    self._context.write_failures.record_failure(posixpath.dirname(entry.path), error)
                     self._report_error(error)
                 self.remove([entry])
                 return error
@@ -464,7 +464,7 @@ class VectorStore:
         return entry.is_complete and entry.is_durable and not entry.is_unreadable and self.contains(entry)
 
     async def _check_updates(self) -> None:
-        """Read a block of each update from the device. Nothing else reads an update while it waits for a round."""
+        """Read a block and the trailer of each update from the device. Nothing else reads a waiting update."""
         context = self._context
         for index in itertools.cycle(self.geometry.blocks):
             entries = [entry for entry in self.entries.values() if entry.is_durable]
@@ -480,6 +480,7 @@ class VectorStore:
     def _read_device_block(self, entry: Entry, index: int) -> None:
         self._context.disk.evict_cache(entry.path)
         self._read_blocks(entry, range(index, index + 1))
+        _decode_trailer(self._context.disk.read(entry.path, self.geometry.vector_size))
 
     def _handle_read_error(self, entry: Entry, error: OSError) -> None:
         if self.contains(entry):
@@ -657,6 +658,10 @@ class VectorStore:
 
 def _name_update(manifest: Manifest) -> str:
     return f"{UPDATE_DIRECTORY}/{manifest.updates[0].id}"
+
+
+def _decode_trailer(trailer: bytes) -> Manifest:
+    return decode_with_checksum(trailer[4 : 4 + int.from_bytes(trailer[:4], "little")], Manifest)
 
 
 def _is_expendable(entry: Entry) -> bool:

@@ -74,7 +74,7 @@ class PeerMetrics(Collector):
                 "storage_failing",
                 "1 if a part of the data directory cannot be written, or the voted model cannot be read.",
                 status.storage_error is not None
-                or self._peer.components.context.write_failures.has_failure(),
+                or self._peer.components.context.write_failures.get_error() is not None,
             ),
             ("trainer_failing", "1 if the trainer last failed.", self._get_trainer_error() is not None),
             ("held_updates", "Unsettled updates on this disk.", status.held_update_count),

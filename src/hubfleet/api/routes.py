@@ -90,7 +90,10 @@ class Routes:
             with suppress(TimeoutError):
                 async with asyncio.timeout(parse_wait_seconds(query.get("wait", "30"))):
                     await self._peer.wait_for_round(min_round)
-        return create_json_response(Status.from_view(self._peer.get_status(), self._get_trainer_error()))
+        write_error = self._peer.components.context.write_failures.get_error()
+        return create_json_response(
+            Status.from_view(self._peer.get_status(), self._get_trainer_error(), write_error)
+        )
 
     async def get_overlay(self, request: web.Request) -> web.Response:
         return create_json_response(self._peer.get_overlay())

@@ -20,7 +20,8 @@ class Status(StatusView, frozen=True, kw_only=True):
     """The store and wire versions of the peer. None from a release before 0.3.0."""
 
     @classmethod
-    def from_view(cls, view: StatusView, trainer_error: str | None) -> Self:
+    def from_view(cls, view: StatusView, trainer_error: str | None, write_error: str | None) -> Self:
+        view = msgspec.structs.replace(view, storage_error=view.storage_error or write_error)
         return cls(**msgspec.structs.asdict(view), trainer_error=trainer_error, formats=FORMATS)
 
 

@@ -116,7 +116,9 @@ class Voter:
                     # No promise is as safe as a fence, and an error on a quorum's disks may still end.
                     # If it does not, a copy from another voter replaces the file.
                     self._disseminator.set_candidate(record)
-                    self._context.write_failures.record_failure(RECENT_DIRECTORY)
+                    self._context.write_failures.record_failure(
+                        RECENT_DIRECTORY, "cannot read the voted model"
+                    )
                     await asyncio.sleep(self._context.heartbeat_interval)
                     return
                 self._catch_up.on_model_lost(record.round, record.body.model.sha256)

@@ -277,7 +277,7 @@ class ArchiveCopies:
     def _report_write_failure(self, round_number: int, error: OSError) -> None:
         logger.warning("cannot write round %d to the archive: %s", round_number, error)
         self._write_failure_time = get_time()
-        self._context.write_failures.record_failure(ARCHIVE_DIRECTORY)
+        self._context.write_failures.record_failure(ARCHIVE_DIRECTORY, error)
 
     def _delay_fetch(self, round_number: int, source: int) -> None:
         """Back off, since each search for a lost round asks the whole fleet."""

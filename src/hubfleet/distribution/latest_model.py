@@ -46,7 +46,7 @@ async def publish_latest_model(
             if not has_failed:
                 logger.warning("cannot publish round %d as %s: %s", commit.round, LATEST_MODEL_PATH, error)
             has_failed = True
-            context.write_failures.record_failure(LATEST_MODEL_PATH)
+            context.write_failures.record_failure(LATEST_MODEL_PATH, error)
             await asyncio.sleep(context.heartbeat_interval)
 
 

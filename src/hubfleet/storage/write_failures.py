@@ -10,13 +10,14 @@ class WriteFailures:
     """A failure lasts until a write to the same path succeeds, since a write elsewhere says nothing about it."""
 
     def __init__(self) -> None:
-        self._failure_times: dict[str, float] = {}
+        self._failures: dict[str, tuple[float, str]] = {}
 
-    def record_failure(self, path: str) -> None:
-        self._failure_times[path] = get_time()
+    def record_failure(self, path: str, cause: object) -> None:
+        self._failures[path] = (get_time(), f"{path}: {cause}")
 
     def record_success(self, path: str) -> None:
-        self._failure_times.pop(path, None)
+        self._failures.pop(path, None)
 
-    def has_failure(self) -> bool:
-        return any(get_time() - time < MAX_AGE_SECONDS for time in self._failure_times.values())
+    def get_error(self) -> str | None:
+        errors = [error for time, error in self._failures.values() if get_time() - time < MAX_AGE_SECONDS]
+        return ", ".join(errors) or None

@@ -203,7 +203,7 @@ class FleetStatusExchange:
             (context.peer_id, condition, 0)
             for condition, cause in (
                 (Condition.FENCED, state.fence),
-                (Condition.STORAGE_ERROR, state.storage_error or context.write_failures.has_failure()),
+                (Condition.STORAGE_ERROR, state.storage_error or context.write_failures.get_error()),
                 (Condition.EXPIRED_UPDATE, self._components.expiry_log.count_recent()),
                 (Condition.LOW_DISK, space.state.is_low and not space.is_full),
                 (Condition.FULL_DISK, space.is_full),

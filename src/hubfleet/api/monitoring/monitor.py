@@ -63,7 +63,8 @@ class FleetMonitor:
             self._peer.components,
         )
         self._detect_pause()
-        status = Status.from_view(self._peer.get_status(), self._get_trainer_error())
+        write_error = self._peer.components.context.write_failures.get_error()
+        status = Status.from_view(self._peer.get_status(), self._get_trainer_error(), write_error)
         is_connecting = (
             get_time() - self._resume_time < 2 * self._context.settings.failure_timeout
             and not status.is_fleet_unfounded
