@@ -6,9 +6,11 @@ import errno
 import pytest
 
 from hubfleet.aggregation import routes
+from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site, store
 from simulator.large_fleet import scale_flow_control
+from tests.simulation.test_absent_holders import submit_update
 from tests.simulation.test_membership import commit_change
 
 FAST_SITE = Site(3, uplink_mbit=1000.0, downlink_mbit=1000.0)
@@ -167,3 +169,80 @@ def test_update_with_an_unreadable_copy_is_not_reported_as_lost():
         view = simulation.call_peer(others[-1], lambda peer: peer.get_update(update_id))
 
         assert (view.state, view.holders, view.is_lost) == ("deferred", [], False)
+
+
+@pytest.mark.parametrize(
+    ("site_size", "damaged_index", "part"),
+    [(2, 0, "vector"), (2, 1, "trailer"), (3, 0, "trailer")],
+    ids=["owner of a pair", "trailer of a holder", "trailer of an owner"],
+)
+def test_cut_off_site_replaces_a_damaged_copy(site_size, damaged_index, part):
+    with run_fleet(site_size) as simulation:
+        site = simulation.hosts[:site_size]
+        update_id = find_update(simulation, site[0])
+        path = store.get_update_path(update_id)
+        simulation.partition(site, simulation.list_other_hosts(site))
+        damaged = list_holders(site, update_id)[damaged_index]
+        size = damaged.peer.components.vector_store.geometry.vector_size
+        data = damaged.disk.files.read_durable(path)
+        wrong = b"\xff" * size + data[size:] if part == "vector" else data[:size] + bytes(len(data) - size)
+        damaged.corrupt_file(path, wrong)
+
+        simulation.run_for(60.0)
+
+        assert sum(host.disk.files.read_durable(path) not in (None, wrong) for host in site) == 2
+        simulation.heal_all()
+        simulation.wait_for_round(3, simulation.hosts)
+        assert update_id in simulation.monitor.exactly_once.included_rounds
+
+
+def test_slow_site_is_removed_while_a_full_archive_opens_no_round(monkeypatch):
+    with run_fleet(5) as simulation:
+        monkeypatch.setattr("hubfleet.peer.round.is_archive_full", lambda *arguments: True)
+        simulation.wait_for_round(2, simulation.hosts)
+        simulation.run_for(15.0)
+        leaving, staying = simulation.hosts[:5], simulation.hosts[5:]
+        update_ids = [key for key in simulation.monitor.exactly_once.acknowledgements if "-2-" in key]
+        assert len(update_ids) == len(simulation.hosts)
+        signed = simulation.operator.sign_change(staying[0], removed=leaving)
+
+        async def remove_site(peer):
+            while (await peer.changes.submit(signed, 1.0)).round is None:
+                pass
+
+        staying[0].loop.spawn_task(remove_site(staying[0].peer), "operator")
+        simulation.run_until(lambda: staying[0].get_status().roster_version, 550, "the removal")
+        monkeypatch.undo()
+        for host in leaving:
+            host.kill()
+        simulation.wait_for_round(simulation.history.latest_round + 1, staying)
+        assert set(update_ids) <= simulation.monitor.exactly_once.included_rounds.keys()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_no_update_is_acknowledged_while_a_lower_max_staleness_commits(is_restarted):
+    with run_fleet() as simulation:
+        owner, via = simulation.hosts[0], simulation.hosts[-1]
+        simulation.workload.is_submitting = False
+        simulation.wait_for_round(2, simulation.hosts)
+        for host in simulation.hosts[1:]:  # The round that has the change stays in its vote.
+            host.peer.components.voter._may_vote = lambda heartbeat, proposal: False
+        signed = simulation.operator.sign_change(via, settings=Settings(max_staleness=0))
+        simulation.operator.submit(via, signed)
+        simulation.run_until(
+            lambda: getattr(via.peer.components.follower.heartbeat, "proposal", None), 60, "the vote"
+        )
+        if is_restarted:
+            owner.lose_power()
+            owner.start()
+            simulation.wait_for_round(2, [owner])
+
+        with pytest.raises(UnavailableError, match="lowering max_staleness"):
+            submit_update(simulation, owner)
+
+        for host in simulation.hosts[1:]:
+            del host.peer.components.voter._may_vote
+        simulation.wait_for_round(3, simulation.hosts)
+        assert owner.ledger.roster.settings.max_staleness == 0
+        assert not any(host.peer.components.drain.is_active for host in simulation.hosts)
+        simulation.workload.is_submitting = True

@@ -125,7 +125,9 @@ class PeerComponents:
 
         self.locator = ReplicaLocator(context, routes, vector_store, self.history)
         self.replica_repair = ReplicaRepair(context, routes, vector_store, holder_client, self.locator)
-        self.drain = UpdateDrain(context, vector_store, self.history, self.locator, self.replica_repair)
+        self.drain = UpdateDrain(
+            context, vector_store, self.history, self.locator, self.replica_repair, self.current_plan
+        )
         self.outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
         self.expiry_log = ExpiryLog(context, vector_store, self.history, self.outcomes)
 
@@ -134,7 +136,7 @@ class PeerComponents:
 
         # Circular dependencies: each callee is constructed after its caller.
         transfers.wait_for_download = disseminator.wait_for_download
-        transfers.takes_updates = lambda: catch_up.has_joined and not self.drain.is_active
+        transfers.takes_updates = lambda: catch_up.has_joined and not self.drain.is_leaving
         links.throttle.is_lagging = lambda: disseminator.is_lagging
 
     def _has_quorum_contact(self) -> bool:

@@ -2,7 +2,7 @@
 
 The peer that receives the operator's command runs the steps: the archive copies the saved rounds, the affected peers
 report their updates, and the leaving peers are drained, which stops them from acknowledging updates. If one of them
-does not answer, the staying peers replace its copies instead.
+does not answer, the staying peers replace its copies instead. A lower max_staleness drains every peer.
 
 No answer outlives OFFER_TIMEOUT_FACTOR failure timeouts: a change that has not committed by then repeats the steps.
 """
@@ -74,9 +74,13 @@ async def serve_preparation(
     elif request.step == Step.REPLACE_COPIES:
         pending = await drain.replace_copies(frozenset(change.removed))
     unreadable_keys = components.vector_store.list_unreadable_keys()
+    # An own update that is being written may still be acknowledged.
+    held = dict.fromkeys(
+        [*components.vector_store.list_complete(VectorKind.UPDATE), *components.replicator.list_own()]
+    )
     return PreparationState(
         sum(not entry.is_unreadable for entry in pending) + is_writing_marker,
-        (*_list_keys(components.vector_store.list_complete(VectorKind.UPDATE)), *unreadable_keys),
+        (*_list_keys(held), *unreadable_keys),
         tuple(unreadable_keys),
         (*tracker.list_lossy_peers(), *(() if is_reliable else (context.peer_id,))),
     ), b""
@@ -106,12 +110,21 @@ class MemberDrain:
         self._replaced: set[int] = set()
         """The staying peers that were asked for Step.REPLACE_COPIES since _finish_time."""
         self._finish_time = -math.inf
+        self._leased_round = -1
+        """The round that was open at _finish_time. No lease ends before it, however long the requests took."""
+        self._checked_round = -1
+        """The round of the change that _check_loss last assumed. In a later one, more updates expire."""
 
     def is_needed(self, round_number: int) -> bool:
         """Return whether advance must return None before the change is offered for round_number."""
+        if self._lowers_max_staleness() and round_number > self._checked_round:
+            return True
         if self._change.removed:
             return not (self._is_recent() and self._rounds.is_complete(round_number))
-        return self._lowers_max_staleness() and not self._is_recent()
+        is_leased = self._is_recent() or (
+            self._finish_time > -math.inf and round_number == self._leased_round
+        )
+        return self._lowers_max_staleness() and not is_leased
 
     def _is_recent(self) -> bool:
         return get_time() - self._finish_time < OFFER_TIMEOUT_FACTOR * self._context.settings.failure_timeout
@@ -151,6 +164,7 @@ class MemberDrain:
         if self._rounds.has_pending_rounds:
             return DRAIN_STEP
         await self._check_loss()
+        leased_round = self._context.ledger.round + 1
         renewal_time = await self._copy_updates()
         if remaining := self._describe_pending_updates(self._list_affected_peers()):
             return remaining
@@ -158,7 +172,7 @@ class MemberDrain:
         self.unconfirmed_peers = make_bitmap(
             item for item in self._change.removed if item not in self._states or item in lossy
         )
-        self._finish_time, self._replaced = renewal_time, set()
+        self._finish_time, self._leased_round, self._replaced = renewal_time, leased_round, set()
         return None
 
     async def _copy_updates(self) -> float:
@@ -166,7 +180,8 @@ class MemberDrain:
         staying = self._list_unreplaced_peers()
         await self._request_step(staying, Step.REPLACE_COPIES)
         self._replaced.update(staying)
-        draining, renewal_time = [item for item in self._change.removed if item in self._states], get_time()
+        draining = [item for item in self._list_affected_peers() if item in self._states]
+        renewal_time = get_time()
         self._drained.update(draining)
         await self._request_step(draining, Step.DRAIN)
         await self._check_loss()
@@ -243,3 +258,4 @@ class MemberDrain:
         if refusal := explain_refusal(ledger, self._change, loss):
             self._finish_time, self._states = -math.inf, {}
             raise ChangeRefusedError(refusal)
+        self._checked_round = ledger.round + 1

@@ -1,5 +1,7 @@
 """On a peer that is about to be removed: stops acknowledging updates, and copies the held ones to staying peers.
 
+Before a lower max_staleness, every peer stops acknowledging in the same way, and copies nothing.
+
 The peer that receives the operator's command offers the change only within 2 failure timeouts of a finished drain.
 So the drain is a lease: without a renewal, it ends with the round that is open 4 failure timeouts later, since
 no later round can hold the change. A marker file carries it across a restart.
@@ -15,6 +17,7 @@ from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
 from hubfleet.ledger.roster import PeerId
+from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.durable import replace_file
@@ -55,6 +58,7 @@ class UpdateDrain:
         history: History,
         locator: ReplicaLocator,
         repair: ReplicaRepair,
+        current_plan: CurrentPlan,
     ) -> None:
         self.changed = Signal(context.ledger_changed)
         self._context = context
@@ -62,6 +66,7 @@ class UpdateDrain:
         self._history = history
         self._locator = locator
         self._repair = repair
+        self._current_plan = current_plan
         self._leases: dict[Hashable, _Lease] = {}
         self._replacement_tasks: dict[tuple[Entry, frozenset[int]], asyncio.Task[int | None]] = {}
         self._has_marker = False
@@ -72,6 +77,10 @@ class UpdateDrain:
     @property
     def is_active(self) -> bool:
         return bool(self._leases)
+
+    @property
+    def is_leaving(self) -> bool:
+        return any(self._context.peer_id in lease.leaving for lease in self._leases.values())
 
     @property
     def is_durable(self) -> bool:
@@ -87,14 +96,14 @@ class UpdateDrain:
         disk = self._context.disk
         self._has_marker = MARKER_PATH in await disk.run(lambda: disk.list_directory("."))
         if self._has_marker:
-            self._start_lease(MARKER_PATH, frozenset())
+            self._start_lease(MARKER_PATH, frozenset([self._context.peer_id]))
 
     async def renew_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> list[Entry]:
         """Start or continue a drain, and return the held updates that lack two copies outside leaving."""
         is_new = lease_id not in self._leases
         lease = self._start_lease(lease_id, leaving) if is_new else self._leases[lease_id]
         lease.renewal_time = get_time()
-        for entry in self._vector_store.entries.values():
+        for entry in self._vector_store.entries.values() if self._context.peer_id in leaving else ():
             owner = entry.manifest.updates[0].peer
             # An own update that is being written may still be acknowledged. A staying owner that sends a copy
             # later has the other one, and such copies would keep arriving in every round.
@@ -181,7 +190,7 @@ class UpdateDrain:
         update = entry.manifest.updates[0]
         await self._vector_store.changed.wait_until(lambda: entry.is_complete)
         if self._is_round_faster_than_copies(leaving):
-            await self._context.ledger_changed.wait()
+            await self._wait_for_open_round_to_commit()
         start_deadline = get_time() + self._context.settings.request_timeout
         while True:
             is_left_to_owner = await self._is_left_to_owner(entry, leaving, start_deadline)
@@ -193,6 +202,15 @@ class UpdateDrain:
                     # This peer may be the only path from holder to the other staying peers.
                     await self._repair.ensure_other_copy(entry, leaving | {holder}, not is_left_to_owner)
             await asyncio.sleep(RETRY_HEARTBEATS * self._context.heartbeat_interval)
+
+    async def _wait_for_open_round_to_commit(self) -> None:
+        """While the archive is full, no round opens until the change is offered."""
+        context, ledger, current_plan = self._context, self._context.ledger, self._current_plan
+        timeout = context.settings.failure_timeout
+        while context.ledger is ledger and await current_plan.changed.wait_until(
+            lambda: current_plan.plan, timeout
+        ):
+            await context.ledger_changed.wait(context.heartbeat_interval)
 
     def _is_round_faster_than_copies(self, leaving: frozenset[int]) -> bool:
         """Return whether copying each update out of a leaving site takes longer than a round, which sends one batch."""

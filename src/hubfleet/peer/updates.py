@@ -75,7 +75,9 @@ class Updates:
         if has_other_file or pending.get(update.base_round, update) != update:
             raise ConflictError(f"another update for base round {update.base_round} is already pending")
         if update.base_round not in pending and self._drain.is_active:
-            raise UnavailableError("an operator is removing this peer, so it acknowledges no new update")
+            raise UnavailableError(
+                "an operator is removing this peer or lowering max_staleness, so it acknowledges no new update"
+            )
         if update.base_round not in pending and len(pending) >= MAX_PENDING_COUNT:
             raise UnavailableError(
                 f"{len(pending)} updates of this peer are still deferred, which is the limit; "
@@ -148,7 +150,8 @@ def _check_numbers(base_round: int, sample_count: int, metrics: Metrics) -> None
         value = metric[0] if isinstance(metric, tuple) else metric
         if len(name) > MAX_METRIC_NAME_LENGTH or not name.isprintable():
             raise InvalidUpdateError(
-                f"a metric name must be at most {MAX_METRIC_NAME_LENGTH} printable characters"
+                f"a metric name must be at most {MAX_METRIC_NAME_LENGTH} printable characters, "
+                f"unlike {name[: 2 * MAX_METRIC_NAME_LENGTH]!r}"
             )
         if not math.isfinite(value):
             raise InvalidUpdateError(f"metric {name!r} must be finite, not {value}")

@@ -1,0 +1,8 @@
+# A lower `--max-staleness` expired updates that were acknowledged during the command
+
+- **Found by** an independent check of a client record, with no fault. Four boxes got a 202 after the command had closed the round. It exited with 0, and all four updates expired within 10 s.
+- **Cause.** The command only asked which updates were held, so its evidence was old at the commit. The check also assumed the next round, although the change could be offered for a later one, in which more updates expire.
+- **Fix.** Every peer takes the lease of a removal, which stops its acknowledgements across restarts, and then reports its updates, including those that it is still writing. It copies nothing, and still takes others' copies.
+  The loss is checked again for each round. A lease outlasts the round in which it was taken, so the answers of a large fleet do not expire while they are collected.
+- **Cost.** New updates get 503 in the whole fleet while the change commits, and after an interrupted command until the round ends. `Client` retries that.
+- **Test.** `test_no_update_is_acknowledged_while_a_lower_max_staleness_commits`.
