@@ -142,3 +142,18 @@ def test_repair_continues_soon_after_a_long_pause_of_its_process():
 
         simulation.run_until(repair.done, 60, "the repair")
         assert commit.record.body.model.matches(repair.result())
+
+
+def test_low_disks_keep_a_copy_outside_the_only_site_with_space():
+    with Simulation(create_config(3, 3, 5)) as simulation:
+        start_fleet(simulation, 14)
+        low_hosts, rounds = simulation.hosts[:6], range(1, 25)
+        for host in low_hosts:
+            host.disk.free_bytes = MIN_RESERVE_BYTES - 1
+        simulation.wait_for_round(30)
+        simulation.run_until(
+            lambda: count_copies(simulation, rounds, low_hosts) <= len(rounds), 600, "the copies to move"
+        )
+        simulation.wait_for_round(simulation.history.latest_round + 10)
+
+        assert {count_copies(simulation, [number], low_hosts) for number in rounds} == {1}

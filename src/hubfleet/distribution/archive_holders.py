@@ -10,7 +10,7 @@ import msgspec
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import Branch, History
 from hubfleet.ledger.record import RoundNumber
-from hubfleet.ledger.roster import PeerId, Settings
+from hubfleet.ledger.roster import PeerId, Roster, Settings
 from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.channel import Message
 
@@ -155,7 +155,7 @@ class ArchiveHolders:
             requests: dict[tuple[int, bool], list[int]] = {}
             for number in unplaced_rounds:
                 holders[number] = _select_accepting_holders(
-                    number, select_holders, states[number], decliners[number]
+                    self._context.roster, number, select_holders, states[number], decliners[number]
                 )
                 for peer_id in holders[number]:
                     if peer_id not in states[number]:
@@ -181,9 +181,13 @@ class ArchiveHolders:
 
 
 def _select_accepting_holders(
-    round_number: int, select_holders: HolderSelector, states: dict[int, CopyState], decliners: set[int]
+    roster: Roster,
+    round_number: int,
+    select_holders: HolderSelector,
+    states: dict[int, CopyState],
+    decliners: set[int],
 ) -> list[int]:
-    """Return holders that have not refused, and as few of decliners as possible."""
+    """Return holders that have not refused, and as few of decliners as a second site allows."""
 
     def is_able(peer_id: int) -> bool:
         return states.get(peer_id) != CopyState.REFUSED
@@ -192,4 +196,10 @@ def _select_accepting_holders(
     if not decliners:
         return able
     accepting = select_holders(round_number, lambda peer_id: is_able(peer_id) and peer_id not in decliners)
-    return list(dict.fromkeys(accepting + able))[: len(able)]
+    candidates = list(dict.fromkeys(accepting + able))
+    holders = candidates[: len(able)]
+    if len(sites := {roster.all_by_id[peer_id].site for peer_id in holders}) == 1:
+        holders[-1] = next(
+            (item for item in candidates if roster.all_by_id[item].site not in sites), holders[-1]
+        )
+    return holders
