@@ -52,3 +52,16 @@ def test_quorum_commits_through_a_peer_with_a_failed_disk(break_disk, seed):
         assert {update.peer for view in views for update in view.updates} >= {
             host.name for host in near + far
         }
+
+
+@pytest.mark.parametrize("break_disk", [fill_disk, fail_reads_and_writes, hang_disk])
+@pytest.mark.parametrize("site_sizes", [(2, 2, 2), (2, 2, 1, 1)])
+def test_updates_of_a_lone_peer_pass_a_neighbour_with_a_failed_disk(break_disk, site_sizes):
+    with Simulation(FleetConfig(create_sites(*site_sizes), SETTINGS)) as simulation:
+        near, bridge, (owner,) = start_bridged_fleet(simulation, 4)
+
+        break_disk(bridge)
+        simulation.wait_for_round(20, near)
+
+        views = [simulation.history.views[number] for number in range(10, 20)]
+        assert sum(update.peer == owner.name for view in views for update in view.updates) >= 5

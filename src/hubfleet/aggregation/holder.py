@@ -29,7 +29,12 @@ class HolderClient:
         self._transfers = transfers
 
     async def keep_vector(
-        self, vector: Vector, kind: VectorKind, holders: Sequence[int], on_delivered: Callable[[int], None]
+        self,
+        vector: Vector,
+        kind: VectorKind,
+        holders: Sequence[int],
+        on_delivered: Callable[[int], None],
+        may_forward: bool = False,
     ) -> list[UpdateKey]:
         """Copy vector to the first of holders, and repeat the offer every heartbeat. on_delivered receives the holder.
 
@@ -42,7 +47,7 @@ class HolderClient:
             if kind == VectorKind.BATCH and self._routes.has_timed_out(holder):
                 return []  # Another vector of this peer has left holder, which is as slow for this one.
             try:
-                copy = self.copy_vector(vector, kind, [holder, *backups])
+                copy = self.copy_vector(vector, kind, [holder, *backups], may_forward)
                 holder, conflicts = await (
                     run_until_first(copy, self._check_rounds(monitor, holder)) if monitor else copy
                 )
@@ -73,17 +78,18 @@ class HolderClient:
             monitor.check_rounds(holder, get_time() - start_time)
 
     async def copy_vector(
-        self, vector: Vector, kind: VectorKind, holders: Sequence[int]
+        self, vector: Vector, kind: VectorKind, holders: Sequence[int], may_forward: bool = False
     ) -> tuple[int, list[UpdateKey]]:
         """Return the holder that has vector, or that declines the returned keys. Raises the OSError of the first.
 
         If the first of holders is slow, a copy to the next starts beside it. That shows whose link is slow.
+        may_forward lets the copy to a single holder pass through other peers.
         """
         context, transfers = self._context, self._transfers
         holder, *others = dict.fromkeys(holders)
         progress, link = self._create_progress(), context.transfer_engine.get_uplink(holder)
         if not others:
-            return holder, await transfers.push_vector(vector, holder, kind, progress, link)
+            return holder, await transfers.push_vector(vector, holder, kind, progress, link, may_forward)
         expected_seconds = transfers.get_stated_seconds(holder)
 
         async def copy_to_first() -> tuple[int, list[UpdateKey]] | None:
@@ -129,10 +135,7 @@ class HolderClient:
 
     async def forward_update(self, vector: Vector, holder: int) -> None:
         """Copy an update to holder, through other peers if no direct connection opens. Raises OSError."""
-        link = self._context.transfer_engine.get_uplink(holder)
-        await self._transfers.push_vector(
-            vector, holder, VectorKind.UPDATE, self._create_progress(), link, may_forward=True
-        )
+        await self.copy_vector(vector, VectorKind.UPDATE, [holder], may_forward=True)
 
     def _create_progress(self) -> Progress:
         return Progress(

@@ -81,12 +81,21 @@ class UpdateReplicator:
             while entry.is_unreadable:
                 await asyncio.sleep(context.heartbeat_interval)
             holders = self._routes.list_holders(entry.manifest.base_round, entry in self.replicas)
+            have_all_failed = self._routes.get_skipped().issuperset(holders)
             if attempt and holders:
                 holders = await self._prefer_responsive_holders(entry, holders)
-            if not holders or not await self._keep_copy_on(entry, holders):
+            is_kept = bool(holders) and await self._keep_copy_on(entry, holders)
+            if not is_kept and have_all_failed and (hubs := self._list_other_hubs()):
+                # A neighbour that cannot store the copy can still forward it.
+                is_kept = await self._keep_copy_on(entry, [hubs[attempt % len(hubs)]], may_forward=True)
+            if not is_kept:
                 await asyncio.sleep(
                     context.heartbeat_interval / 100 if holders else context.heartbeat_interval / 4
                 )
+
+    def _list_other_hubs(self) -> list[int]:
+        plan = self._current_plan.plan
+        return [hub for hub in (plan.hubs if plan else ()) if hub != self._context.peer_id]
 
     async def _prefer_responsive_holders(self, entry: Entry, holders: list[int]) -> list[int]:
         """Return holders, or the peers that answer if the first is silent. Its whole site may have lost power."""
@@ -116,7 +125,7 @@ class UpdateReplicator:
         await asyncio.wait(probes.values(), timeout=context.settings.request_timeout)
         return [item for item, probe in probes.items() if probe.done() and probe.result()] or holders
 
-    async def _keep_copy_on(self, entry: Entry, holders: list[int]) -> bool:
+    async def _keep_copy_on(self, entry: Entry, holders: list[int], may_forward: bool = False) -> bool:
         """Repeat the offer for as long as one of holders confirms it. Return whether it ever did."""
 
         def on_delivered(holder: int) -> None:
@@ -127,7 +136,7 @@ class UpdateReplicator:
 
         async def repeat_offer() -> None:
             await self._holder_client.keep_vector(
-                Vector.from_entries([entry]), VectorKind.UPDATE, holders, on_delivered
+                Vector.from_entries([entry]), VectorKind.UPDATE, holders, on_delivered, may_forward
             )
 
         async def wait_until_unreadable() -> None:
