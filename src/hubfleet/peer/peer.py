@@ -458,11 +458,25 @@ class Peer:
             lambda ledger: key[0] < ledger.roster.id_count, f"the peer id {key[0]}"
         ):
             raise NotFoundError("no update can have this id")
+        if key and self._context.ledger.settled.is_open(key):
+            await self._wait_for_voted_round()
         view = await self._updates.get_state(update_id)
         recoveries = self._context.ledger.recoveries.values()
         if view.round is not None and any(entry.round - view.round in (0, 1) for entry in recoveries):
             await self._recovery_copies.check_saved(await self.components.history.fetch_record(view.round))
         return view
+
+    async def _wait_for_voted_round(self) -> None:
+        """The previous process may have seen that round commit, and answered from it. Raises UnavailableError."""
+        context, result = self._context, self.components.catch_up.quorum_read.result
+        if result is None or not self._has_quorum_contact():
+            return
+        if not await context.ledger_changed.wait_until(
+            lambda: context.ledger.round >= result.highest_round, context.settings.request_timeout
+        ):
+            raise UnavailableError(
+                f"round {result.highest_round} may have committed before this peer started"
+            )
 
     async def list_held_updates(self) -> list[str]:
         """Return the ids of the unsettled updates on this peer's disk. Raises UnavailableError."""
