@@ -33,3 +33,16 @@ def test_failing_part_of_the_disk_is_reported_without_a_gap_until_it_is_repaired
         simulation.run_until(lambda: simulation.call_peer(host, get_metric) == 0, 120, "a successful write")
         simulation.run_for(SETTLE_SECONDS)
         assert "disk error: p3" not in fleet.fetch_health(fleet.hosts[0]).problems
+
+
+def test_problem_of_a_peer_is_reported_across_commits_with_slow_disks():
+    with run_fleet(2, 2, 1) as fleet:
+        simulation = fleet.simulation
+        fleet.hosts[3].fail_syncs(errno.EIO, ("model.safetensors",))
+        for host in fleet.hosts:
+            host.disk.min_latency = 0.6
+        simulation.wait_for_round(simulation.history.latest_round + 2)
+
+        for index in range(200):
+            simulation.run_for(0.3)
+            assert "disk error: p3" in fleet.fetch_health(fleet.hosts[index % 3]).problems

@@ -109,6 +109,8 @@ class FleetStatusExchange:
             if parent is None and (coordinator := self._peer.driver.coordinator):
                 return self._read_ballot(coordinator), 0.0
         elif self._has_just_committed():
+            if self._may_get_late_answers():
+                raise RefusedError("the liveness check is about to begin")
             live_peers = self._context.ledger.record.body.live_peers
             notices = (
                 self._fleet_status.notices if self._fleet_status and self._is_fleet_status_recent() else ()
@@ -143,6 +145,10 @@ class FleetStatusExchange:
             age = self._round_log.get_commit_age()
         return age is not None and age < ANSWER_HEARTBEATS * self._context.heartbeat_interval
 
+    def _may_get_late_answers(self) -> bool:
+        """Only a peer's own answer has its notices."""
+        return self._round_log.get_idle_seconds() < LATE_ANSWER_HEARTBEATS * self._context.heartbeat_interval
+
     def _is_fleet_status_recent(self) -> bool:
         return get_time() - self._fleet_status_time < self._context.settings.failure_timeout
 
@@ -159,10 +165,8 @@ class FleetStatusExchange:
             silent_peers = context.ledger.record.live_peers & ~liveness.ever_live_peers
             live_peers, healthy = live_peers | silent_peers, healthy | silent_peers
             # The record omits the peers with a disk error, so the round does not wait for their answers.
-            is_early = (
-                self._round_log.get_idle_seconds() < LATE_ANSWER_HEARTBEATS * context.heartbeat_interval
-            )
-            if is_early and live_peers.bit_count() < self._heard_counts.get(context.ledger.round, 0):
+            is_incomplete = live_peers.bit_count() < self._heard_counts.get(context.ledger.round, 0)
+            if (is_incomplete or silent_peers) and self._may_get_late_answers():
                 raise RefusedError("the liveness check is in progress")
         elif live_peers.bit_count() < max(1, follower.heard_peer_count):
             raise RefusedError("the liveness check is in progress")
