@@ -246,3 +246,22 @@ def test_history_is_not_judged_through_a_peer_that_is_cut_off(initial_state: str
             return ["a"]
 
     assert list_failed_checks(CutOffClient(), FakeClient()) == set()
+
+
+def test_source_that_is_lost_is_left_at_once_and_causes_no_violation() -> None:
+    class LostClient(FakeClient):
+        error_count = 0
+
+        def get_status(self) -> SimpleNamespace:
+            if self.error_count:
+                raise UnavailableError("no answer")
+            return super().get_status()
+
+        def get_holders(self, round_number: int) -> list[str]:
+            self.error_count += 1
+            raise UnavailableError("no answer")
+
+    assert list_failed_checks(lost := LostClient(), FakeClient()) == set()
+    assert lost.error_count == 1
+    with pytest.raises(UnavailableError, match="stopped answering during the audit: no answer"):
+        list_failed_checks(LostClient())

@@ -137,7 +137,7 @@ def run_audit(
     """Check the newest record_count records and model_count models (None: all unpruned), and compare the peers.
 
     Each record and model is fetched once and dropped after its checks, so memory does not grow with the history.
-    Raises UnavailableError if no peer reports a round or a fork.
+    Raises UnavailableError if no peer reports a round or a fork, or if the last source is lost.
     """
     claims, skipped_peers, forks = _ask_peers(clients)
     report = AuditReport(
@@ -150,9 +150,16 @@ def run_audit(
         for source in _iterate_sources(clients, sources):
             report = msgspec.structs.replace(fork_report, violations=list(fork_report.violations))
             client = clients[source.peer]
-            source_claims = _check_history(report, client, source, claims, record_count, model_count)
+            try:
+                source_claims = _check_history(report, client, source, claims, record_count, model_count)
+            except UnavailableError as error:
+                failure = f"peer {source.peer} stopped answering during the audit: {error}"
+                continue
+            failure = ""
             if all(item.promise != "P2" for item in report.violations) or _is_active(client):
                 break
+        if failure:
+            raise UnavailableError(failure)
         claims += source_claims
     elif not forks:
         name, reason = min(skipped_peers.items())
@@ -207,5 +214,7 @@ def _check_history(
             if model_count is None or round_number > source.round - model_count:
                 report.model_count += 1
                 violations += fetch_model(client, view)[1]
+        if any(item.check == "fetch" for item in violations):
+            client.get_status()  # Raises if the source itself is lost, which says nothing about the round.
         report.add_violations(violations)
     return source_claims
