@@ -1,6 +1,9 @@
 """The client of the commands tells a slow answer from a peer that has gone silent."""
 
+import hashlib
+import threading
 import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
@@ -49,3 +52,20 @@ def test_silent_peer_fails_a_request_before_the_request_timeout(fleet, client_ty
     finally:
         fleet.group.resume(fleet.paths[0].name)
     assert time.monotonic() - start_time < REQUEST_TIMEOUT
+
+
+def test_model_of_a_live_peer_may_take_longer_than_the_request_timeout():
+    """The peer sends no header until it has fetched an archived round over its own link."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            time.sleep(6.0 if self.path.endswith("/model") else 0.0)
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nmodel")
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            client = ProbingClient(f"127.0.0.1:{server.server_port}", request_timeout=4.0)
+            assert client.get_model_file(1, hashlib.sha256(b"model").hexdigest()) == b"model"
+        finally:
+            server.shutdown()

@@ -1,6 +1,8 @@
 """The client of the commands, which tells a slow answer from a peer that has gone silent."""
 
+import copy
 import http.client
+import math
 import select
 import time
 from contextlib import closing
@@ -19,6 +21,13 @@ class ProbingClient(Client):
 
     silence_timeout = SILENCE_TIMEOUT_SECONDS
     """For connecting, for each probe, and for each stall of a body."""
+
+    def get_model_file(self, round_number: int, model_hash: str | None = None) -> bytes:
+        """The peer may first fetch the model, which takes as long as its link needs, so only silence ends the wait."""
+        expected_hash = model_hash or self.get_round(round_number).model_hash
+        client = copy.copy(self)
+        client._request_timeout = math.inf
+        return Client.get_model_file(client, round_number, expected_hash)
 
     def _create_connection(self) -> http.client.HTTPConnection:
         connection = super()._create_connection()

@@ -31,7 +31,7 @@ def audit_fleet(
     ] = 3,
     check_all: Annotated[bool, typer.Option("--all", help="Check every record and every model.")] = False,
     timeout: Annotated[
-        float, typer.Option(min=0.1, help="Seconds that a peer may be silent.")
+        float, typer.Option(min=0.1, max=86400, help="Seconds that a peer may be silent.")
     ] = SILENCE_TIMEOUT_SECONDS,
     as_json: Annotated[bool, typer.Option("--json", help="Print the report as JSON.")] = False,
 ) -> None:
