@@ -1,5 +1,6 @@
 """The command table, the manual's list of commands and options, and errors that need no running peer."""
 
+import os
 import re
 import subprocess
 import sys
@@ -83,6 +84,18 @@ def test_audit_reads_the_peer_directory_variable(monkeypatch):
 def test_prepare_move_leaves_a_wrong_directory_unchanged(tmp_path):
     assert_error_line(run_command("prepare-move", tmp_path), "peer.toml does not exist")
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_prepare_move_as_root_leaves_the_store_to_its_owner(tmp_path):
+    init_fleet(tmp_path, "fleet", ("alpha", "beta", "gamma"))
+    peer_directory = tmp_path / "fleet/peers/p0"
+    for path in peer_directory.rglob("*"):
+        os.chown(path, 1234, 5678)
+
+    assert run_command("prepare-move", peer_directory).returncode == 0
+
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in peer_directory.rglob("*")} == {(1234, 5678)}
 
 
 def test_init_warns_of_a_loopback_address_among_others(tmp_path):

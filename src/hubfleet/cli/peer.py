@@ -1,5 +1,6 @@
 """Commands that open a peer directory: run and prepare-move."""
 
+import os
 from contextlib import closing
 from enum import StrEnum
 from pathlib import Path
@@ -8,7 +9,7 @@ from typing import Annotated, TypeAlias
 import typer
 
 from hubfleet.cli.common import TrainerOption
-from hubfleet.consensus.state import mark_portable
+from hubfleet.consensus.state import STATE_PATH, mark_portable
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.process import run_peer
 from hubfleet.storage.local_disk import LocalDisk
@@ -38,4 +39,7 @@ def prepare_move(peer_directory: PeerDirectoryArgument) -> None:
     name = directory.config.name  # Fails before LocalDisk creates data/ in a wrong directory.
     with directory.lock(), closing(LocalDisk(directory.data_path)) as disk:
         mark_portable(disk)
+        if os.geteuid() == 0:  # The peer's user could not read a state file of root.
+            owner = directory.data_path.stat()
+            os.chown(directory.data_path / STATE_PATH, owner.st_uid, owner.st_gid, follow_symlinks=False)
     print(f"Move {peer_directory} now. Once {name} starts at the destination, any other copy is fenced.")
