@@ -10,8 +10,6 @@
 
 **Cost.** Store version 4. A first start takes further generations and one more write of the state file. A restart of a listed peer takes none.
 
-**Limit.** Two stores of one peer can still pass for each other if each is stopped in the milliseconds between saving its entry and registering it, and the
-operator swaps them each time. A store cannot tell its own lost announcement from its twin's, and a fence there would stop a fleet after one power loss.
-This is [still open](swapped-stores.md).
+Two stores of one peer could still pass for each other, until each got [a claim id](swapped-stores.md).
 
 **Tests.** The mutations `NO_CONFIRMATION` and `NO_ACTIVATION`, tests/unit/core/test_quorum_read_tally.py and tests/simulation/test_registration.py.

@@ -5,10 +5,12 @@ import pytest
 
 from hubfleet.consensus.registry import Registry
 from hubfleet.consensus.state import STATE_PATH
+from hubfleet.errors import ConfigurationError
 from hubfleet.storage.durable import encode_with_checksum
 from simulator import Simulation
 from tests.simulation.test_founding import read_state, run_until_durable, start_hosts
 from tests.simulation.test_scenarios import create_config, start_fleet
+from tests.simulation.test_stale_sources import remove_registry
 
 
 @pytest.mark.parametrize("is_prepared", [True, False])
@@ -96,18 +98,7 @@ def run_until_saved(simulation, host, predicate):
         simulation.run_for(0.001)
 
 
-@pytest.mark.parametrize(
-    "is_activation_saved",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="both stores have the same registry entry"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_activation_saved", [False, True])
 def test_store_that_was_swapped_twice_during_its_registration_does_not_vote(is_activation_saved):
     """Both stores have incarnation 0. With is_activation_saved, the second stops before it announces that."""
     with Simulation(create_config(2, 2, 1)) as simulation:
@@ -138,3 +129,86 @@ def test_store_that_was_swapped_twice_during_its_registration_does_not_vote(is_a
             lambda: late.get_status().is_voter or late.get_status().fence_reason, 10, "the quorum read"
         )
         assert "old copy" in (late.get_status().fence_reason or "")
+
+
+def assert_store_is_fenced(simulation, host, backup):
+    host.restore_backup(backup, "move")
+    host.start()
+    simulation.run_until(
+        lambda: host.get_status().is_voter or host.get_status().fence_reason, 10, "the quorum read"
+    )
+    assert "old copy" in (host.get_status().fence_reason or "")
+
+
+def test_interrupted_move_of_an_inactive_store_is_fenced_after_its_twin_became_a_voter():
+    """Both are migrated stores of incarnation 0. The moved one has drawn a higher one, and has told nobody."""
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        start_fleet(simulation)
+        host = simulation.hosts[0]
+        for item in simulation.hosts:
+            item.lose_power()
+            remove_registry(item)
+        twin = host.create_backup(uses_hard_links=True)
+        prepared = encode_with_checksum(msgspec.structs.replace(read_state(host), identity=None))
+        host.restore_disk(host.disk.files.copy_files() | {STATE_PATH: prepared})
+        start_hosts(simulation, simulation.hosts[1:])
+        host.start()
+        run_until_saved(simulation, host, lambda state: state.incarnation)
+        host.kill()
+        destination = host.create_backup(uses_hard_links=True)
+        host.restore_backup(twin, "move")
+        host.start()
+        simulation.run_until(lambda: host.get_status().is_voter, 10, "the twin's activation")
+
+        assert_store_is_fenced(simulation, host, destination)
+
+
+def test_interrupted_move_is_fenced_although_its_incarnation_has_replaced_that_of_its_source():
+    """The destination's incarnation is the higher, and has reached one peer, which is off while the source votes."""
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        start_fleet(simulation)
+        host, witness = simulation.hosts[:2]
+        host.move_store()
+        source = host.disk.files.copy_files()
+        host.start()
+        run_until_saved(simulation, host, lambda state: state.incarnation)
+        host.kill()
+        witness.kill()
+        incarnation = read_state(host).incarnation | 2**32 - 1
+        registry = read_state(witness).registry.merge(Registry.from_incarnations({host.id: incarnation}))
+        for item, fields in ((host, {"incarnation": incarnation}), (witness, {"registry": registry})):
+            state = msgspec.structs.replace(read_state(item), **fields)
+            item.disk.files.overwrite_file(STATE_PATH, encode_with_checksum(state))
+        destination = host.create_backup(uses_hard_links=True)
+        host.disk.files.replace_files(source)
+        start_hosts(simulation, [host])
+        assert host.get_status().is_voter
+        host.kill()
+        start_hosts(simulation, [witness])
+
+        assert_store_is_fenced(simulation, host, destination)
+
+
+def test_destination_of_an_interrupted_move_is_not_prepared_again():
+    """Its copies would share an incarnation."""
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        start_fleet(simulation)
+        host = simulation.hosts[0]
+        host.move_store()
+        host.start()
+        run_until_saved(simulation, host, lambda state: state.incarnation)
+
+        with pytest.raises(ConfigurationError, match="has not finished its registration"):
+            host.move_store()
+
+        start_hosts(simulation, [host])
+        host.move_store()
+        start_hosts(simulation, [host])
+        assert host.get_status().is_voter
+
+
+def test_registry_keeps_no_claim_id_of_an_activated_store():
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        start_fleet(simulation)
+
+        assert [read_state(host).registry.claim_ids for host in simulation.hosts] == [{}] * 5

@@ -6,7 +6,14 @@ import math
 from hubfleet.consensus.model_holder import ModelHolder
 from hubfleet.consensus.quorum_read import QuorumRead
 from hubfleet.consensus.quorum_read_tally import Answer, QuorumReadResult, StoreKind
-from hubfleet.consensus.registry import Incarnation, Registry, get_listed_peers, get_sponsors, is_unfounded
+from hubfleet.consensus.registry import (
+    Incarnation,
+    Registry,
+    derive_claim_id,
+    get_listed_peers,
+    get_sponsors,
+    is_unfounded,
+)
 from hubfleet.consensus.state import DurableState, Fence
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
@@ -31,6 +38,7 @@ class StartupCatchUp:
         self, context: PeerContext, links: Links, state: DurableState, disseminator: ModelHolder
     ) -> None:
         self.quorum_read = QuorumRead(context, links, self._get_answer)
+        state.claim_id = derive_claim_id(self.quorum_read.nonce)
         self.has_read_quorum = False
         """The quorum read has a result, and this peer has the ledger that it showed and has acted on it."""
         self.changed = Signal(state.changed, disseminator.held_changed)
@@ -147,7 +155,9 @@ class StartupCatchUp:
         state = self._state
         known = state.registry.add_started(self.known_started)
         if state.is_claim_saved and state.incarnation is not None:
-            known = known.add_store(self._context.peer_id, state.incarnation, state.is_activated)
+            known = known.add_store(
+                self._context.peer_id, state.incarnation, state.is_activated, state.claim_id
+            )
         if state.fence and state.incarnation == 0 and known.bitmap:
             # The origin registers only intact peers.
             known = known.add_started(1 << self._context.peer_id)
@@ -215,9 +225,9 @@ class StartupCatchUp:
             return True
         if state.is_activated:
             return False
-        if state.incarnation == 0:
-            return has_bit(registry.activated_bitmap, peer_id)
-        return state.is_moved and registry.has_sibling(peer_id, state.incarnation)
+        if state.claim_id is not None and registry.has_other_claim(peer_id, state.claim_id):
+            return True
+        return registry.has_sibling(peer_id, state.incarnation)
 
     def _may_claim_store(self, result: QuorumReadResult) -> bool:
         ledger = self._context.ledger
@@ -230,11 +240,14 @@ class StartupCatchUp:
     def _is_registered(self, result: QuorumReadResult) -> bool:
         """Rule S10: a quorum has saved this store's entry. A peer outside the roster gives no vote."""
         context, state, known = self._context, self._state, result.known
-        is_activation_due = state.is_activated and state.incarnation == 0
+        if state.is_activated:
+            has_first_entry = has_bit(known.activated_bitmap, context.peer_id)
+        else:
+            has_first_entry = known.claim_ids.get(context.peer_id) == state.claim_id
         return not context.is_enrolled or (
             has_bit(decode_bitmap(result.registered), context.peer_id)
             and known.get_incarnation(context.peer_id) == state.incarnation
-            and (has_bit(known.activated_bitmap, context.peer_id) or not is_activation_due)
+            and (has_first_entry or state.incarnation != 0)
         )
 
     def _is_sufficient(self, result: QuorumReadResult) -> bool:
@@ -282,6 +295,8 @@ class StartupCatchUp:
             return
         if state.is_unclaimed or state.incarnation is None:
             if self._may_claim_store(result):
+                if state.incarnation is None:
+                    state.claim_id = None
                 # An interrupted move keeps its incarnation: a higher one would hide a sibling from the next start.
                 if not state.is_unused and (state.is_activated or not state.incarnation):
                     state.incarnation = state.registry.draw_incarnation(context.peer_id, context.rng)
@@ -302,7 +317,7 @@ class StartupCatchUp:
                 self.set_fence("a clone of this store is running as another copy of this peer")
                 return
             if context.is_enrolled and not state.is_activated:
-                state.is_activated = True
+                state.is_activated, state.claim_id = True, None
                 state.request_save()
                 return
             self.has_read_quorum, self._quorum_read_time = True, get_time()

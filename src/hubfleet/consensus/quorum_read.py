@@ -82,6 +82,11 @@ class QuorumRead:
         self.fenced = FreshSet(self._context.settings.failure_timeout)
         self.intact = FreshSet(self._context.settings.failure_timeout)
 
+    @property
+    def nonce(self) -> int:
+        """The random number that identifies this process's start-up read."""
+        return self._nonce
+
     def ask_again(self) -> None:
         """Discard the result, and wait for a quorum read that begins after this call."""
         self.result, self._nonce = None, self._context.rng.getrandbits(63)
@@ -132,7 +137,7 @@ class QuorumRead:
     async def _run_as_origin(self) -> None:
         context = self._context
         read_id = self._own_id = context.rng.getrandbits(63)
-        registry = self._get_answer(Registry()).known
+        registry = self._get_answer(Registry()).known.remove_unstarted_claim_ids()
         self._generation = Generation(1, frozenset(self._list_waiting_nonces()), registry)
         self._next_nonces = set()
         sequence, result = 0, None
@@ -215,7 +220,10 @@ class QuorumRead:
         self._is_answer_due = answer.kind is None
         activated = encode_bitmap(answer.known.activated_bitmap & ~request.registry.activated_bitmap)
         known = msgspec.structs.replace(
-            answer.known, incarnations=request.registry.select_newer(answer.known), activated=activated
+            answer.known,
+            incarnations=request.registry.select_newer(answer.known),
+            activated=activated,
+            claim_ids=request.registry.select_new_claim_ids(answer.known),
         )
         fields: dict[str, Any] = {answer.kind.value: (self._context.peer_id,)} if answer.kind else {}
         if answer.kind not in (None, StoreKind.FENCED):

@@ -69,7 +69,7 @@ class QuorumReadResponse(Message, frozen=True):
     generation: int
     nonces: tuple[int, ...] = ()
     known: Registry = Registry()
-    """Omits the incarnations and activations that the quorum read's registry has."""
+    """Omits the incarnations, claim ids and activations that the quorum read's registry has."""
     committed_round: RoundNumber = 0
     highest_round: RoundNumber = 0
     intact: tuple[PeerId, ...] = ()
@@ -164,10 +164,10 @@ class Generation:
         known, roster = self.registry.merge(self._known), ledger.roster
         is_founded = known.bitmap or not roster.bitmap & ~self._intact
         if is_founded and roster.is_quorum(self._intact):
-            return known.merge(
+            known = known.merge(
                 Registry(encode_bitmap(self._intact & roster.bitmap), candidates=encode_bitmap(self._unused))
             )
-        return known
+        return known.remove_unstarted_claim_ids()
 
     def build_result(self, ledger: Ledger) -> QuorumReadResult | None:
         registered = self._get_registered(ledger)

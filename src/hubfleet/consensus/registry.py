@@ -2,7 +2,8 @@
 
 A store gives no promise or vote until a quorum has durably registered it. Any later quorum can therefore tell a
 directory that never started from a re-imaged one, and the current store of a peer from an earlier one.
-A store then saves its activation, which exposes any copy from before that. journal/founding.md has the argument.
+A store then saves its activation, which exposes any copy from before that. Of the stores whose incarnations have
+the same number, at most one is activated. journal/founding.md and journal/swapped-stores.md have the argument.
 """
 
 import random
@@ -10,7 +11,7 @@ from typing import Annotated, Self, TypeAlias
 
 import msgspec
 
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import PeerId
 
@@ -19,9 +20,22 @@ _RANDOM_BIT_COUNT = 32
 Incarnation: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 """Identifies one store of a peer: 0 for the provisioned one, and higher after each wipe, restore or move."""
 
+ClaimId: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=2**_RANDOM_BIT_COUNT)]
+"""A random number that distinguishes the stores of incarnation 0 until one of them is activated."""
+CONFLICTING_CLAIM_ID = 0
+"""The merge of two different claim ids. No store has it."""
+
+
+def derive_claim_id(nonce: int) -> int:
+    return 1 + nonce % ((1 << _RANDOM_BIT_COUNT) - 1)
+
+
+def _are_siblings(first: int, second: int) -> bool:
+    return first != second and first >> _RANDOM_BIT_COUNT == second >> _RANDOM_BIT_COUNT
+
 
 class Registry(msgspec.Struct, frozen=True, array_like=True):
-    """Grows only, a candidate into a started peer, so merging is safe in any order."""
+    """Grows only, a candidate into a started peer and a claim id into an activation, so merges commute."""
 
     started: bytes = b""
     """Bitmap of the peers that may have promised or voted."""
@@ -31,6 +45,10 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
     """Bitmap of the peers whose store of incarnation 0 is activated. It supersedes their inactive stores."""
     candidates: bytes = b""
     """Bitmap of the peers whose unused store a quorum has heard, and which may therefore have claimed it."""
+    claim_ids: dict[PeerId, ClaimId] = {}
+    """Only of the peers with neither an activation nor an incarnation, so it is empty in a running fleet."""
+    displaced: dict[PeerId, Incarnation] = {}
+    """For each peer, the highest incarnation that a merge has replaced by a sibling."""
 
     @classmethod
     def from_incarnations(cls, incarnations: dict[int, int]) -> Self:
@@ -54,10 +72,12 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
     def add_started(self, bitmap: int) -> Self:
         return self.merge(Registry(encode_bitmap(bitmap)))
 
-    def add_store(self, peer_id: int, incarnation: int, is_activated: bool) -> Self:
-        """Return the registry with the entry of a claimed store. An inactive one of incarnation 0 adds none."""
+    def add_store(self, peer_id: int, incarnation: int, is_activated: bool, claim_id: int | None) -> Self:
+        """Return the registry with the entry of a claimed store."""
         if incarnation:
             return self.merge(Registry.from_incarnations({peer_id: incarnation}))
+        if claim_id is not None:
+            return self.merge(Registry(claim_ids={peer_id: claim_id}))
         bitmap = encode_bitmap(is_activated << peer_id)
         return self.merge(Registry(bitmap, activated=bitmap))
 
@@ -65,20 +85,57 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
         newer = self.select_newer(other)
         incarnations = self.incarnations | newer if newer else self.incarnations
         started = self.bitmap | other.bitmap
+        activated = self.activated_bitmap | other.activated_bitmap
+        claim_ids = self.claim_ids | self.select_new_claim_ids(other)
         return type(self)(
             encode_bitmap(started),
             incarnations,
-            encode_bitmap(self.activated_bitmap | other.activated_bitmap),
+            encode_bitmap(activated),
             encode_bitmap((self.candidate_bitmap | other.candidate_bitmap) & ~started),
+            {
+                key: value
+                for key, value in claim_ids.items()
+                if key not in incarnations and not has_bit(activated, key)
+            },
+            self.displaced | self._select_new_displaced(other),
         )
+
+    def remove_unstarted_claim_ids(self) -> Self:
+        """A claim id spreads only with its bit in started, or it would fence a founder that is re-imaged before."""
+        started = self.bitmap
+        claim_ids = {key: value for key, value in self.claim_ids.items() if has_bit(started, key)}
+        return msgspec.structs.replace(self, claim_ids=claim_ids)
+
+    def select_new_claim_ids(self, other: "Registry") -> dict[int, int]:
+        """Return the entries of claim_ids that the claim ids in other add or change."""
+        if other.claim_ids.items() <= self.claim_ids.items():
+            return {}
+        activated = self.activated_bitmap
+        return {
+            key: CONFLICTING_CLAIM_ID if key in self.claim_ids else value
+            for key, value in other.claim_ids.items()
+            if self.claim_ids.get(key) not in (value, CONFLICTING_CLAIM_ID)
+            and key not in self.incarnations
+            and not has_bit(activated, key)
+        }
+
+    def _select_new_displaced(self, other: "Registry") -> dict[int, int]:
+        displaced = dict(other.displaced)
+        for key, value in other.incarnations.items():
+            if _are_siblings(value, known := self.get_incarnation(key)):
+                displaced[key] = max(displaced.get(key, 0), min(value, known))
+        return {key: value for key, value in displaced.items() if value > self.displaced.get(key, 0)}
 
     def select_newer(self, other: "Registry") -> dict[int, int]:
         """Return the incarnations in other that exceed those in this registry."""
         return {key: value for key, value in other.incarnations.items() if value > self.get_incarnation(key)}
 
     def select_superseded(self, other: "Registry") -> int:
-        """Return the bitmap of the peers for which other has a later incarnation or a new activation."""
-        return make_bitmap(self.select_newer(other)) | other.activated_bitmap & ~self.activated_bitmap
+        """Return the bitmap of the peers for which other has a new incarnation, claim id or activation."""
+        entries = (
+            self.select_newer(other) | self.select_new_claim_ids(other) | self._select_new_displaced(other)
+        )
+        return make_bitmap(entries) | other.activated_bitmap & ~self.activated_bitmap
 
     def includes(self, other: "Registry", ledger: Ledger) -> bool:
         """Return whether other has no entry that both this registry and the record of ledger lack."""
@@ -87,8 +144,12 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
 
     def has_sibling(self, peer_id: int, incarnation: int) -> bool:
         """Return whether another store of peer_id has drawn its incarnation from the same predecessor."""
-        known = self.get_incarnation(peer_id)
-        return known != incarnation and known >> _RANDOM_BIT_COUNT == incarnation >> _RANDOM_BIT_COUNT
+        known = self.get_incarnation(peer_id), self.displaced.get(peer_id, 0)
+        return any(_are_siblings(other, incarnation) for other in known)
+
+    def has_other_claim(self, peer_id: int, claim_id: int) -> bool:
+        """Return whether peer_id has a store of incarnation 0 besides the inactive one with claim_id."""
+        return has_bit(self.activated_bitmap, peer_id) or self.claim_ids.get(peer_id, claim_id) != claim_id
 
     def draw_incarnation(self, peer_id: int, rng: random.Random) -> int:
         """Return a higher incarnation for peer_id. Its random bits order two copies that draw concurrently."""

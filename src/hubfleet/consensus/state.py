@@ -94,6 +94,8 @@ class State(msgspec.Struct, frozen=True):
     """The moved store has started where it was prepared, so its destination may have run meanwhile."""
     abandoned_rounds: tuple[int, int] | None = None
     """The first and the last round of which this peer may have served the model of an abandoned branch."""
+    claim_id: int | None = None
+    """Set from the claim or migration of a store of incarnation 0 until its first activation, also across a move."""
 
 
 def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
@@ -124,6 +126,11 @@ def mark_portable(disk: Disk) -> None:
         state, _, _, is_original = _read_state(disk)
         if not is_original:
             raise ConfigurationError("the store is already a copy, so it will be fenced when it starts")
+        if state.incarnation and not state.is_activated:  # Its copies would share that incarnation.
+            raise ConfigurationError(
+                "the store has not finished its registration after an earlier move or restore; start it once "
+                "while a quorum runs, or copy it unprepared, which fences it"
+            )
         # A store that has not seen its fleet founded has forgotten nothing if it starts as an unused one.
         has_started = state.registry.started or state.acceptor.promised or state.acceptor.round > 1
         is_unused = state.is_unused or not (has_started or state.fence)
@@ -154,6 +161,8 @@ class DurableState:
         self.is_move_source = False
         self.incarnation: int | None = 0
         self.is_activated = False
+        self.claim_id: int | None = None
+        """load keeps the value that the process has set, unless the store has one or needs none."""
         self.registry = Registry()
         self.saved: State | None = None
         """The latest value that is known to be durable."""
@@ -199,6 +208,7 @@ class DurableState:
             saved
             and not (saved.is_unused or saved.is_moved)
             and (saved.incarnation, saved.is_activated) == (self.incarnation, self.is_activated)
+            and saved.claim_id == self.claim_id
         )
 
     async def load(self) -> bool:
@@ -232,6 +242,8 @@ class DurableState:
         self.fence, self.is_unused, self.is_moved = state.fence, state.is_unused, state.is_moved
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
         self.is_activated, self.is_move_source = state.is_activated, state.is_move_source
+        if not state.is_unused and (state.claim_id or state.is_activated or state.incarnation != 0):
+            self.claim_id = state.claim_id
         self.abandoned_rounds = state.abandoned_rounds
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
@@ -400,6 +412,7 @@ class DurableState:
             is_activated=self.is_activated,
             is_move_source=self.is_move_source,
             abandoned_rounds=self.abandoned_rounds,
+            claim_id=self.claim_id,
         )
 
         if saves_commits:
