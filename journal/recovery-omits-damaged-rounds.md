@@ -1,8 +1,16 @@
-# `recover` does not list an old round whose surviving copies are damaged
+# `recover` did not list an old round whose surviving copies are damaged
 
 **Found by** an independent test of `recover`. **Cause.** A report lists old rounds by their file names, and hashes only the newest model.
 
-**Not fixed.** An exact list needs a hash of every archive during the survey: in a fleet of 5, 8 TB per box after a year of 80 MB rounds, while the survivors are frozen.
-Nothing is deleted on the strength of that list. The manual no longer limits a restore to the listed rounds, and names `hubfleet audit --all`.
+**Fix.** The survey before the freeze has one survivor hash each old round, and the next one only if that copy fails. One request verifies for at most 120 s,
+and the command repeats it from the first remaining round. It starts again if the survivors change, and keeps the damaged rounds across the freeze.
 
-**Test.** `test_old_round_whose_surviving_copies_are_damaged_is_listed_as_missing` in `tests/simulation/test_recovery_leftovers.py` is expected to fail.
+| rejected option | reason |
+| --- | --- |
+| Each report hashes the whole archive | Up to five times the reads, and a survivor that exceeds the request timeout would count as lost. |
+| Trust a holder's earlier verifications | They are up to 7 days old, and so older than the fault that needs the recovery. |
+
+**Cost.** Each run of `recover`, with or without `--yes`, reads the archive once, spread over the survivors: 8 TB after a year of 80 MB rounds, which takes hours in a fleet of 5.
+Nothing is frozen meanwhile. `--skip-verification` continues at once, and then the command says how many rounds are unverified.
+
+**Tests.** `test_old_round_whose_surviving_copies_are_damaged_is_listed_as_missing` and the two after it in tests/simulation/test_recovery_leftovers.py.

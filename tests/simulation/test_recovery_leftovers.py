@@ -2,14 +2,18 @@
 
 import pytest
 
+from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.errors import ConflictError
+from hubfleet.peer.recovery_status import collect_recovery_status
 from hubfleet.provisioning.recovery import RecoveryDraft
+from hubfleet.provisioning.validation import InventoryRow
 from simulator import store
 from tests.simulation.test_recovery import (
     collect_status,
     freeze_survivors,
     open_simulation,
     recover_fleet,
+    sign_as_admin,
     verify_history,
     wait_for_rounds,
 )
@@ -91,7 +95,6 @@ def test_frozen_peers_keep_their_updates_through_the_remedy_that_the_refusal_nam
         assert {view.state for view in views} == {"committed"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a survey hashes only the newest model")
 def test_old_round_whose_surviving_copies_are_damaged_is_listed_as_missing():
     with open_simulation(*[1] * 5) as simulation:
         survivors = simulation.hosts[:2]
@@ -101,6 +104,63 @@ def test_old_round_whose_surviving_copies_are_damaged_is_listed_as_missing():
             damage_model(host, 2)
 
         assert 2 in collect_status(simulation, survivors[0]).plan.missing_rounds
+
+
+def test_old_round_with_one_intact_copy_is_not_listed_as_missing():
+    with open_simulation(*[1] * 5) as simulation:
+        survivors = simulation.hosts[:2]
+        commit_without(simulation, [], 8)
+        restart_survivors(simulation, survivors)
+        for host, rounds in zip(survivors, [(1, 2), (3, 4)], strict=True):
+            for round_number in rounds:
+                damage_model(host, round_number)
+
+        plan = collect_status(simulation, survivors[0]).plan
+
+        assert (plan.missing_rounds, plan.unverified_rounds) == ([], ())
+
+
+def test_damaged_rounds_of_every_page_are_still_listed_after_the_freeze(monkeypatch):
+    monkeypatch.setattr("hubfleet.peer.recovery_verification.PAGE_SECONDS", 1e-6)
+    with open_simulation(*[1] * 5) as simulation:
+        via, _ = survivors = simulation.hosts[:2]
+        commit_without(simulation, [], 8)
+        restart_survivors(simulation, survivors)
+        for host in survivors:
+            for round_number in (1, 6):
+                damage_model(host, round_number)
+        client, remaining_counts = RecoveryClient("unused:1"), []
+        client.get_recovery_status = lambda first_round=0: simulation.call_peer(
+            via, lambda peer: collect_recovery_status(peer.components, peer.genesis, None, first_round)
+        )
+
+        preview = client.get_verified_recovery_status(remaining_counts.append)
+        restart_survivors(simulation, survivors)  # A start indexes the damaged files again.
+        rows = [InventoryRow("new", "s0", "new:7000")]
+        order = RecoveryDraft(preview, rows).create_freeze_order(sign_as_admin)
+        plan = RecoveryDraft(collect_status(simulation, via, order), rows, preview).recovery_status.plan
+
+        assert len(remaining_counts) > 1
+        assert (plan.missing_rounds, plan.unverified_rounds) == ([1, 6], ())
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_initial_round_is_restored_from_the_provisioned_model(is_deleted):
+    with open_simulation(*[1] * 7) as simulation:
+        survivors = simulation.hosts[:3]
+        commit_without(simulation, [], 8)
+        for host in simulation.hosts:
+            host.kill()
+            for path in [path for path in host.disk.files.get_files() if f"/{0:010}" in path]:
+                (host.disk.files.remove if is_deleted else host.flip_bit)(path)
+        restart_survivors(simulation, survivors)
+
+        draft = recover_fleet(simulation, survivors[0])
+
+        assert draft.recovery_status.plan.missing_rounds == []
+        wait_for_rounds(simulation, survivors, draft.parent.round + 8)
+        holders = simulation.call_peer(survivors[2], lambda peer: peer.components.history.find_holders(0))
+        assert len(holders) == 3
 
 
 def test_survivor_that_the_kept_round_removes_does_not_prove_the_history_complete():

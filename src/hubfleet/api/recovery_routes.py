@@ -3,6 +3,8 @@
 from aiohttp import web
 
 from hubfleet.api.bodies import create_msgpack_response, read_msgpack_body
+from hubfleet.api.parameters import MAX_ROUND_NUMBER, parse_integer, read_query
+from hubfleet.api.schema import BadRequestError
 from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.recovery_plan import FreezeOrder
@@ -21,9 +23,11 @@ class RecoveryRoutes:
         ]
 
     async def get_recovery_status(self, request: web.Request) -> web.Response:
+        text = read_query(request, ("verify_from",)).get("verify_from", "0")
+        first_round = parse_integer("verify_from", text, 0, MAX_ROUND_NUMBER, BadRequestError)
         await self._peer.wait_for_start()
         return create_msgpack_response(
-            await collect_recovery_status(self._peer.components, self._peer.genesis, None)
+            await collect_recovery_status(self._peer.components, self._peer.genesis, None, first_round)
         )
 
     async def freeze_survivors(self, request: web.Request) -> web.Response:

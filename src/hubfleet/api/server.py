@@ -36,6 +36,7 @@ _QUERY_ROUTES = frozenset(
         "GET /v1/status",
         "HEAD /v1/status",
         "GET /v1/members",
+        "GET /v1/recovery/survey",
         "POST /v1/updates",
         "POST /v1/skips",
         "POST /v1/changes",

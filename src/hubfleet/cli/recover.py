@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from hubfleet.api.parameters import MAX_ROUND_NUMBER
 from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.cli.changes import AdminDirectoryOption, OutputOption, open_admin_directory
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json
@@ -35,13 +36,19 @@ def recover_fleet(
     is_confirmed: Annotated[
         bool, typer.Option("--yes", help="Recover. Without it, the command only says what it would do.")
     ] = False,
+    skips_verification: Annotated[
+        bool, typer.Option("--skip-verification", help="Do not hash the old rounds, which can take hours.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Continue this peer's history after a fork, or with the running peers after a majority is lost for good."""
     rows = read_inventory(inventory, is_partial=True) if inventory else []
     client = RecoveryClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
     admin = open_admin_directory(admin_directory, peer_directory)
-    draft = RecoveryDraft(client.get_recovery_status(), rows)
+    if skips_verification:
+        draft = RecoveryDraft(client.get_recovery_status(MAX_ROUND_NUMBER), rows)
+    else:
+        draft = RecoveryDraft(client.get_verified_recovery_status(_print_progress), rows)
     directories: list[Path] = []
     if is_confirmed:
         output_directory = output_directory or admin.path.resolve().parent / "peers"
@@ -50,6 +57,13 @@ def recover_fleet(
         print_json(_build_report(draft, is_confirmed, directories))
     else:
         print("\n".join(map(escape_text, _describe_recovery(draft, is_confirmed, directories))))
+
+
+def _print_progress(round_count: int) -> None:
+    print(
+        f"{round_count:,} old rounds are still to be verified; --skip-verification omits that.",
+        file=sys.stderr,
+    )
 
 
 def _run_recovery(
@@ -91,6 +105,7 @@ def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequenc
         "model_round": plan.model_round,
         "is_history_complete": draft.is_history_complete,
         "missing_rounds": plan.missing_rounds,
+        "unverified_round_count": len(plan.unverified_rounds),
         "survivors": [roster.get_name(peer_id) for peer_id in plan.survivors if peer_id in roster.by_id],
         "removed": list(map(roster.get_name, draft.edit.removed)),
         "added": [row.name for row in draft.edit.added.values()],
@@ -126,6 +141,8 @@ def _describe_recovery(
         )
     if plan.missing_rounds:
         yield f"No survivor holds {len(plan.missing_rounds)} saved rounds: {_format_list(plan.missing_rounds)}."
+    if plan.unverified_rounds:
+        yield f"{len(plan.unverified_rounds)} old rounds are not verified; run `hubfleet audit --all` afterwards."
     if edit.removed:
         names = [parent.roster.get_name(peer_id) for peer_id in edit.removed]
         yield f"Lost, and locked out for good: {_format_list(names)}."

@@ -68,7 +68,7 @@ class Peer:
         self.driver = RoundDriver(components)
         self.changes = Changes(components)
         comparison = BranchComparison(components)
-        self.recovery_participant = RecoveryParticipant(components, comparison)
+        self.recovery_participant = RecoveryParticipant(components, comparison, genesis, read_initial_model)
         self._fork_monitor = ForkMonitor(components, comparison, self.recovery_participant)
         self._recovery_copies = RecoveryCopies(components)
         self._updates = Updates(components)

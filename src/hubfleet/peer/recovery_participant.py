@@ -8,14 +8,16 @@ recovery has abandoned moves them aside, and catches up.
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 
 from hubfleet.context import NO_TIMELINE_ID
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
+from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.change import SignedChange
-from hubfleet.ledger.genesis import Checkpoint
+from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber
 from hubfleet.ledger.roster import Timeline
@@ -51,6 +53,10 @@ class GetParent(Message, frozen=True):
     """The sender has the record hashes below this round."""
 
 
+class RestoreInitialRound(Message, frozen=True):
+    """Answered with whether the peer has archived round 0 from its provisioned files."""
+
+
 class InstallRecovery(Message, frozen=True):
     """Answered with the round of the recovery, once it is durable."""
 
@@ -65,7 +71,15 @@ def _get_first_round(timeline: Timeline | None) -> int:
 
 
 class RecoveryParticipant:
-    def __init__(self, components: PeerComponents, comparison: BranchComparison) -> None:
+    def __init__(
+        self,
+        components: PeerComponents,
+        comparison: BranchComparison,
+        genesis: Genesis,
+        read_initial_model: Callable[[], bytes],
+    ) -> None:
+        self._genesis = genesis
+        self._read_initial_model = read_initial_model
         self._components = components
         self._comparison = comparison
         self._provisioned_round = components.context.ledger.round
@@ -76,6 +90,7 @@ class RecoveryParticipant:
         context.roster_changed.subscribe(self._end_freeze)
         context.messenger.serve(ReportStore, self._serve_report, slot_count=2)
         context.messenger.serve(GetParent, self._serve_parent, slot_count=2)
+        context.messenger.serve(RestoreInitialRound, self._serve_initial_round, slot_count=1)
         context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
         context.messenger.admission.denial_callbacks.append(self._on_denied)
 
@@ -197,6 +212,25 @@ class RecoveryParticipant:
                 if await self._verify_model(commit.record):
                     return latest, commit.record
         return latest, None
+
+    async def _serve_initial_round(self, sender: int, request: RestoreInitialRound, payload: Buffer) -> Reply:
+        store, commit = self._components.store, Commit(EncodedRecord.decode(self._genesis.record), 0)
+        manifest = commit.record.body.model
+
+        def read_model() -> bytes | None:
+            with suppress(ConfigurationError):
+                if manifest.matches(model := self._read_initial_model()):
+                    return model
+            return None
+
+        if (model := await self._context.disk.run(read_model)) is None:
+            return False, b""
+        async with self._components.archive.pruner.lock:
+            await store.verify_model(0, manifest.sha256)  # save_model does not replace a file in the index.
+            await store.save_model(0, manifest.sha256, model)
+            await store.save_commit(commit)
+            await store.move_to_archive(commit)
+        return await self._components.history.verify_round(0) is not None, b""
 
     def _get_parent(self, record_hash: bytes | None) -> Ledger:
         ledger = self._context.ledger

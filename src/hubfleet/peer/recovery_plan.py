@@ -1,7 +1,7 @@
 """What the survivors of a lost majority or a fork report, and where a recovery continues the history. No I/O."""
 
 from collections.abc import Collection, Sequence
-from typing import Annotated
+from typing import Annotated, Self
 
 import msgspec
 
@@ -104,6 +104,21 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     fork: ForkPlan | None = None
     frozen: tuple[PeerId, ...] = ()
     """The survivors that await any recovery."""
+    damaged_rounds: tuple[RoundNumber, ...] = ()
+    """Those of missing_rounds of which survivors have files, and no copy has passed its verification."""
+    unverified_rounds: tuple[RoundNumber, ...] = ()
+    """The saved rounds of which survivors have files that are still to be verified."""
+
+    @property
+    def is_needed(self) -> bool:
+        return self.fork is not None or len(self.intact) < self.quorum_size
+
+    def add_damaged_rounds(self, rounds: Collection[int]) -> Self:
+        return msgspec.structs.replace(
+            self,
+            missing_rounds=sorted({*self.missing_rounds, *rounds}),
+            damaged_rounds=tuple(sorted({*self.damaged_rounds, *rounds})),
+        )
 
 
 def is_recovered(commit: Commit, ledger: Ledger) -> bool:
@@ -120,6 +135,21 @@ def is_compatible(report: StoreReport, timeline: Timeline | None) -> bool:
     return timeline is not None and report.round < timeline.first_round
 
 
+def list_holders(reports: Sequence[StoreReport], fork: ForkPlan | None) -> dict[int, list[int]]:
+    """Return the survivors with files of each round of the continuing branch."""
+    holders: dict[int, list[int]] = {}
+    for report in reports:
+        for number in _select_continuing_rounds(report.stored_rounds, report.peer_id, fork):
+            holders.setdefault(number, []).append(report.peer_id)
+    return holders
+
+
+def _select_continuing_rounds(rounds: Sequence[int], peer_id: int, fork: ForkPlan | None) -> Sequence[int]:
+    if fork and peer_id in fork.rejoining:
+        return [number for number in rounds if number < fork.first_round]
+    return rounds
+
+
 def create_plan(
     all_reports: Sequence[StoreReport], roster: Roster, timeline_id: bytes | None, fork: ForkPlan | None
 ) -> RecoveryPlan:
@@ -127,7 +157,7 @@ def create_plan(
 
     A peer on another branch of fork contributes only its copies of the rounds before the fork.
     """
-    rejoining, common_count = (set(fork.rejoining), fork.first_round) if fork else (set(), 0)
+    rejoining = set(fork.rejoining if fork else ())
     reports = [report for report in all_reports if report.peer_id not in rejoining]
     committed_round = max(report.round for report in reports)
     latest = [report for report in reports if report.round == committed_round]
@@ -141,12 +171,12 @@ def create_plan(
         item.has_voted_model and item.vote and item.vote.record_hash == voted_record_hash for item in latest
     ):
         held_rounds.append(parent_round)
-    stored_rounds, recent_rounds = set(held_rounds), set[int]()
-    for report in all_reports:
-        is_rejoining = report.peer_id in rejoining
-        rounds = {number for number in report.stored_rounds if not is_rejoining or number < common_count}
-        stored_rounds |= rounds
-        recent_rounds |= rounds.intersection(report.recent_rounds)
+    stored_rounds = {*held_rounds, *list_holders(all_reports, fork)}
+    recent_rounds = {
+        number
+        for report in all_reports
+        for number in _select_continuing_rounds(report.recent_rounds, report.peer_id, fork)
+    }
     retained_rounds = range(roster.pruned_round_count, parent_round + 1)
     return RecoveryPlan(
         survivors=sorted(report.peer_id for report in all_reports),
@@ -165,6 +195,9 @@ def create_plan(
         unarchived_rounds=sorted(number for number in recent_rounds if number in retained_rounds),
         fork=fork,
         frozen=tuple(report.peer_id for report in all_reports if report.awaited_timeline_id is not None),
+        unverified_rounds=tuple(
+            sorted(number for number in stored_rounds.difference(held_rounds) if number in retained_rounds)
+        ),
     )
 
 

@@ -22,7 +22,9 @@ from hubfleet.peer.recovery_plan import (
     StoreReport,
     create_plan,
     is_compatible,
+    list_holders,
 )
+from hubfleet.peer.recovery_verification import restore_initial_round, verify_rounds
 from hubfleet.peer.survey import check_all_running_answered, check_roster_is_current, survey_members
 from hubfleet.runtime.tasks import get_time
 from hubfleet.runtime.text import format_list
@@ -46,9 +48,12 @@ class Installation(msgspec.Struct, frozen=True):
 
 
 async def collect_recovery_status(
-    components: PeerComponents, genesis: Genesis, order: FreezeOrder | None
+    components: PeerComponents, genesis: Genesis, order: FreezeOrder | None, first_verified_round: int = 0
 ) -> RecoveryStatus:
-    """Freeze the reachable members if there is an order, and plan a recovery from their reports."""
+    """Freeze the reachable members if there is an order, and plan a recovery from their reports.
+
+    Without an order, the old rounds from first_verified_round on are verified, as far as one survey has time for.
+    """
     context = components.context
     ledger, branches = context.ledger, context.branches
     own = find_own_branch(branches, ledger)
@@ -93,8 +98,11 @@ async def collect_recovery_status(
         parent = ledger.skip_to(received.snapshot, received.changes[ledger.roster.version :])
     except ValueError as error:
         raise UnavailableError(f"peer {ledger.roster.get_name(plan.source)}: {error}") from None
-    if fork or len(plan.intact) < plan.quorum_size:
+    if plan.is_needed:
         _check_stored_records(on_branch, parent)
+        if order is None:
+            plan = await verify_rounds(components, plan, list_holders(reports, fork), first_verified_round)
+        plan = await restore_initial_round(components, plan)
     models = {report.held_round: report.held_model for report in on_branch}
     model = models.get(plan.model_round) or parent.record.body.model
     return RecoveryStatus(plan, msgspec.structs.replace(genesis, checkpoint=parent.to_checkpoint()), model)

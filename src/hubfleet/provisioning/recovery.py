@@ -37,10 +37,7 @@ class RecoveryDraft:
         rows: Sequence[InventoryRow],
         preview: RecoveryStatus | None = None,
     ) -> None:
-        if (
-            len(recovery_status.plan.intact) >= recovery_status.plan.quorum_size
-            and recovery_status.plan.fork is None
-        ):
+        if not recovery_status.plan.is_needed:
             remedy = "remove lost peers with `hubfleet members remove`"
             if frozen := recovery_status.plan.frozen:
                 names = Ledger.from_genesis(recovery_status.genesis).roster.list_names(frozen)
@@ -53,6 +50,12 @@ class RecoveryDraft:
                 f"and a quorum is {recovery_status.plan.quorum_size}, so "
                 f"the fleet needs no recovery; {remedy}"
             )
+        if preview:  # Old rounds are verified only before the freeze.
+            plan = msgspec.structs.replace(
+                recovery_status.plan.add_damaged_rounds(preview.plan.damaged_rounds),
+                unverified_rounds=preview.plan.unverified_rounds,
+            )
+            recovery_status = msgspec.structs.replace(recovery_status, plan=plan)
         self.recovery_status = recovery_status
         self.parent = parent = Ledger.from_genesis(recovery_status.genesis)
         self.edit = edit = RosterEdit(parent.roster)

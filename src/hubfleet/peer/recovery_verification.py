@@ -1,0 +1,74 @@
+"""Has the survivors hash their old rounds, which a StoreReport lists only by the names of their files."""
+
+import asyncio
+from collections import Counter, deque
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from hubfleet.distribution.download import VerifyRound
+from hubfleet.errors import UnavailableError
+from hubfleet.peer.components import PeerComponents
+from hubfleet.peer.recovery_participant import RestoreInitialRound
+from hubfleet.peer.recovery_plan import RecoveryPlan
+from hubfleet.peer.survey import MAX_CONCURRENT_REQUESTS
+from hubfleet.runtime.tasks import get_time, run_concurrently
+
+PAGE_SECONDS = 120.0
+"""One survey starts no verification after this long, so that it ends within the command's request timeout."""
+
+
+async def verify_rounds(
+    components: PeerComponents, plan: RecoveryPlan, holders: Mapping[int, Sequence[int]], first_round: int
+) -> RecoveryPlan:
+    """Return plan after a search for one intact copy of each of plan.unverified_rounds from first_round on."""
+    history, hash_seconds = components.history, components.store.estimate_hash_seconds()
+    pending = deque(number for number in plan.unverified_rounds if number >= first_round)
+    deadline = get_time() + PAGE_SECONDS
+    locks = {peer_id: asyncio.Lock() for peer_id in plan.survivors}
+    request_counts = Counter[int]()
+    damaged_rounds: list[int] = []
+    errors: list[str] = []
+
+    async def verify_copy(peer_id: int, round_number: int) -> bool:
+        request_counts[peer_id] += 1
+        try:
+            async with locks[peer_id]:
+                return (await history.call(peer_id, VerifyRound(round_number), bool, hash_seconds))[0]
+        except OSError as error:
+            name = components.context.roster.get_name(peer_id)
+            errors.append(f"peer {name} has not verified round {round_number}: {error}")
+            return False
+        finally:
+            request_counts[peer_id] -= 1
+
+    async def verify_pending_rounds() -> None:
+        while pending and not errors and get_time() < deadline:
+            round_number = pending.popleft()
+            for peer_id in sorted(holders[round_number], key=request_counts.__getitem__):
+                if await verify_copy(peer_id, round_number):
+                    break
+            else:
+                damaged_rounds.append(round_number)
+
+    await run_concurrently(verify_pending_rounds() for _ in plan.survivors[:MAX_CONCURRENT_REQUESTS])
+    if errors:
+        raise UnavailableError(f"{errors[0]}; run the command again, or add --skip-verification")
+    return msgspec.structs.replace(plan.add_damaged_rounds(damaged_rounds), unverified_rounds=tuple(pending))
+
+
+async def restore_initial_round(components: PeerComponents, plan: RecoveryPlan) -> RecoveryPlan:
+    """If round 0 is missing, return plan after a survivor has stored it from its provisioned files."""
+    hash_seconds = components.store.estimate_hash_seconds()
+    for peer_id in plan.survivors if 0 in plan.missing_rounds else ():
+        try:
+            is_restored, _ = await components.history.call(peer_id, RestoreInitialRound(), bool, hash_seconds)
+        except OSError:
+            continue
+        if is_restored:
+            return msgspec.structs.replace(
+                plan,
+                missing_rounds=plan.missing_rounds[1:],
+                damaged_rounds=tuple(number for number in plan.damaged_rounds if number),
+            )
+    return plan
