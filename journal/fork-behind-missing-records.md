@@ -11,7 +11,7 @@ A peer with an intact state file sends the same requests as before.
 **Cost.** Common rounds directly before the fork count as abandoned if the peer has no record of them. Its copies of updates for them move to `data/abandoned/`,
 and it refuses a delta for one until it has served that model again.
 
-**Limit.** A round of store version 1 or 2 whose record no holder supplies still counts as equal, as in [the open case of pruned rounds](crossing-branches.md).
+A round of store version 1 or 2 without a holder had [the same mistake](pruned-migrated-rounds.md).
 
 **Tests.** `test_delta_for_an_abandoned_round_without_a_stored_record_is_refused` and
 `test_stored_update_for_an_abandoned_round_without_a_stored_record_is_moved_aside`.

@@ -164,7 +164,6 @@ def test_migrated_round_without_a_reachable_record_is_not_skipped_unchecked(
         assert returning.get_status().fork or lost_round_count == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer has the hash of the pruned round")
 def test_fork_in_a_pruned_round_of_an_older_release_is_found(end_old_release):  # noqa: F811
     with open_simulation(2, 1, 2) as simulation:
         (returning, _), majority = create_fork(simulation, (0, 10))
@@ -178,6 +177,54 @@ def test_fork_in_a_pruned_round_of_an_older_release_is_found(end_old_release):  
         simulation.run_for(60.0)
 
         assert returning.ledger.round == stored_round
+        assert returning.get_status().fork
+
+
+def test_peer_whose_record_an_older_release_has_pruned_waits_for_the_operator(end_old_release):  # noqa: F811
+    with open_simulation(2, 1, 2) as simulation:
+        (returning, _), majority = create_fork(simulation, (0, 10))
+        stored_round = returning.ledger.round
+        end_old_release()
+        run_rounds(simulation, majority, 2)
+        commit_change(simulation, majority[0], pruned_round_count=stored_round + 4)
+        run_rounds(simulation, majority, 2)
+        stop_hosts(majority)
+        remove_records(majority, range(stored_round + 4))
+        start_hosts(majority)
+        run_rounds(simulation, majority, 1)
+
+        returning.start()
+        simulation.run_for(60.0)
+
+        assert returning.ledger.round == stored_round
+        assert returning.get_status().is_ancestry_unproven
+        returning.kill()
+        files = returning.disk.files.copy_files()
+        moved_prefixes = store.STATE_PATH, "rounds/", "archive/"
+        returning.restore_disk(
+            {path: data for path, data in files.items() if not path.startswith(moved_prefixes)}
+        )
+        returning.start()
+        simulation.run_until(lambda: returning.get_status().is_voter, 120, "the end of the fence")
+        assert not returning.get_status().is_ancestry_unproven
+
+
+def test_migrated_rounds_that_cannot_be_compared_are_abandoned(end_old_release):  # noqa: F811
+    """The branches differ from round 3 on, and the continuing one has lost its records of rounds 3 to 9."""
+    with open_simulation(2, 1, 2) as simulation:
+        minority, majority = create_fork(simulation, (8, 12))
+        end_old_release()
+        run_rounds(simulation, majority, 2)
+        stop_hosts(majority)
+        remove_records(majority, range(3, 10))
+        start_hosts(simulation.hosts)
+        wait_until_reported(simulation, simulation.hosts)
+        host = minority[0]
+
+        recover_fleet(simulation, majority[0])
+
+        simulation.run_until(lambda: host.is_running and host.ledger.roster.timeline, 120, "the recovery")
+        assert host.peer.components.state.abandoned_rounds[0] == 3
 
 
 def test_stored_record_of_another_branch_does_not_stop_the_start():

@@ -134,9 +134,16 @@ class Pruner:
         while True:
             await changed.wait_until(lambda: self._get_pruned_limits() > limits)  # noqa: B023
             model_limit, record_limit = limits = self._get_pruned_limits()
-            rounds = await self._list_rounds_below(model_limit)
+            # Before the Ancestry, only the record itself shows which branch a returning peer is on (rule S11).
+            migrated_rounds = range(1, self._context.ledger.ancestry.first_round)
+            rounds = [
+                number
+                for number in await self._list_rounds_below(model_limit)
+                if number not in migrated_rounds or self._store.has_model_file(number)
+            ]
             for round_number in rounds:
-                await self.remove_round(round_number, lambda _: True, round_number >= record_limit)
+                keeps_record = round_number >= record_limit or round_number in migrated_rounds
+                await self.remove_round(round_number, lambda _: True, keeps_record)
             if rounds:
                 logger.info("deleted %d pruned rounds below round %d", len(rounds), model_limit)
                 await self._space.measure_space()

@@ -3,7 +3,6 @@
 A peer that skips rounds receives their record hashes, which prove that its own record is an ancestor (rule S11).
 """
 
-import logging
 from collections.abc import Callable
 from itertools import chain
 
@@ -16,8 +15,6 @@ from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.messenger import Reply
-
-logger = logging.getLogger(__name__)
 
 MAX_PAGE_BYTES = MAX_CHANGE_BYTES
 MAX_PAGE_HASH_COUNT = 2**14  # 256 KiB, about the size of a snapshot at 4,000 peers.
@@ -64,8 +61,15 @@ class LedgerTransfer:
         self._is_fenced = is_fenced
         self._context = context
         self._store = store
+        self._provisioned_round = context.ledger.round
+        self._unproven_round: int | None = None
         context.messenger.serve(GetLedger, self._serve_ledger)
         context.messenger.admission.on_unknown_peer = self._ask_unknown_peer
+
+    @property
+    def is_ancestry_unproven(self) -> bool:
+        """Whether the catch-up waits because a neighbour has found no record of this peer's round."""
+        return self._unproven_round == self._context.ledger.round
 
     async def fetch_ledger(self, source: Channel, must_skip: bool = False) -> Ledger:
         """Return a descendant of this peer's ledger. Raises OSError, or ValueError if source has none."""
@@ -122,13 +126,16 @@ class LedgerTransfer:
                 raise ValueError(f"peer {source.peer_id} has no descendant of round {ledger.round}")
 
     async def _check_migrated_round(self, source: Channel, ledger: Ledger, later: Ledger) -> None:
-        """Store versions 1 and 2 kept no list of hashes, so source looks this one round up in its archive."""
+        """Store versions 1 and 2 kept no list of hashes, so source looks this one round up in its archive.
+
+        A peer at its provisioned round has followed no branch, and has no earlier ledger to start from.
+        """
+        is_optional = ledger.round == self._provisioned_round < later.roster.oldest_record_round
         record_hash = await fetch_record_hash(self._context, source, ledger.round)
-        if record_hash is None and ledger.round >= later.roster.oldest_record_round:
+        if record_hash is None and not is_optional:
+            self._unproven_round = ledger.round
             raise RefusedError(f"peer {source.peer_id} reaches no record that proves round {ledger.round}")
-        if record_hash is None:
-            logger.warning("round %d was pruned, so its ancestry is not checked", ledger.round)
-        elif record_hash != ledger.record.hash:
+        if record_hash not in (None, ledger.record.hash):
             raise ValueError(f"peer {source.peer_id} has another record of round {ledger.round}")
 
     async def _ask_unknown_peer(self, channel: Channel) -> None:

@@ -72,6 +72,10 @@ class RecordExchange:
         links.up_callbacks.append(self._on_link_up)
         links.down_callbacks.append(self._on_link_down)
 
+    @property
+    def is_ancestry_unproven(self) -> bool:
+        return self._transfer.is_ancestry_unproven
+
     def find_candidate(self, record_hash: bytes | None) -> EncodedRecord | None:
         """Return the record with this hash if it is known and valid as the next record."""
         ledger = self._candidates.get(record_hash) if record_hash else None

@@ -157,6 +157,10 @@ class RoundStore:
     def has_model(self, round_number: int, sha256: bytes) -> bool:
         return sha256 in self._models.get(round_number, ())
 
+    def has_model_file(self, round_number: int) -> bool:
+        """Return whether the round has any model, intact or not."""
+        return bool(self._models.get(round_number) or self._unusable_models.get(round_number))
+
     def has_round(self, commit: Commit) -> bool:
         return self.has_record(commit.round) and self.has_model(commit.round, commit.record.body.model.sha256)
 

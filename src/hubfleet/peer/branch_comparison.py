@@ -37,7 +37,7 @@ class Divergence:
     """The timeline ids of the other peer's recoveries, oldest first. Their signatures are verified."""
     is_other_frozen: bool
     first_unproven_round: int
-    """own_branch.first_round, or the first of the rounds directly before it of which this peer has no record."""
+    """own_branch.first_round, or the first of the rounds directly before it that could not be compared."""
 
 
 class BranchComparison:
@@ -59,9 +59,9 @@ class BranchComparison:
         if record_hash := ledger.find_record_hash(round_number):
             return record_hash
         with suppress(PrunedError, UnavailableError):
-            return (await self._components.history.fetch_record(round_number)).record.hash
+            return (await self._components.history.search_record(round_number)).record.hash
         with suppress(PrunedError, UnavailableError):  # The next round has other holders.
-            return (await self._components.history.fetch_record(round_number + 1)).record.body.parent_hash
+            return (await self._components.history.search_record(round_number + 1)).record.body.parent_hash
         return None
 
     async def find_divergence(self, channel: Channel) -> Divergence | None:
@@ -69,10 +69,11 @@ class BranchComparison:
         context, timeout = self._context, self._context.settings.request_timeout
         timeline_id = context.ledger.timeline_id
 
-        async def is_different(round_number: int) -> bool:
+        async def is_different(round_number: int) -> bool | None:
+            """Return None if either peer lacks the hash."""
             own_hash = await self.fetch_own_hash(round_number)
             other_hash = await fetch_record_hash(context, channel, round_number) if own_hash else None
-            return other_hash not in (None, own_hash)
+            return None if other_hash is None else other_hash != own_hash
 
         earlier, _ = await channel.call(GetBranch(0), BranchReport, timeout)
         equal_round, first_round = 0, min(earlier.latest_round, self._get_latest_round())
@@ -80,15 +81,24 @@ class BranchComparison:
             return None
         # Links between two branches are redialled repeatedly, so the bisection starts at the known forks.
         hints = [branch.first_round - offset for branch in context.branches for offset in (0, 1)]
-        proven_round = 0
+        # Rounds without a hash split the interval, and the bisection continues above and then below them.
+        unknown_rounds: list[int] = []
         while first_round - equal_round > 1:
-            inside = (number for number in hints if equal_round < number < first_round)
-            probe = next(inside, (equal_round + first_round) // 2)
+            unknown_rounds = [number for number in unknown_rounds if equal_round < number < first_round]
+            low_round, high_round = max(unknown_rounds, default=equal_round), first_round
+            if high_round - low_round == 1:
+                low_round, high_round = equal_round, min(unknown_rounds)
+            if high_round - low_round == 1:
+                break
+            inside = (number for number in hints if low_round < number < high_round)
+            probe = next(inside, (low_round + high_round) // 2)
             known_round = await self._find_known_round(probe)
-            if await is_different(known_round):
+            result = await is_different(known_round)
+            if result:
                 first_round = known_round
-            else:
-                equal_round, proven_round = probe, known_round
+            elif result is not None:
+                equal_round = known_round
+            unknown_rounds.append(probe)  # It leaves the interval if it was compared.
         other, _ = await channel.call(GetBranch(first_round), BranchReport, timeout)
         own = await self._build_report(first_round)
         if not (own.branch and other.branch) or context.ledger.timeline_id != timeline_id:
@@ -98,7 +108,7 @@ class BranchComparison:
         changes = map(context.decode_change, other.recoveries)
         timeline_ids = [change.timeline.id for change in changes if change.timeline]
         return Divergence(
-            own.branch, other.branch, timeline_ids, other.is_frozen, min(proven_round + 1, first_round)
+            own.branch, other.branch, timeline_ids, other.is_frozen, min(equal_round + 1, first_round)
         )
 
     async def _find_known_round(self, round_number: int) -> int:

@@ -227,6 +227,7 @@ class Peer:
             denial_reason=context.messenger.admission.denial_reason,
             oldest_round=context.roster.pruned_round_count,
             free_disk_bytes=components.archive.space.free_bytes,
+            is_ancestry_unproven=components.records.is_ancestry_unproven,
             fork=self._fork_monitor.get_view(),
             expired_update_count=components.expiry_log.count_recent(),
             is_disk_low=components.archive.space.state.is_low,

@@ -66,6 +66,8 @@ class StatusView(msgspec.Struct, frozen=True):
     """The directory is unused or moved, and the fleet has not yet shown that it is no old copy (rule S10)."""
     is_fleet_unfounded: bool = False
     """This peer knows of no peer that has started, so it waits for all of them or for `hubfleet start`."""
+    is_ancestry_unproven: bool = False
+    """This peer's round is of store version 1 or 2, and no reachable record shows it as the fleet's (rule S11)."""
 
 
 class HubFrequency(msgspec.Struct, frozen=True):

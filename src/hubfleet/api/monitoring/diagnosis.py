@@ -249,6 +249,11 @@ def _list_own_problems(status: Status) -> list[str]:
         problems.append("`hubfleet prune` frees space even on a full disk")
     if status.is_store_unclaimed and not status.is_fleet_unfounded:
         problems.append("this peer's directory is unused or moved, and needs a quorum of started peers")
+    if status.is_ancestry_unproven:
+        problems.append(
+            "no reachable record shows that this peer's round is in the fleet's history; start its holders, or "
+            "if it was pruned, stop this peer, move state, rounds/ and archive/ out of its data/, and start it"
+        )
     return problems or (["this peer is recovering"] if status.state == "recovering" else [])
 
 
