@@ -88,9 +88,11 @@ def test_signed_requests_need_equal_formats_in_both_directions(directory):
 
     class OldPeerHandler(BaseHTTPRequestHandler):
         def do_GET(self):
-            self.send_response(200)
+            is_unknown = self.path == "/v1/expired-updates"
+            self.send_response(404 if is_unknown else 200)
             self.end_headers()
-            self.wfile.write(msgspec.json.encode(old_status))
+            error_body = {"error": "not_found", "message": f"Not Found: GET {self.path!r}"}
+            self.wfile.write(msgspec.json.encode(error_body if is_unknown else old_status))
 
         def do_POST(self):
             posted_paths.append(self.path)
@@ -103,6 +105,10 @@ def test_signed_requests_need_equal_formats_in_both_directions(directory):
                 AdminClient(address).submit_change(SignedChange(b"", b""))
             with pytest.raises(ConfigurationError, match="install the same hubfleet release"):
                 RecoveryClient(address).freeze_survivors(())
+            client = AdminClient(address)
+            for send_request in (client.get_members, client.get_genesis, client.list_expired_updates):
+                with pytest.raises(ConfigurationError, match="install the same hubfleet release"):
+                    send_request()
         finally:
             server.shutdown()
     assert posted_paths == []

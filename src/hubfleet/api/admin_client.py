@@ -68,4 +68,5 @@ class AdminClient(ProbingClient):
         try:
             return msgspec.msgpack.decode(response, type=response_type)
         except (ValueError, msgspec.DecodeError) as error:
+            self._check_release()
             raise HubfleetError(f"the peer at {self.address} sent an invalid answer: {error}") from None

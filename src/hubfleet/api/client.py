@@ -8,7 +8,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self, TypeVar
@@ -16,6 +16,7 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
+from hubfleet.api.formats import FORMATS, check_formats
 from hubfleet.api.monitoring.views import Health
 from hubfleet.api.schema import Acknowledgement, ErrorBody, HeldUpdateList, HolderList, Status
 from hubfleet.errors import ConfigurationError, HubfleetError, NotFoundError, PrunedError, UnavailableError
@@ -193,7 +194,18 @@ class Client:
         try:
             return msgspec.json.decode(body, type=body_type)
         except msgspec.DecodeError as error:
+            self._check_release()
             raise HubfleetError(f"the server at {self.address} is not a hubfleet API: {error}") from None
+
+    def _check_release(self) -> None:
+        """Raise ConfigurationError if the server is a peer with other formats, which explains an unexpected answer."""
+        try:
+            with closing(self._create_connection()) as connection:
+                connection.request("GET", "/v1/status", headers=self._headers)
+                status = msgspec.json.decode(connection.getresponse().read(), type=Status)
+        except (OSError, http.client.HTTPException, ValueError, msgspec.DecodeError):
+            return
+        check_formats(FORMATS, status.formats)
 
     def _send_request(
         self,
@@ -238,7 +250,10 @@ class Client:
                 if response.length is None and not response.chunked and not response.peek(1):
                     raise ConnectionError("the response is truncated")
                 if response.status >= 300:
-                    raise _create_error(response.status, self._decode_response(response.read(), ErrorBody))
+                    error_body = self._decode_response(response.read(), ErrorBody)
+                    if error_body.message.startswith(f"Not Found: {method} "):  # The peer lacks this route.
+                        self._check_release()
+                    raise _create_error(response.status, error_body)
                 yield response, is_local
         except ConnectionRefusedError:
             raise UnavailableError(
