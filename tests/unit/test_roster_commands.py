@@ -11,11 +11,13 @@ from hubfleet.cli.changes import commit_change
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.views import ChangeView
+from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
-from hubfleet.provisioning.fleet import build_roster
+from hubfleet.provisioning.fleet import build_roster, create_fleet
 from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow, validate_settings
+from tests.unit.test_provisioning import MODEL
 
 ROSTER = build_roster([InventoryRow(f"p{index}", "a", f"host{index}:7000") for index in range(5)], Settings())
 
@@ -82,3 +84,14 @@ def test_rejected_token_after_the_first_offer_leaves_the_outcome_unknown():
     admin = SimpleNamespace(sign=lambda purpose, data: b"")
     with pytest.raises(UnavailableError, match="may still commit"):
         commit_change(client, admin, SimpleNamespace(roster=ROSTER, round=0), removed=(0,))
+
+
+def test_replacement_into_another_output_directory_keeps_the_api_address(tmp_path):
+    rows = [InventoryRow(f"p{index}", "a", f"host{index}:7000", "0.0.0.0:9999") for index in range(5)]
+    create_fleet(rows, MODEL, Settings(), tmp_path / "fleet")
+    admin, new_rows = AdminDirectory(tmp_path / "fleet" / "admin"), {5: InventoryRow("p0", "a", "host0:7000")}
+
+    with PeerDirectory(tmp_path / "fleet" / "peers" / "p0").lock():
+        (config,) = Enrolment(admin, SimpleNamespace(roster=ROSTER), new_rows, tmp_path / "other")._configs
+
+    assert config.api_address == "0.0.0.0:9999"

@@ -51,7 +51,7 @@ def recover_fleet(
         draft = RecoveryDraft(client.get_verified_recovery_status(_print_progress), rows)
     directories: list[Path] = []
     if is_confirmed:
-        output_directory = output_directory or admin.path.resolve().parent / "peers"
+        output_directory = output_directory or admin.default_output_directory
         draft, directories = _run_recovery(client, admin, draft, rows, output_directory)
     if as_json:
         print_json(_build_report(draft, is_confirmed, directories))

@@ -66,7 +66,7 @@ class RosterOperation:
         fields |= self.accepted_loss
         enrolment = None
         if edit.added:
-            output_directory = output_directory or self.admin.path.resolve().parent / "peers"
+            output_directory = output_directory or self.admin.default_output_directory
             enrolment = Enrolment(self.admin, self.ledger, edit.added, output_directory)
             enrolment.write_directories([member for member in members if member.id in edit.added])
             fields["key_generations"] = dict.fromkeys(edit.added, enrolment.key_generation)

@@ -23,6 +23,11 @@ class AdminDirectory:
         self.key_path = self.path / "ca.key"
         self._shared = PeerDirectory(self.path)  # The files that peers also have are named alike.
 
+    @property
+    def default_output_directory(self) -> Path:
+        """Where `hubfleet init` has written the peer directories."""
+        return self.path.resolve().parent / "peers"
+
     def create(self, genesis: Genesis, model: bytes) -> None:
         authority = CertificateAuthority.create(genesis.fleet_id)
         self.path.mkdir(mode=0o700)

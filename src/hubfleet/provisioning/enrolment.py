@@ -49,7 +49,7 @@ class Enrolment:
             return None
         try:
             with former.lock():
-                if former.ca_path.read_bytes() != PeerDirectory(self._admin.path).ca_path.read_bytes():
+                if not self._is_in_fleet(former):
                     raise ConfigurationError("it belongs to another fleet")
                 return former.config
         except (ConfigurationError, OSError) as error:
@@ -58,8 +58,21 @@ class Enrolment:
                 "stop its peer, or choose another --output-directory"
             ) from error
 
+    def _is_in_fleet(self, directory: PeerDirectory) -> bool:
+        return directory.ca_path.read_bytes() == PeerDirectory(self._admin.path).ca_path.read_bytes()
+
+    def _find_inherited_config(self, name: str) -> PeerConfig | None:
+        """With another output_directory, the earlier member's directory is only read, so its peer may be running."""
+        if config := self._former_configs.get(name):
+            return config
+        former = PeerDirectory(self._admin.default_output_directory / name)
+        with contextlib.suppress(ConfigurationError, OSError):
+            if self._is_in_fleet(former):
+                return former.config
+        return None
+
     def _inherit_addresses(self, row: InventoryRow) -> InventoryRow:
-        former, member = self._former_configs.get(row.name), self._ledger.roster.by_name.get(row.name)
+        former, member = self._find_inherited_config(row.name), self._ledger.roster.by_name.get(row.name)
         if former is None or member is None:
             return row
         # With a new address, a listen_address on the old port or interface would not be reachable.
@@ -77,7 +90,7 @@ class Enrolment:
         )
 
     def _inherit_trainer_settings(self, config: PeerConfig) -> PeerConfig:
-        former = self._former_configs.get(config.name)
+        former = self._find_inherited_config(config.name)
         return msgspec.structs.replace(config, trainer_settings=former.trainer_settings) if former else config
 
     def write_directories(self, members: Sequence[Member]) -> None:
