@@ -47,6 +47,7 @@
 #define REGISTRATION_WITHOUT_SPONSOR 10
 #define NO_CONFIRMATION 11
 #define NO_ACTIVATION 12
+#define ONE_SPONSOR_SUFFICES 13
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -153,7 +154,9 @@ inline receive_answer(peer) {
 
 #define ANSWERS_OF(peer) (peers[peer].intact_answers | peers[peer].other_answers)
 #define ANSWERS ANSWERS_OF(self)
-#define HAS_ALL_ANSWERS (SPONSORS -> (SPONSORS & ~SELF.intact_answers) == 0 : ANSWERS == ALL_PEERS)
+#define HAS_SPONSOR_ANSWERS \
+    (MUTATION == ONE_SPONSOR_SUFFICES -> (SPONSORS & SELF.intact_answers) != 0 : (SPONSORS & ~SELF.intact_answers) == 0)
+#define HAS_ALL_ANSWERS (SPONSORS -> HAS_SPONSOR_ANSWERS : ANSWERS == ALL_PEERS)
 #define CAN_CLAIM \
     (SELF.kind <= MOVED \
      && (IS_QUORUM(SELF.intact_answers) && SELF.has_started_answer \

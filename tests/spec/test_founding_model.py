@@ -17,6 +17,7 @@ CONFIGURATIONS: dict[str, Defines] = {
     "start": {"HAS_START": 1},
     "move": {"HAS_MOVE": 1, "MAX_REIMAGES": 1},
     "recovery": {"SPONSORS": make_peer_set(2), "MAX_REBOOTS": 1},
+    "two_survivors": {"PEER_COUNT": 4, "SPONSORS": make_peer_set(2, 3)},
     "five_peers": {"PEER_COUNT": 5, "LISTED_PEERS": make_peer_set(2, 3, 4)},
 }
 
@@ -38,6 +39,7 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
         ("START_IGNORES_STARTED", {"HAS_START": 1, "MAX_REIMAGES": 1}, "AGREEMENT"),
         ("MOVED_STORE_IS_INTACT", {"HAS_MOVE": 1, "MAX_REIMAGES": 0}, "AGREEMENT"),
         ("REGISTRATION_WITHOUT_SPONSOR", {"SPONSORS": make_peer_set(2), "MAX_REIMAGES": 1}, "AGREEMENT"),
+        ("ONE_SPONSOR_SUFFICES", CONFIGURATIONS["two_survivors"], "AGREEMENT"),
         ("NO_ACTIVATION", CONFIGURATIONS["move"], "AGREEMENT"),
         ("NO_CONFIRMATION", CONFIGURATIONS["five_peers"], "ONE_VOTE_PER_PEER"),
         ("EARLY_REGISTRATION", {"MAX_REIMAGES": 0}, "FOUNDERS_ARE_DURABLE"),
