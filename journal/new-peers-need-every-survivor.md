@@ -9,6 +9,10 @@ started. Four of five peers ran, and nothing committed. The manual had said that
 throughout. These four then have the files of the same situation with B for A, so they commit the same round again. Rule S10 forbids that for a re-imaged majority.
 Naming one survivor as the only witness would help only while that one runs, and would stall a running quorum if it failed before the first vote.
 
+In spec/founding.pml with 2 survivors and 2 new peers, the current rule is safe, and the mutation `ONE_SPONSOR_SUFFICES` forks.
+
+A survivor that is moved before that first vote stops the new peers too, although it runs. An old copy of its prepared directory and re-imaged new peers would have the same files.
+
 `status` names the absent peers and `hubfleet recover`, and the manual now states the condition.
 
-**Test.** `test_new_peers_of_a_recovery_start_without_one_survivor` is expected to fail.
+**Test.** `test_new_peers_of_a_recovery_start_without_one_survivor` and `test_new_peers_of_a_recovery_start_with_a_moved_survivor` are expected to fail.

@@ -8,7 +8,7 @@
 | The branches differed from round 3 on, and a peer abandoned only the rounds from 9 on | The bisection counted a round without a hash as equal | Such a round is neither equal nor different. The peer abandons everything after the last equal round. |
 
 **Cost.** One record per round of the old release stays on its holders, and is not repaired. A box whose round an earlier release has pruned, or whose record has lost all holders since,
-misses promise P4 until an operator moves its rounds aside, even without a fork: no peer can tell the two cases apart. A peer at its provisioned round is exempt, since it would have no remedy.
+misses promise P4 until an operator moves its rounds aside, even without a fork: no peer can tell the two cases apart. A peer at its provisioned round is exempt, since it would have no remedy, and so is [a frozen survivor](recovery-with-a-migrated-survivor.md).
 
 **Rejected.** Waiting without keeping the records stops every box that is off during the upgrade and a prune. A file of the pruned hashes needs a write before the deletion, on a disk that may be full.
 

@@ -1,8 +1,12 @@
 """`hubfleet recover --inventory` with survivors that are no quorum of the new roster."""
 
+import shutil
 import subprocess
+import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -31,6 +35,30 @@ NEW_NAMES = ["new-1", "new-2", "new-3"]
 def test_new_peers_of_a_recovery_start_without_one_survivor(
     create_workload: WorkloadFactory, tmp_path: Path, is_survivor_off: bool
 ) -> None:
+    start_new_peers(
+        create_workload, tmp_path, lambda fleet, name: fleet.kill(name) if is_survivor_off else None
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the moved survivor may be an old copy")
+def test_new_peers_of_a_recovery_start_with_a_moved_survivor(
+    create_workload: WorkloadFactory, tmp_path: Path
+) -> None:
+    def move_survivor(fleet: Any, name: str) -> None:
+        while not fleet.clients[name].get_status().roster_version:
+            time.sleep(0.1)
+        fleet.stop(name)
+        directory = fleet.get_peer_directory(name)
+        subprocess.run(build_command("prepare-move", directory), check=True)
+        shutil.copytree(shutil.move(directory / "data", tmp_path / "source"), directory / "data")
+        fleet.start(name)
+
+    start_new_peers(create_workload, tmp_path, move_survivor)
+
+
+def start_new_peers(
+    create_workload: WorkloadFactory, tmp_path: Path, change_survivor: Callable[[Any, str], None]
+) -> None:
     workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
     fleet = workload.fleet
     first, second, *lost = fleet.names
@@ -43,8 +71,7 @@ def test_new_peers_of_a_recovery_start_without_one_survivor(
         (tmp_path / "new.csv").write_text("\n".join(["name,site,address,api_address", *rows]))
         options = "--inventory", tmp_path / "new.csv", "--yes", "--json"
         [report] = parse_lines(run_as_admin(fleet, first, "recover", *options))
-        if is_survivor_off:
-            fleet.kill(second)
+        change_survivor(fleet, second)
 
         for directory in report["directories"]:
             process = stack.enter_context(subprocess.Popen(build_command("run", directory)))

@@ -227,6 +227,25 @@ def test_migrated_rounds_that_cannot_be_compared_are_abandoned(end_old_release):
         assert host.peer.components.state.abandoned_rounds[0] == 3
 
 
+def test_survivor_adopts_a_recovery_although_no_record_proves_its_migrated_round(end_old_release):  # noqa: F811
+    with open_simulation(*[1] * 7) as simulation:
+        stale, *others = simulation.hosts
+        stale.kill()
+        stale_round = stale.ledger.round
+        run_rounds(simulation, others, 6)
+        end_old_release()
+        run_rounds(simulation, others, 2)
+        stop_hosts(others)
+        remove_records(others[:2], range(1, stale_round + 2))
+        start_hosts([stale, *others[:2]])
+        simulation.run_for(30.0)
+
+        recover_fleet(simulation, others[0])
+
+        run_rounds(simulation, [stale, *others[:2]], 2)
+        assert stale.get_status().is_voter
+
+
 def test_stored_record_of_another_branch_does_not_stop_the_start():
     with open_simulation(2, 1, 2) as simulation:
         (other, wiped), (host, *majority) = create_fork(simulation, (12, 0))

@@ -7,7 +7,7 @@ from hubfleet.errors import ConflictError
 from hubfleet.peer.recovery_status import collect_recovery_status
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow
-from simulator import store
+from simulator import Simulation, store
 from tests.simulation.test_recovery import (
     collect_status,
     freeze_survivors,
@@ -18,6 +18,7 @@ from tests.simulation.test_recovery import (
     wait_for_rounds,
 )
 from tests.simulation.test_recovery_survivors import commit_without, damage_model, restart_survivors
+from tests.simulation.test_scenarios import create_config, start_fleet
 
 
 def test_published_model_replaces_the_damaged_copy_of_the_latest_round():
@@ -163,21 +164,73 @@ def test_initial_round_is_restored_from_the_provisioned_model(is_deleted):
         assert len(holders) == 3
 
 
+def lose_majority_during_removal(simulation, survivors, via):
+    """Leave the survivors with a vote for the removal of the first one."""
+    for host in survivors:
+        host.peer.components.context.may_adopt = lambda ledger: ledger.roster.version == 0
+    simulation.operator.submit(via, simulation.operator.sign_change(via, removed=survivors[:1]))
+
+    def has_voted_for_removal():
+        record = survivors[1].peer.components.state.saved.acceptor.decode_voted_record()
+        return record and record.body.change
+
+    simulation.run_until(has_voted_for_removal, 600, "a survivor's vote")
+    restart_survivors(simulation, survivors)
+
+
 def test_survivor_that_the_kept_round_removes_does_not_prove_the_history_complete():
     with open_simulation(*[1] * 9) as simulation:
         survivors, lost = simulation.hosts[:4], simulation.hosts[4:]
-        for host in survivors:
-            host.peer.components.context.may_adopt = lambda ledger: ledger.roster.version == 0
-        simulation.operator.submit(lost[0], simulation.operator.sign_change(lost[0], removed=survivors[:1]))
-
-        def has_voted_for_removal():
-            record = survivors[1].peer.components.state.saved.acceptor.decode_voted_record()
-            return record and record.body.change
-
-        simulation.run_until(has_voted_for_removal, 600, "a survivor's vote")
-        restart_survivors(simulation, survivors)
+        lose_majority_during_removal(simulation, survivors, lost[0])
 
         draft = RecoveryDraft(collect_status(simulation, survivors[1]), [])
 
         assert len(draft.parent.roster.members) == 8
         assert not draft.is_history_complete
+
+
+def test_copies_of_a_survivor_that_the_kept_round_removes_do_not_count():
+    with open_simulation(*[1] * 9) as simulation:
+        survivors = simulation.hosts[:4]
+        commit_without(simulation, [], 8)
+        lose_majority_during_removal(simulation, survivors, simulation.hosts[4])
+        round_number = min(set(survivors[0].peer.components.store.archived_rounds) - {0})
+        for host in survivors[1:]:
+            damage_model(host, round_number)
+
+        plan = collect_status(simulation, survivors[1]).plan
+
+        assert round_number in plan.missing_rounds
+        assert plan.leaving == (survivors[0].id,)
+
+
+@pytest.mark.parametrize(
+    "max_staleness",
+    [
+        1,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the recovery's round includes no update"
+            ),
+        ),
+    ],
+)
+def test_update_in_its_last_round_survives_a_recovery(max_staleness):
+    with Simulation(create_config(*[1] * 7, max_staleness=max_staleness)) as simulation:
+        start_fleet(simulation, 3)
+        simulation.monitor.checkers.clear()
+        survivors = simulation.hosts[:3]
+        own = survivors[0].peer.components.replicator.list_own
+        simulation.run_until(lambda: own() and own()[0].is_durable, 120, "an update")
+        key = own()[0].key
+        restart_survivors(simulation, survivors)
+
+        recover_fleet(simulation, survivors[0])
+
+        wait_for_rounds(simulation, survivors, key[1] + 3)
+        views = [
+            simulation.call_peer(survivors[0], lambda peer, index=index: peer.get_round(key[1] + index))
+            for index in (1, 2, 3)
+        ]
+        assert any(update.base_round == key[1] for view in views for update in view.updates)

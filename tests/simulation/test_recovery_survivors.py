@@ -317,3 +317,39 @@ def test_recovery_with_random_damage_and_link_outages_keeps_what_any_survivor_ha
         assert views.keys() >= set(stored_rounds)
         for number in views.keys() & recorded_rounds:
             assert views[number].record_hash == reported[number].record_hash
+
+
+def test_rounds_that_continue_a_fetched_ledger_are_kept_after_damage_to_the_state_file():
+    with open_simulation(*[1] * 5) as simulation:
+        damaged, *stale = survivors = simulation.hosts[:3]
+        commit_without(simulation, [], 4)
+        latest_round = commit_without(simulation, stale, 4)
+        damaged.kill()
+        for path in filter(damaged.disk.files.find_inode, (store.STATE_PATH, *store.get_record_paths(1))):
+            damaged.flip_bit(path)
+        restart_survivors(simulation, survivors)
+
+        draft = recover_fleet(simulation, stale[0])
+
+        assert draft.parent.round == latest_round
+        verify_history(simulation, survivors, draft)
+
+
+def test_recovery_is_refused_while_a_survivor_holds_an_update_for_an_abandoned_round():
+    with open_simulation(*[1] * 5) as simulation:
+        damaged, *stale = survivors = simulation.hosts[:3]
+        commit_without(simulation, stale, 4)
+        replicator = damaged.peer.components.replicator
+        simulation.run_until(lambda: any(item.is_durable for item in replicator.list_own()), 120, "an update")
+        files = damaged.disk.files.copy_files()
+        damaged.restore_disk(
+            {path: files[path] for path in files if path.startswith(store.get_update_path(""))}
+        )
+        restart_survivors(simulation, survivors)
+
+        with pytest.raises(ConflictError, match=f"peer {damaged.name} holds an update for round"):
+            freeze_survivors(simulation, stale[0])
+
+        damaged.wipe_disk()
+        restart_survivors(simulation, survivors)
+        verify_history(simulation, survivors, recover_fleet(simulation, stale[0]))

@@ -107,7 +107,7 @@ def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequenc
         "missing_rounds": plan.missing_rounds,
         "unverified_round_count": len(plan.unverified_rounds),
         "survivors": [roster.get_name(peer_id) for peer_id in plan.survivors if peer_id in roster.by_id],
-        "removed": list(map(roster.get_name, draft.edit.removed)),
+        "removed": list(map(roster.get_name, (*draft.edit.removed, *plan.leaving))),
         "added": [row.name for row in draft.edit.added.values()],
         "directories": list(map(str, directories)),
         "fork": plan.fork
@@ -132,6 +132,11 @@ def _describe_recovery(
         yield from _describe_fork(plan.fork, plan.survivors, parent.roster)
     if plan.voted_record_hash:
         yield f"Round {parent.round} is kept too: a survivor voted for it, so it may have been committed."
+    if plan.leaving:
+        yield (
+            f"That round removes {_format_list(parent.roster.list_names(plan.leaving))}, whose copies do not count "
+            "below. Keep those disks until the missing rounds are restored from them."
+        )
     if not draft.is_history_complete and draft.survivor_count < len(parent.roster.members):
         yield f"Any round after {parent.round} that only the lost peers know of is abandoned."
     if plan.model_round != parent.round:

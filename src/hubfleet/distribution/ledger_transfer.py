@@ -129,8 +129,11 @@ class LedgerTransfer:
         """Store versions 1 and 2 kept no list of hashes, so source looks this one round up in its archive.
 
         A peer at its provisioned round has followed no branch, and has no earlier ledger to start from.
+        A frozen survivor's rounds are part of the signed recovery, whose lost peers may have held the proof.
         """
-        is_optional = ledger.round == self._provisioned_round < later.roster.oldest_record_round
+        is_optional = (
+            ledger.round == self._provisioned_round or self._context.awaited_timeline_id in later.recoveries
+        )
         record_hash = await fetch_record_hash(self._context, source, ledger.round)
         if record_hash is None and not is_optional:
             self._unproven_round = ledger.round

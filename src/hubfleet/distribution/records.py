@@ -58,6 +58,7 @@ class RecordExchange:
         """Called with the link to a neighbour that may be on another branch. One subscriber must retire it."""
         self._context = context
         self._store = store
+        self._is_fenced = is_fenced
         self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
         self._transfer = LedgerTransfer(context, store, is_fenced)
         self._requested_hash: bytes | None = None
@@ -183,6 +184,17 @@ class RecordExchange:
         finally:
             if context.ledger is ledger:
                 end_link(source)  # It announced a later round and did not deliver it.
+        if self._is_fenced():  # After damage to the state file, the stored records may continue this ledger.
+            await self.replay_stored_records()
+
+    async def replay_stored_records(self) -> None:
+        context = self._context
+        while commit := await self._store.read_commit(context.ledger.round + 1):
+            if commit.record.body.parent_hash != context.ledger.record.hash:
+                break  # In a fenced store, either the ledger or the record may be of the abandoned branch.
+            context.adopt(context.ledger.advance(commit))
+            if context.ledger.round < commit.round:
+                break
 
     def _report_conflict(self, channel: Channel) -> None:
         for callback in self.conflict_callbacks:

@@ -13,13 +13,14 @@ from contextlib import suppress
 
 import msgspec
 
+from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.context import NO_TIMELINE_ID
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber
+from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber, parse_update_key
 from hubfleet.ledger.roster import Timeline
 from hubfleet.peer.branch_comparison import BranchComparison
 from hubfleet.peer.components import PeerComponents
@@ -161,6 +162,7 @@ class RecoveryParticipant:
                 await self._save_state()
         if context.is_halted:
             raise RefusedError("an earlier recovery has removed this peer")
+        update_names = await context.disk.run(lambda: context.disk.list_directory(UPDATE_DIRECTORY))
         own_hash = await self._comparison.fetch_own_hash(request.round)
         ledger, vote, voted_record = context.ledger, state.acceptor.vote, state.acceptor.decode_voted_record()
         has_voted_model = voted_record is not None and await self._verify_model(voted_record)
@@ -175,6 +177,7 @@ class RecoveryParticipant:
             is_intact=state.fence is None and state.storage_error is None and not state.is_unclaimed,
             awaited_timeline_id=context.awaited_timeline_id,
             is_on_other_branch=own_hash not in (None, request.record_hash),
+            latest_base_round=max((key[1] for key in map(parse_update_key, update_names) if key), default=0),
             vote=vote,
             has_voted_model=has_voted_model,
             latest_round=latest.round,

@@ -66,6 +66,8 @@ class StoreReport(msgspec.Struct, frozen=True):
     recent_rounds: tuple[RoundNumber, ...] = ()
     """Those of stored_rounds that are not archive copies."""
     is_on_other_branch: bool = False
+    latest_base_round: RoundNumber = 0
+    """The highest base round of its update files."""
 
 
 class ForkPlan(msgspec.Struct, frozen=True):
@@ -108,6 +110,8 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     """Those of missing_rounds of which survivors have files, and no copy has passed its verification."""
     unverified_rounds: tuple[RoundNumber, ...] = ()
     """The saved rounds of which survivors have files that are still to be verified."""
+    leaving: tuple[PeerId, ...] = ()
+    """The survivors that the kept proposal removes. They are locked out, so their copies do not count."""
 
     @property
     def is_needed(self) -> bool:
@@ -151,7 +155,11 @@ def _select_continuing_rounds(rounds: Sequence[int], peer_id: int, fork: ForkPla
 
 
 def create_plan(
-    all_reports: Sequence[StoreReport], roster: Roster, timeline_id: bytes | None, fork: ForkPlan | None
+    all_reports: Sequence[StoreReport],
+    roster: Roster,
+    timeline_id: bytes | None,
+    fork: ForkPlan | None,
+    leaving: Collection[int] = (),
 ) -> RecoveryPlan:
     """Choose as phase 1 of Paxos does: the vote with the highest ballot may have been committed.
 
@@ -166,15 +174,22 @@ def create_plan(
     )
     voted_record_hash = source.vote.record_hash if source.vote else None
     parent_round = committed_round + 1 if source.vote else committed_round
-    held_rounds = [report.held_round for report in reports if report.held_round is not None]
+    held_rounds = [
+        report.held_round
+        for report in reports
+        if report.held_round is not None and report.peer_id not in leaving
+    ]
     if any(
-        item.has_voted_model and item.vote and item.vote.record_hash == voted_record_hash for item in latest
+        item.has_voted_model and item.vote and item.vote.record_hash == voted_record_hash
+        for item in latest
+        if item.peer_id not in leaving
     ):
         held_rounds.append(parent_round)
-    stored_rounds = {*held_rounds, *list_holders(all_reports, fork)}
+    staying = [report for report in all_reports if report.peer_id not in leaving]
+    stored_rounds = {*held_rounds, *list_holders(staying, fork)}
     recent_rounds = {
         number
-        for report in all_reports
+        for report in staying
         for number in _select_continuing_rounds(report.recent_rounds, report.peer_id, fork)
     }
     retained_rounds = range(roster.pruned_round_count, parent_round + 1)
@@ -194,6 +209,7 @@ def create_plan(
         missing_rounds=[number for number in retained_rounds if number not in stored_rounds],
         unarchived_rounds=sorted(number for number in recent_rounds if number in retained_rounds),
         fork=fork,
+        leaving=tuple(leaving),
         frozen=tuple(report.peer_id for report in all_reports if report.awaited_timeline_id is not None),
         unverified_rounds=tuple(
             sorted(number for number in stored_rounds.difference(held_rounds) if number in retained_rounds)

@@ -83,14 +83,13 @@ async def collect_recovery_status(
         raise ConflictError(
             f"peer {ledger.roster.get_name(newest.peer_id)} has a newer roster than this peer; ask it instead"
         )
-    plan = create_plan(reports, ledger.roster, order.timeline_id if order else None, fork)
+    timeline_id = order.timeline_id if order else None
+    plan = create_plan(reports, ledger.roster, timeline_id, fork)
     if not ledger.roster.is_quorum(make_bitmap(plan.survivors if fork else plan.intact)):
         await _check_absent_peers(components, replies, request, start_time)
         check_all_running_answered(context, unanswered.difference(fork.unreachable if fork else ()))
         if not fork:
             check_roster_is_current(context)
-    if plan.model_round is None:
-        raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     received = await _call_survivor(
         components, plan.source, GetParent(plan.voted_record_hash, ledger.round), Checkpoint
     )
@@ -98,10 +97,15 @@ async def collect_recovery_status(
         parent = ledger.skip_to(received.snapshot, received.changes[ledger.roster.version :])
     except ValueError as error:
         raise UnavailableError(f"peer {ledger.roster.get_name(plan.source)}: {error}") from None
+    if leaving := sorted(set(plan.survivors).difference(parent.roster.by_id)):
+        plan = create_plan(reports, ledger.roster, timeline_id, fork, leaving)
+    if plan.model_round is None:
+        raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     if plan.is_needed:
         _check_stored_records(on_branch, parent)
         if order is None:
-            plan = await verify_rounds(components, plan, list_holders(reports, fork), first_verified_round)
+            holders = list_holders([item for item in reports if item.peer_id not in leaving], fork)
+            plan = await verify_rounds(components, plan, holders, first_verified_round)
         plan = await restore_initial_round(components, plan)
     models = {report.held_round: report.held_model for report in on_branch}
     model = models.get(plan.model_round) or parent.record.body.model
@@ -145,7 +149,7 @@ def _describe_running_peers(components: PeerComponents, reports: dict[int, Store
 
 
 def _check_stored_records(reports: list[StoreReport], parent: Ledger) -> None:
-    """Raise ConflictError unless parent contains every committed record in reports.
+    """Raise ConflictError unless parent contains every committed record in reports, and every base round.
 
     A record alone is no ledger: the settled keys, the ancestry and the roster changes are in the state file.
     """
@@ -157,7 +161,15 @@ def _check_stored_records(reports: list[StoreReport], parent: Ledger) -> None:
                 f"after round {parent.round} would fork the history; start a peer whose state file has that "
                 f"round, or abandon it: save its model with `hubfleet export --round {number}` through {name}, "
                 f"stop {name}, and move its state file and its files of the rounds after "
-                f"{min(parent.round, number - 1)} out of data/"
+                f"{min(parent.round, number - 1)} out of data/, with the updates that are based on them"
+            )
+    for report in reports:
+        if report.latest_base_round > parent.round:
+            name = parent.roster.get_name(report.peer_id)
+            raise ConflictError(
+                f"peer {name} holds an update for round {report.latest_base_round}, whose number a recovery would "
+                f"use for another model; stop {name}, and move its files data/updates/PEER-ROUND-* with a ROUND "
+                f"after {parent.round} out of data/"
             )
 
 

@@ -115,12 +115,6 @@ async def _prepare_files(components: PeerComponents, read_initial_model: Callabl
 
 async def _replay_records(components: PeerComponents) -> None:
     """Adopt the commits that were stored just before the stop, ahead of the state file."""
-    context = components.context
-    while commit := await components.store.read_commit(context.ledger.round + 1):
-        if commit.record.body.parent_hash != context.ledger.record.hash:
-            break  # In a fenced store, either the ledger or the record may be of the abandoned branch.
-        context.adopt(context.ledger.advance(commit))
-        if context.ledger.round < commit.round:
-            break
+    await components.records.replay_stored_records()
     if record := components.state.acceptor.decode_voted_record():
         components.records.add_candidate(record)
