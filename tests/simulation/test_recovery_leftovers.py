@@ -4,6 +4,7 @@ import pytest
 
 from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.errors import ConflictError
+from hubfleet.ledger.roster import Settings
 from hubfleet.peer.recovery_status import collect_recovery_status
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow
@@ -217,7 +218,8 @@ def test_copies_of_a_survivor_that_the_kept_round_removes_do_not_count():
     ],
 )
 def test_update_in_its_last_round_survives_a_recovery(max_staleness):
-    with Simulation(create_config(*[1] * 7, max_staleness=max_staleness)) as simulation:
+    settings = Settings(round_period=0.0, collect_timeout=15.0, max_staleness=max_staleness)
+    with Simulation(create_config(*[1] * 7, settings=settings)) as simulation:
         start_fleet(simulation, 3)
         simulation.monitor.checkers.clear()
         survivors = simulation.hosts[:3]
