@@ -223,16 +223,11 @@ def test_update_in_its_last_round_survives_a_recovery(max_staleness):
         start_fleet(simulation, 3)
         simulation.monitor.checkers.clear()
         survivors = simulation.hosts[:3]
-        own = survivors[0].peer.components.replicator.list_own
-        simulation.run_until(lambda: own() and own()[0].is_durable, 120, "an update")
-        key = own()[0].key
         restart_survivors(simulation, survivors)
+        via = survivors[0]
+        update_id = simulation.call_peer(via, lambda peer: peer.list_held_updates())[0]
 
-        recover_fleet(simulation, survivors[0])
+        draft = recover_fleet(simulation, via)
 
-        wait_for_rounds(simulation, survivors, key[1] + 3)
-        views = [
-            simulation.call_peer(survivors[0], lambda peer, index=index: peer.get_round(key[1] + index))
-            for index in (1, 2, 3)
-        ]
-        assert any(update.base_round == key[1] for view in views for update in view.updates)
+        wait_for_rounds(simulation, survivors, draft.parent.round + 3)
+        assert simulation.call_peer(via, lambda peer: peer.get_update(update_id)).state == "committed"

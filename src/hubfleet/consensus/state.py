@@ -96,6 +96,8 @@ class State(msgspec.Struct, frozen=True):
     """The first and the last round of which this peer may have served the model of an abandoned branch."""
     claim_id: int | None = None
     """Set from the claim or migration of a store of incarnation 0 until its first activation, also across a move."""
+    halt_proof: bytes = b""
+    """The encoded SignedChange of the recovery that has halted this peer."""
 
 
 def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
@@ -173,6 +175,7 @@ class DurableState:
         """The latest held round that the state file names. A store restored from before that write is fenced."""
         self.first_abandoned_round: int | None = None
         self.abandoned_rounds: tuple[int, int] | None = None
+        self.halt_proof = b""
         self.storage_error: str | None = None
         self.space_error_count = 0
         """How many of the reported errors were for a lack of space."""
@@ -244,7 +247,7 @@ class DurableState:
         self.is_activated, self.is_move_source = state.is_activated, state.is_move_source
         if not state.is_unused and (state.claim_id or state.is_activated or state.incarnation != 0):
             self.claim_id = state.claim_id
-        self.abandoned_rounds = state.abandoned_rounds
+        self.abandoned_rounds, self.halt_proof = state.abandoned_rounds, state.halt_proof
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
         self.held_round, context.awaited_timeline_id = state.held_round, state.awaited_timeline_id
@@ -413,6 +416,7 @@ class DurableState:
             is_move_source=self.is_move_source,
             abandoned_rounds=self.abandoned_rounds,
             claim_id=self.claim_id,
+            halt_proof=self.halt_proof,
         )
 
         if saves_commits:

@@ -2,8 +2,8 @@
 
 A frozen peer is fenced and adopts no round of the old timeline, also after a restart. Either the frozen peers are
 a quorum, or the new roster has only frozen and new peers, so none of its members can follow a lost majority that
-comes back. Such a majority halts too, once a member has shown it the signed recovery. A member whose rounds the
-recovery has abandoned moves them aside, and catches up.
+comes back. Such a majority halts too, once a member or a halted peer has shown it the signed recovery. A member
+whose rounds the recovery has abandoned moves them aside, and catches up.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.context import NO_TIMELINE_ID
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber, parse_update_key
@@ -94,6 +94,7 @@ class RecoveryParticipant:
         context.messenger.serve(RestoreInitialRound, self._serve_initial_round, slot_count=1)
         context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
         context.messenger.admission.denial_callbacks.append(self._on_denied)
+        context.messenger.admission.get_recovery_proof = self._get_recovery_proof
 
     def _may_adopt(self, ledger: Ledger) -> bool:
         current, timeline = self._context.ledger, ledger.roster.timeline
@@ -267,6 +268,20 @@ class RecoveryParticipant:
         await self._save_state()
         return ledger.round, b""
 
+    def _get_recovery_proof(self) -> bytes:
+        recoveries = list(self._context.ledger.recoveries.values())
+        return self._state.halt_proof or (
+            msgspec.msgpack.encode(recoveries[-1].signed) if recoveries else b""
+        )
+
+    def _is_excluded(self, recovery: Change) -> bool:
+        """Return whether a recovery that the ledger lacks removes this peer, or abandons its enrolment."""
+        context = self._context
+        abandoned = context.ledger.changes[recovery.base_version :]
+        if abandoned and context.peer_id >= context.roster.get_epoch(abandoned[0].round).id_count:
+            return context.member not in recovery.members
+        return context.peer_id in recovery.removed
+
     def _on_denied(self, denied: Denied) -> None:
         context = self._context
         if not denied.proof or context.is_halted:
@@ -278,5 +293,6 @@ class RecoveryParticipant:
             return
         # A later recovery may have started from a side that an earlier, abandoned one had removed.
         is_later = _get_first_round(change.timeline) > _get_first_round(context.roster.timeline)
-        if change.timeline and is_later and context.peer_id in change.removed:
+        if change.timeline and is_later and self._is_excluded(change):
+            self._state.halt_proof = denied.proof
             self._halt(f"the fleet was recovered without this peer in round {change.timeline.first_round}")

@@ -23,6 +23,8 @@ MAX_BRANCH_BYTES = 2**14
 PROOF_TIMEOUT_SECONDS = 10.0
 DENIAL_SECONDS = 60.0
 """How long denial_reason stays set, and the minimum interval between two log entries about a denial."""
+NO_KEY_GENERATION = -1
+"""In a Denied that only carries a proof, and so sets no denial_reason."""
 
 
 class Access(enum.Enum):
@@ -69,6 +71,8 @@ class Admission:
         self.on_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
         """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
+        self.get_recovery_proof: Callable[[], bytes] = lambda: b""
+        """Returns Denied.proof for a peer whose removal is not in the roster, as one of an abandoned history."""
         self.key_generation = 0
         """The key generation of this peer's current certificate."""
         self.handshake_times: dict[int, float] = {}
@@ -131,23 +135,38 @@ class Admission:
             self._unknown_channel = channel
             self._tasks.spawn(self._ask_unknown_peer(channel, self.on_unknown_peer))
         elif channel is not self._unknown_channel:
-            channel.close()
+            self._close_unknown_channel(channel)
         return False
 
     def _deny_channel(self, channel: Channel, key_generation: int) -> None:
         self.denied_connection_count += 1
-        peer_id, proof = channel.peer_id, b""
+        peer_id = channel.peer_id
         if self._directory.get_address(peer_id) is not None:
             reason = "this peer's certificate was superseded by a later one"
         else:
             reason = "this peer was removed from the roster"
-            if peer_id not in self._proof_receivers:
-                proof = self._directory.get_removal_proof(peer_id)
-        channel.send(Denied(reason, key_generation, proof, self.get_removal_branch(peer_id)))
-        if proof:
+        denied = Denied(reason, key_generation, self._get_proof(peer_id), self.get_removal_branch(peer_id))
+        self._send_denial(channel, denied)
+
+    def _close_unknown_channel(self, channel: Channel) -> None:
+        if not channel.is_open:
+            return
+        if proof := self._get_proof(channel.peer_id):
+            self._send_denial(channel, Denied("", NO_KEY_GENERATION, proof))
+        else:
+            channel.close()
+
+    def _get_proof(self, peer_id: int) -> bytes:
+        if peer_id in self._proof_receivers:
+            return b""
+        return self._directory.get_removal_proof(peer_id) or self.get_recovery_proof()
+
+    def _send_denial(self, channel: Channel, denied: Denied) -> None:
+        channel.send(denied)
+        if denied.proof:
             # close() would discard the unsent proof. is_open blocks other frames until the receiver closes.
             channel.is_open = False
-            self._proof_receivers.add(peer_id)
+            self._proof_receivers.add(channel.peer_id)
             self._tasks.spawn(self._close_after_proof(channel))
         else:
             channel.close()
@@ -184,5 +203,5 @@ class Admission:
         except OSError as error:
             logger.debug("peer %d, which is not in the roster, did not answer: %s", channel.peer_id, error)
         finally:
-            channel.close()
             self._unknown_channel = None
+        self._close_unknown_channel(channel)

@@ -1,0 +1,49 @@
+"""Every peer of the history that a recovery abandons halts once it is connected to the recovered fleet."""
+
+import pytest
+
+from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
+from tests.simulation.test_recovery import open_simulation, recover_fleet, wait_for_rounds
+from tests.simulation.test_recovery_survivors import restart_survivors
+
+
+def wait_until_halted(simulation, hosts):
+    simulation.run_until(
+        lambda: all(host.peer.components.context.is_halted for host in hosts), 120, "the halt"
+    )
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_lost_majority_halts_through_its_only_peer_that_reaches_a_member(is_restarted):
+    with open_simulation(*[1] * 9) as simulation:
+        survivors, (bridge, *others) = simulation.hosts[:3], simulation.hosts[3:]
+        restart_survivors(simulation, survivors)
+        draft = recover_fleet(simulation, survivors[0])
+        simulation.partition(survivors, others)
+        if is_restarted:
+            bridge.start()
+            wait_until_halted(simulation, [bridge])
+            simulation.run_for(1.0)
+            bridge.kill()
+
+        for host in (*others, bridge):
+            host.start()
+
+        wait_until_halted(simulation, others)
+        wait_for_rounds(simulation, survivors, draft.parent.round + 10)
+
+
+def test_lost_peer_that_was_enrolled_while_the_survivors_were_off_halts():
+    with run_fleet(*[1] * 8, spares=(0,), is_audited=False) as simulation:
+        simulation.monitor.checkers.clear()
+        survivors, (late,) = simulation.hosts[:3], simulation.operator.list_spares()
+        for host in survivors:
+            host.kill()
+        commit_change(simulation, simulation.hosts[3], added_count=1)
+        run_rounds(simulation, 1)
+        restart_survivors(simulation, survivors)
+        recover_fleet(simulation, survivors[0])
+
+        late.start()
+
+        wait_until_halted(simulation, [late])
