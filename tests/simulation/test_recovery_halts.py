@@ -41,6 +41,7 @@ def test_lost_peer_that_was_enrolled_while_the_survivors_were_off_halts():
             host.kill()
         commit_change(simulation, simulation.hosts[3], added_count=1)
         run_rounds(simulation, 1)
+        simulation.start_callbacks.clear()  # Their checks assume a single history of roster changes.
         restart_survivors(simulation, survivors)
         recover_fleet(simulation, survivors[0])
 
