@@ -170,7 +170,7 @@ class StartupCatchUp:
         if state.is_claim_saved and saved and saved.registry.includes(registry, self._context.ledger):
             return StoreKind.INTACT
         if state.storage_error:
-            return StoreKind.FENCED
+            return StoreKind.FAILING
         if self.quorum_read.result is None and state.is_unclaimed:
             return StoreKind.UNUSED if state.is_unused else StoreKind.MOVED
         return None

@@ -80,6 +80,7 @@ class QuorumRead:
         self.live_peers = FreshSet(self._context.settings.failure_timeout)
         """At the origin, the peers that respond. Only for monitoring: it never counts towards a quorum."""
         self.fenced = FreshSet(self._context.settings.failure_timeout)
+        self.failing = FreshSet(self._context.settings.failure_timeout)
         self.intact = FreshSet(self._context.settings.failure_timeout)
 
     @property
@@ -226,7 +227,7 @@ class QuorumRead:
             claim_ids=request.registry.select_new_claim_ids(answer.known),
         )
         fields: dict[str, Any] = {answer.kind.value: (self._context.peer_id,)} if answer.kind else {}
-        if answer.kind not in (None, StoreKind.FENCED):
+        if answer.kind not in (None, StoreKind.FENCED, StoreKind.FAILING):
             fields |= {"committed_round": self._context.ledger.round, "highest_round": answer.highest_round}
         if answer.kind is StoreKind.INTACT:
             self._intact_generations &= {(request.id, request.generation - 1)}
@@ -251,9 +252,10 @@ class QuorumRead:
     def _count_response(self, response: QuorumReadResponse) -> None:
         generation = self._generation
         if (response.id, response.generation) == (self._own_id, generation.number):
-            peer_ids = response.intact + response.unused + response.moved + response.fenced
+            peer_ids = response.intact + response.unused + response.moved + response.fenced + response.failing
             self.live_peers.add(make_bitmap(peer_ids), get_time())
             self.fenced.add(make_bitmap(response.fenced), get_time())
+            self.failing.add(make_bitmap(response.failing), get_time())
             self.intact.add(make_bitmap(response.intact), get_time())
             self._next_nonces.update(response.nonces)
             generation.add_response(response)

@@ -21,6 +21,7 @@ class StoreKind(enum.Enum):
     UNUSED = "unused"
     MOVED = "moved"
     FENCED = "fenced"
+    FAILING = "failing"
 
 
 @dataclass(frozen=True)
@@ -82,6 +83,8 @@ class QuorumReadResponse(Message, frozen=True):
     """The intact peers that no record lists as started, if the same process answered the previous generation."""
     starting: tuple[PeerId, ...] = ()
     """One for each entry of intact whose process waits for its start-up read."""
+    failing: tuple[PeerId, ...] = ()
+    """Like fenced, for the peers that cannot save what an intact answer needs."""
 
 
 def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) -> QuorumReadResponse:
@@ -100,6 +103,7 @@ def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) 
         first.fenced + second.fenced,
         first.confirming + second.confirming,
         first.starting + second.starting,
+        first.failing + second.failing,
     )
 
 

@@ -179,6 +179,7 @@ class RecoveryParticipant:
             awaited_timeline_id=context.awaited_timeline_id,
             is_on_other_branch=own_hash not in (None, request.record_hash),
             latest_base_round=max((key[1] for key in map(parse_update_key, update_names) if key), default=0),
+            has_storage_error=state.storage_error is not None,
             vote=vote,
             has_voted_model=has_voted_model,
             latest_round=latest.round,

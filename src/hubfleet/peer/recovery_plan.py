@@ -68,6 +68,7 @@ class StoreReport(msgspec.Struct, frozen=True):
     is_on_other_branch: bool = False
     latest_base_round: RoundNumber = 0
     """The highest base round of its update files."""
+    has_storage_error: bool = False
 
 
 class ForkPlan(msgspec.Struct, frozen=True):

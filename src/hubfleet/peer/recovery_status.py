@@ -104,6 +104,7 @@ async def collect_recovery_status(
     if plan.is_needed:
         _check_stored_records(on_branch, parent)
         if order is None:
+            _check_freeze_is_possible(reports, ledger, fork)
             holders = list_holders([item for item in reports if item.peer_id not in leaving], fork)
             plan = await verify_rounds(components, plan, holders, first_verified_round)
         plan = await restore_initial_round(components, plan)
@@ -146,6 +147,17 @@ def _describe_running_peers(components: PeerComponents, reports: dict[int, Store
     neighbours = {peer_id for report in reports.values() for peer_id in report.neighbours}
     names = sorted(roster.list_names(neighbours.intersection(roster.by_id).difference(reports)))
     return f"survivors have links to {format_list(names)}, which did not answer this peer" if names else None
+
+
+def _check_freeze_is_possible(reports: list[StoreReport], ledger: Ledger, fork: ForkPlan | None) -> None:
+    """Raise ConflictError if a freeze would stop only some survivors. After a fork, that of a quorum suffices."""
+    failing = [report.peer_id for report in reports if report.has_storage_error]
+    writers = make_bitmap(report.peer_id for report in reports if not report.has_storage_error)
+    if failing and not (fork and ledger.roster.is_quorum(writers)):
+        raise ConflictError(
+            f"{format_list(sorted(ledger.roster.list_names(failing)))} cannot write to data/, which a recovery "
+            "needs; free or repair those disks, or stop those peers if their stores are lost"
+        )
 
 
 def _check_stored_records(reports: list[StoreReport], parent: Ledger) -> None:

@@ -187,6 +187,7 @@ class FleetStatusExchange:
     def _read_quorum_read_state(self) -> FleetStatus:
         quorum_read, now = self._components.catch_up.quorum_read, get_time()
         live_peers, fenced = quorum_read.live_peers.get_bitmap(now), quorum_read.fenced.get_bitmap(now)
+        failing = quorum_read.failing.get_bitmap(now)
         if not live_peers:
             raise RefusedError("the quorum read has just begun")
         # An unused store can found a fleet, but is part of no later quorum (rule S10).
@@ -196,8 +197,12 @@ class FleetStatusExchange:
         return FleetStatus(
             self._context.ledger.round + 1,
             encode_bitmap(live_peers),
-            encode_bitmap(eligible & ~fenced),
-            tuple((peer_id, Condition.FENCED, 0) for peer_id in list_bits(fenced)),
+            encode_bitmap(eligible & ~fenced & ~failing),
+            tuple(
+                (peer_id, condition, 0)
+                for condition, peers in ((Condition.FENCED, fenced), (Condition.STORAGE_ERROR, failing))
+                for peer_id in list_bits(peers)
+            ),
             is_quorum_read=True,
         )
 
