@@ -8,7 +8,8 @@
 the ratio to the lower median of 7, so 87 times. That allowance is meant for a large half whose norms follow its counts, but it was given without a look at their norms.
 
 **Fix.** A constant bound on the factor would clip the ordinary updates of such a fleet. So the growth beyond the square root now needs evidence: it is at most what the rule gives for the upper median count
-and norm, which a minority cannot move either. The factor is 29 here. Nothing changes if the two medians are equal, as with an odd number of peers.
+and the median norm of the large half. The first version took the upper median of all norms, which is the smallest of that half,
+and an independent test showed that one small norm then got the rest of it clipped. The factor is 29 here. Nothing changes if the two median counts are equal, as with an odd number of peers.
 
 **Cost.** None was measured: the tests of uneven honest fleets pass unchanged. The square root remains, so a large box may still send a larger norm than a small one.
 

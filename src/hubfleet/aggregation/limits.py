@@ -74,8 +74,8 @@ class _NormLimit:
     max_norm: float
     floor: float
     model_norm: float
-    upper_median_ratio: float
-    """The upper median of the norms over the lower one."""
+    large_half_ratio: float
+    """The median norm of the half of the peers with the larger counts, over that of all. At least 1."""
 
     def compute_clip_factor(self, norm: float) -> float:
         """norm is above threshold. The floor fades above model_norm, since no new class needs such a step."""
@@ -182,6 +182,9 @@ class Limits:
         if is_held:
             threshold = min(threshold, max(held_threshold, MAX_GROWTH_RATIO * median))
         magnitude = _get_item(history.model_magnitudes, index, 0.0)
+        large_norms = [
+            norm for peer, norm in values.items() if self._counts.get(peer, 0) >= self._upper_median_count
+        ]
         return _NormLimit(
             values,
             first_values,
@@ -191,7 +194,7 @@ class Limits:
             max_norm=max_norm if self._peer_ids else math.inf,
             floor=FLOOR_MAGNITUDES * magnitude,
             model_norm=magnitude * math.sqrt(value_count),
-            upper_median_ratio=statistics.median_high(descending) / median if descending else 1.0,
+            large_half_ratio=max(1.0, statistics.median_high(large_norms or [0.0]) / median),
         )
 
     def _compute_threshold_factor(self, update: Update, limit: _NormLimit) -> float:
@@ -201,7 +204,7 @@ class Limits:
         ratio = update.sample_count / self._usual_count
         # If half of the fleet has far larger counts, its norms show whether they grow in proportion.
         upper_growth = _compute_norm_growth(update.sample_count / self._upper_median_count)
-        growth = min(_compute_norm_growth(ratio), limit.upper_median_ratio * upper_growth)
+        growth = min(_compute_norm_growth(ratio), limit.large_half_ratio * upper_growth)
         return max(math.sqrt(ratio), growth)
 
     def find_rejection_reason(self, item: MeasuredUpdate) -> str | None:

@@ -83,12 +83,19 @@ def test_large_half_of_a_fleet_may_have_norms_in_proportion_to_its_counts(counts
     )
 
 
-@pytest.mark.parametrize("counts", [[1, 5, 7, 202, 791, 6_061], [10, 10, 10**4, 10**4]], ids=str)
+@pytest.mark.parametrize("counts", [[1, 5, 7, 202, 791, 6_061], [10, 10, 10, 10**4, 10**4, 10**4]], ids=str)
 def test_oversized_update_with_a_large_uncapped_count_is_clipped(counts):
     fleet = Fleet(len(counts))
     norms = [*[1.0] * (len(counts) - 1), 800.0]
     adjustments = fleet.commit(*map(fleet.create_manifest, range(len(counts)), norms, counts))
     assert adjustments == {len(counts) - 1: (counts[-1], pytest.approx(1 / 800, rel=0.01))}
+
+
+@pytest.mark.parametrize("half_size", [2, 3])
+def test_one_small_norm_does_not_clip_the_rest_of_the_large_half(half_size):
+    fleet, counts = Fleet(2 * half_size), [10] * half_size + [10**4] * half_size
+    norms = [count / 1e3 for count in counts[:-1]] + [0.01]
+    assert fleet.commit(*map(fleet.create_manifest, range(len(counts)), norms, counts)) == {}
 
 
 @pytest.mark.parametrize("peer_count", [2, 3, 8])
