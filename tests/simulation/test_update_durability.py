@@ -239,6 +239,7 @@ def test_no_update_is_acknowledged_while_a_lower_max_staleness_commits(is_restar
 
         with pytest.raises(UnavailableError, match="lowering max_staleness"):
             submit_update(simulation, owner)
+        assert not owner.peer.components.drain.is_leaving  # It still takes the copies of a repair.
 
         for host in simulation.hosts[1:]:
             del host.peer.components.voter._may_vote

@@ -10,6 +10,7 @@ no later round can hold the change. A marker file carries it across a restart.
 import asyncio
 from collections.abc import Hashable
 from contextlib import suppress
+from functools import partial
 
 from hubfleet.aggregation.replica_locator import ReplicaLocator
 from hubfleet.aggregation.replica_repair import ReplicaRepair
@@ -25,6 +26,8 @@ from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
 MARKER_PATH = "draining"
+STAYING_MARKER = b"staying"
+"""The marker's content if no lease removes this peer."""
 OFFER_TIMEOUT_FACTOR = 2
 LEASE_TIMEOUT_FACTOR = 2 * OFFER_TIMEOUT_FACTOR
 RETRY_HEARTBEATS = 0.5
@@ -69,7 +72,7 @@ class UpdateDrain:
         self._current_plan = current_plan
         self._leases: dict[Hashable, _Lease] = {}
         self._replacement_tasks: dict[tuple[Entry, frozenset[int]], asyncio.Task[int | None]] = {}
-        self._has_marker = False
+        self._marker: bytes | None = None
         self._marker_task: asyncio.Task[None] | None = None
         context.messenger.serve(EnsureOtherCopy, self._serve_copy_request)
         context.messenger.serve(IsCopyingUpdate, self._serve_copy_state)
@@ -85,7 +88,7 @@ class UpdateDrain:
     @property
     def is_durable(self) -> bool:
         """Whether the drain continues after a restart."""
-        return self._has_marker
+        return self._marker is not None and self._marker == self._build_marker()
 
     @property
     def is_writing_marker(self) -> bool:
@@ -94,9 +97,15 @@ class UpdateDrain:
     async def load(self) -> None:
         """Raises OSError."""
         disk = self._context.disk
-        self._has_marker = MARKER_PATH in await disk.run(lambda: disk.list_directory("."))
-        if self._has_marker:
-            self._start_lease(MARKER_PATH, frozenset([self._context.peer_id]))
+        if MARKER_PATH in await disk.run(lambda: disk.list_directory(".")):
+            self._marker = b""
+            with suppress(OSError):  # An unreadable marker counts as the stricter one.
+                self._marker = await disk.run(lambda: disk.read(MARKER_PATH))
+            leaving = [] if self._marker == STAYING_MARKER else [self._context.peer_id]
+            self._start_lease(MARKER_PATH, frozenset(leaving))
+
+    def _build_marker(self) -> bytes | None:
+        return b"" if self.is_leaving else STAYING_MARKER if self.is_active else None
 
     async def renew_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> list[Entry]:
         """Start or continue a drain, and return the held updates that lack two copies outside leaving."""
@@ -178,12 +187,12 @@ class UpdateDrain:
         """A failure is ignored, since a peer must be removable when its disk fails."""
         disk, run_on_disk = self._context.disk, self._vector_store.run_on_disk
         with suppress(OSError):
-            while (is_active := self.is_active) != self._has_marker:
-                if is_active:
-                    await run_on_disk(lambda: replace_file(disk, MARKER_PATH, b""))
+            while (marker := self._build_marker()) != self._marker:
+                if marker is not None:
+                    await run_on_disk(partial(replace_file, disk, MARKER_PATH, marker))
                 else:
                     await run_on_disk(lambda: disk.remove(MARKER_PATH))
-                self._has_marker = is_active
+                self._marker = marker
 
     async def _drain_entry(self, entry: Entry, leaving: frozenset[int]) -> None:
         """Only the first copy crosses this site's uplink. Its holder makes the second, if it can."""
