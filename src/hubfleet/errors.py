@@ -42,3 +42,7 @@ class PrunedError(HubfleetError):
 
     code = "pruned"
     http_status = 410
+
+
+class ApiConnectionError(UnavailableError):
+    """The peer gave no answer, so the failure says nothing about what was requested."""

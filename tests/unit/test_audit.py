@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.audit.checks import check_ledger
 from hubfleet.audit.live import run_audit
-from hubfleet.errors import HubfleetError, PrunedError, UnavailableError
+from hubfleet.errors import ApiConnectionError, HubfleetError, PrunedError, UnavailableError
 from hubfleet.ledger.change import CommittedChange, apply_changes, sign_change
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.peer.views import IncludedUpdate, RejectedUpdate, RoundView
@@ -252,14 +252,9 @@ def test_source_that_is_lost_is_left_at_once_and_causes_no_violation() -> None:
     class LostClient(FakeClient):
         error_count = 0
 
-        def get_status(self) -> SimpleNamespace:
-            if self.error_count:
-                raise UnavailableError("no answer")
-            return super().get_status()
-
         def get_holders(self, round_number: int) -> list[str]:
             self.error_count += 1
-            raise UnavailableError("no answer")
+            raise ApiConnectionError("no answer")
 
     assert list_failed_checks(lost := LostClient(), FakeClient()) == set()
     assert lost.error_count == 1

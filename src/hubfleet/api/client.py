@@ -19,7 +19,14 @@ import msgspec
 from hubfleet.api.formats import FORMATS, check_formats
 from hubfleet.api.monitoring.views import Health
 from hubfleet.api.schema import Acknowledgement, ErrorBody, HeldUpdateList, HolderList, Status
-from hubfleet.errors import ConfigurationError, HubfleetError, NotFoundError, PrunedError, UnavailableError
+from hubfleet.errors import (
+    ApiConnectionError,
+    ConfigurationError,
+    HubfleetError,
+    NotFoundError,
+    PrunedError,
+    UnavailableError,
+)
 from hubfleet.model.files import decode_file, encode_parts
 from hubfleet.model.header import Array
 from hubfleet.model.recycling import BufferRecycler
@@ -256,12 +263,12 @@ class Client:
                     raise _create_error(response.status, error_body)
                 yield response, is_local
         except ConnectionRefusedError:
-            raise UnavailableError(
+            raise ApiConnectionError(
                 f"cannot reach the peer's API at {self.address}: connection refused; "
                 "start the peer, or forward its API port if it runs on another machine"
             ) from None
         except (OSError, http.client.HTTPException) as error:
-            raise UnavailableError(f"cannot reach the peer's API at {self.address}: {error}") from None
+            raise ApiConnectionError(f"cannot reach the peer's API at {self.address}: {error}") from None
         finally:
             connection.close()
 

@@ -16,7 +16,7 @@ from hubfleet.audit.checks import (
     check_agreement,
     check_holders,
 )
-from hubfleet.errors import HubfleetError, NotFoundError, PrunedError, UnavailableError
+from hubfleet.errors import ApiConnectionError, HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.peer.views import ForkView, RoundView
@@ -68,7 +68,7 @@ def fetch_model(client: Client, view: RoundView) -> tuple[bytes | None, list[Vio
 
 
 def _report_fetch_error(subject: str, error: HubfleetError) -> Iterator[Violation]:
-    if error.http_status == HTTPStatus.UNAUTHORIZED:
+    if isinstance(error, ApiConnectionError) or error.http_status == HTTPStatus.UNAUTHORIZED:
         raise error
     if error.http_status != HTTPStatus.GONE:  # An operator may prune a round.
         yield Violation("P2", "fetch", f"{subject} cannot be fetched and verified: {error}")
@@ -214,7 +214,5 @@ def _check_history(
             if model_count is None or round_number > source.round - model_count:
                 report.model_count += 1
                 violations += fetch_model(client, view)[1]
-        if any(item.check == "fetch" for item in violations):
-            client.get_status()  # Raises if the source itself is lost, which says nothing about the round.
         report.add_violations(violations)
     return source_claims
