@@ -87,3 +87,21 @@ def test_two_slow_clients_of_one_slot_both_finish_beside_a_fast_one(monkeypatch)
         assert transfers.result() == ["done", "done"]
 
     asyncio.run(run_script())
+
+
+def test_slow_client_of_one_slot_never_locks_out_a_fast_one(monkeypatch):
+    monkeypatch.setattr("hubfleet.api.slots.PREEMPTION_SECONDS", 0.02)
+    monkeypatch.setattr("hubfleet.api.slots.QUEUE_TIMEOUT_SECONDS", 5.0)
+
+    async def run_script():
+        slots = RequestSlots(1)
+
+        async def transfer_model(seconds):
+            async with slots.acquire(mock.Mock()) as slot:
+                await slot.wait_for_client(asyncio.sleep(seconds))
+
+        for _ in range(12):
+            slow, fast = await asyncio.gather(transfer_model(10), transfer_model(0), return_exceptions=True)
+            assert isinstance(slow, UnavailableError) and fast is None
+
+    asyncio.run(run_script())

@@ -18,7 +18,6 @@ QUEUE_TIMEOUT_SECONDS = 30.0
 """A queued request is refused once no request has received a slot for this long."""
 PREEMPTION_SECONDS = 2.0
 """How long, in total, the newest slot may wait for its client while other requests are queued."""
-BACKOFF_RESET_SECONDS = 600.0
 
 
 def release_tracebacks(error: BaseException | None) -> None:
@@ -33,7 +32,8 @@ def release_tracebacks(error: BaseException | None) -> None:
 
 
 class Slot:
-    def __init__(self) -> None:
+    def __init__(self, limit_seconds: float = PREEMPTION_SECONDS) -> None:
+        self.limit_seconds = limit_seconds
         self._client_seconds = 0.0
         self._wait_start_time = 0.0
         self._timeout: asyncio.Timeout | None = None
@@ -53,21 +53,24 @@ class Slot:
             self._timeout = None
             self._client_seconds += get_time() - self._wait_start_time
 
-    def preempt_if_slow(self, limit_seconds: float) -> bool:
+    def preempt_if_slow(self) -> None:
         now = get_time()
-        is_slow = self._client_seconds + now - self._wait_start_time > limit_seconds
+        is_slow = self._client_seconds + now - self._wait_start_time > self.limit_seconds
         if is_slow and self._timeout and not self._timeout.expired():
             self._is_preempted = True
             self._timeout.reschedule(now)
-            return True
-        return False
+
+    def inherit_limit(self, previous: "Slot") -> None:
+        """A request that has preempted another gets twice its time, so that one of two slow clients finishes."""
+        if previous._is_preempted:
+            self.limit_seconds = 2 * previous.limit_seconds
 
 
 class RequestSlots:
     """Slots are granted in order of arrival.
 
     Only the newest slot can be preempted. So the queue always advances, and the older slow transfers finish.
-    A single slot is always the newest, so there each preemption doubles the time that the next transfers get.
+    A single slot is always the newest, and needs Slot.inherit_limit for that.
     """
 
     def __init__(self, slot_count: int) -> None:
@@ -75,29 +78,26 @@ class RequestSlots:
         self._slots: list[Slot] = []
         self._queue = asyncio.Lock()
         self._released = Signal()
-        self._grant_time = self._preemption_time = 0.0
-        self._preemption_seconds = PREEMPTION_SECONDS
-
-    def _preempt_newest(self) -> None:
-        if self._grant_time > self._preemption_time + BACKOFF_RESET_SECONDS:
-            self._preemption_seconds = PREEMPTION_SECONDS
-        if self._slots[-1].preempt_if_slow(self._preemption_seconds) and self._slot_count == 1:
-            self._preemption_seconds *= 2
-            self._preemption_time = get_time()
+        self._grant_time = 0.0
+        self._limit_seconds = PREEMPTION_SECONDS
+        """Of a request that preempts none. A queued one must not time out behind it."""
 
     @asynccontextmanager
     async def acquire(self, request: web.Request) -> AsyncIterator[Slot]:
         """Raises UnavailableError."""
-        arrival_time, slot = get_time(), Slot()
+        arrival_time, slot = get_time(), Slot(self._limit_seconds)
         async with self._queue:
             while request.transport and len(self._slots) >= self._slot_count:
                 if get_time() > max(arrival_time, self._grant_time) + QUEUE_TIMEOUT_SECONDS:
                     raise UnavailableError(f"other requests held every slot for {QUEUE_TIMEOUT_SECONDS:g} s")
-                self._preempt_newest()
+                self._slots[-1].preempt_if_slow()
+                if self._slot_count == 1:
+                    slot.inherit_limit(self._slots[0])
                 await self._released.wait(PREEMPTION_SECONDS / 20)
             if request.transport is None:
                 raise UnavailableError("the client has closed the connection")
             self._slots.append(slot)
+            self._limit_seconds = min(max(self._limit_seconds, slot.limit_seconds), QUEUE_TIMEOUT_SECONDS / 2)
             self._grant_time = get_time()
         try:
             yield slot
