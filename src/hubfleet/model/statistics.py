@@ -64,14 +64,20 @@ def find_statistics(header: bytes, model: Buffer | None = None) -> tuple[str, ..
 
 
 def _list_aliases(originals: Sequence[Tensor], tensors: Sequence[Tensor], model: Buffer | None) -> list[str]:
-    """Return the tensors that equal one of originals and are not constant, whatever their names suggest."""
-    distinctive = [tensor for tensor in originals if tensor.element_count and _is_distinctive(tensor, model)]
-    sizes = {tensor.element_count for tensor in distinctive}
-    contents = {_identify_content(tensor, model) for tensor in distinctive}
+    """Return the tensors that equal one of originals despite their names. A new bias equals a new mean untied."""
+
+    def may_be_tied(tensor: Tensor) -> bool:
+        return model is not None and (not _is_vector(tensor) or _is_distinctive(tensor, model))
+
+    originals = [tensor for tensor in originals if tensor.element_count and may_be_tied(tensor)]
+    sizes = {tensor.element_count for tensor in originals}
+    contents = {_identify_content(tensor, model) for tensor in originals}
     return [
         tensor.name
         for tensor in tensors
-        if tensor.element_count in sizes and _identify_content(tensor, model) in contents
+        if tensor.element_count in sizes
+        and may_be_tied(tensor)
+        and _identify_content(tensor, model) in contents
     ]
 
 

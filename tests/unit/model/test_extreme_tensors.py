@@ -68,3 +68,16 @@ def test_named_parameter_that_is_tied_to_a_named_statistic_has_its_kind():
     centers = np.arange(-3, 3, dtype=np.float32).reshape(2, 3)
     tensors = {"head.weight": centers, "prior.mean": centers, "z": centers, "body.weight": 2 * centers}
     assert classify_tensors(tensors) == {"head.weight", "prior.mean", "z"}
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [
+        (5, 8),
+        pytest.param((8,), marks=pytest.mark.xfail(strict=True, reason="a new BatchNorm looks the same")),
+    ],
+    ids=str,
+)
+def test_zero_parameter_that_is_tied_to_a_named_statistic_has_its_kind(shape):
+    zeros = np.zeros(shape, np.float32)
+    assert classify_tensors({"head.bias": zeros, "prior.mean": zeros}) == {"head.bias", "prior.mean"}
