@@ -6,4 +6,5 @@
   The loss is checked again for each round. A lease outlasts the round in which it was taken, so the answers of a large fleet do not expire while they are collected.
 - **Cost.** New updates get 503 in the whole fleet while the change commits, and after an interrupted command until the round ends. A box that is cut off meanwhile refuses them until it returns. `Client` retries that.
 - **A regression of the first version.** After a restart, every marker meant a removal, so the box refused the copies of a repair, and an independent test lost an update. The marker now says which it is.
+  That test also showed a box that was off during the survey, returned and acknowledged. A peer with the lease now refuses a new copy from an owner without it.
 - **Test.** `test_no_update_is_acknowledged_while_a_lower_max_staleness_commits`.

@@ -247,3 +247,42 @@ def test_no_update_is_acknowledged_while_a_lower_max_staleness_commits(is_restar
         assert owner.ledger.roster.settings.max_staleness == 0
         assert not any(host.peer.components.drain.is_active for host in simulation.hosts)
         simulation.workload.is_submitting = True
+
+
+def test_box_that_returns_while_a_lower_max_staleness_commits_acknowledges_no_update():
+    with run_fleet() as simulation:
+        owner, via = simulation.hosts[3], simulation.hosts[-1]
+        simulation.workload.is_submitting = False
+        simulation.wait_for_round(2, simulation.hosts)
+        owner.kill()
+        for host in simulation.list_other_hosts([owner]):
+            host.peer.components.voter._may_vote = lambda heartbeat, proposal: False
+        simulation.operator.submit(
+            via, simulation.operator.sign_change(via, settings=Settings(max_staleness=0))
+        )
+        simulation.run_until(
+            lambda: getattr(via.peer.components.follower.heartbeat, "proposal", None), 60, "the vote"
+        )
+        owner.start()
+        simulation.wait_for_round(2, [owner])
+
+        with pytest.raises(UnavailableError, match="no second peer"):
+            submit_update(simulation, owner)
+
+
+def test_last_copy_of_an_update_survives_damage_to_its_trailer_and_a_restart():
+    with run_fleet(2) as simulation:
+        owner, holder = site = simulation.hosts[:2]
+        path = store.get_update_path(update_id := find_update(simulation, owner))
+        simulation.partition(site, simulation.list_other_hosts(site))
+        holder.wipe_disk()
+        size = owner.peer.components.vector_store.geometry.vector_size
+        data = owner.disk.files.read_durable(path)
+        owner.corrupt_file(path, data[:size] + bytes(len(data) - size))
+        simulation.run_for(30.0)
+
+        owner.lose_power()
+        simulation.start_all()
+        simulation.heal_all()
+        simulation.wait_for_round(3, simulation.hosts)
+        assert update_id in simulation.monitor.exactly_once.included_rounds

@@ -40,6 +40,7 @@ class Offer(Message, frozen=True):
     is_sender_fenced: bool = False
     branch_id: bytes | None = None
     """The sender's Ledger.find_branch_id of the base round. A shard has none, since its plan shows the branch."""
+    is_sender_drained: bool = False
 
 
 class OfferReply(Message, frozen=True):
@@ -78,6 +79,7 @@ class Transfers:
         self.find_conflicts: Callable[[Manifest], list[UpdateKey]] = lambda manifest: []
         self.wait_for_download: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self.takes_updates: Callable[[], bool] = lambda: True
+        self.is_drained: Callable[[], bool] = lambda: False
         self.geometry = vector_store.geometry
         self.measured_wan_seconds: float | None = None
         """How long the latest upload to the hubs needed for one vector."""
@@ -259,7 +261,7 @@ class Transfers:
         manifest = await self.build_sent_manifest(vector, may_quantize=is_shard)
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
-            offer = Offer(manifest, kind, self._is_fenced(), branch_id)
+            offer = Offer(manifest, kind, self._is_fenced(), branch_id, self.is_drained())
             reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward)
             self.progress.holder_counts[manifest.base_round][target] = reply.progress_count
             return reply
@@ -311,6 +313,8 @@ class Transfers:
             # A removal would miss this copy, with which sender would acknowledge the update.
             if not self.takes_updates():
                 raise RefusedError("this peer has not joined the fleet yet, or is being removed")
+            if self.is_drained() and not offer.is_sender_drained and manifest.updates[0].peer == sender:
+                raise RefusedError("an operator is lowering max_staleness, and has not seen this update")
             if offer.is_sender_fenced and self._is_fenced() and manifest.updates[0].peer == sender:
                 raise RefusedError(
                     "both peers are fenced, and may have forgotten that they are being removed"

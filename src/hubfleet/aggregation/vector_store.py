@@ -358,8 +358,7 @@ class VectorStore:
             self._verify_chunks(entry, geometry.get_covering_chunks(blocks))
             if is_update and len(entry.verified_chunks) == len(geometry.chunks):
                 _check_update(entry.manifest, [entry.digests[index] for index in geometry.blocks])
-                trailer = encode_with_checksum(entry.manifest)
-                disk.write(entry.path, geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer])
+                self._write_trailer(entry)
                 if is_own_update:
                     sync_update()
 
@@ -480,7 +479,17 @@ class VectorStore:
     def _read_device_block(self, entry: Entry, index: int) -> None:
         self._context.disk.evict_cache(entry.path)
         self._read_blocks(entry, range(index, index + 1))
-        _decode_trailer(self._context.disk.read(entry.path, self.geometry.vector_size))
+        try:
+            _decode_trailer(self._context.disk.read(entry.path, self.geometry.vector_size))
+        except CorruptionError:  # The manifest is in memory, and this may be the last copy of the vector.
+            self._write_trailer(entry)
+            self._context.disk.sync_file(entry.path)
+
+    def _write_trailer(self, entry: Entry) -> None:
+        trailer = encode_with_checksum(entry.manifest)
+        self._context.disk.write(
+            entry.path, self.geometry.vector_size, [len(trailer).to_bytes(4, "little"), trailer]
+        )
 
     def _handle_read_error(self, entry: Entry, error: OSError) -> None:
         if self.contains(entry):

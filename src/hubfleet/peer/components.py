@@ -137,6 +137,7 @@ class PeerComponents:
         # Circular dependencies: each callee is constructed after its caller.
         transfers.wait_for_download = disseminator.wait_for_download
         transfers.takes_updates = lambda: catch_up.has_joined and not self.drain.is_leaving
+        transfers.is_drained = lambda: self.drain.is_active
         links.throttle.is_lagging = lambda: disseminator.is_lagging
 
     def _has_quorum_contact(self) -> bool:
