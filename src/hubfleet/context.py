@@ -14,7 +14,7 @@ from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.runtime.tasks import Signal, TaskOwner
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.write_failures import WriteFailures
-from hubfleet.transport.admission import Access
+from hubfleet.transport.admission import MAX_PROOF_BYTES, Access
 from hubfleet.transport.keyring import Keyring
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.network import Network
@@ -144,10 +144,15 @@ class PeerContext:
         return self.roster.get_name(peer_id)
 
     def get_removal_proof(self, peer_id: int) -> bytes:
-        """Return the encoded SignedChange of the recovery that removed peer_id, or b"" if none did."""
-        removal_round = self.roster.find_removal_round(peer_id)
-        recoveries = (entry for entry in self.ledger.recoveries.values() if entry.round == removal_round)
-        return next((msgspec.msgpack.encode(entry.signed) for entry in recoveries), b"")
+        """Return the encoded list of the signed recoveries that may exclude peer_id, or b"" if there is none.
+
+        Besides removing peer_id, a recovery may have abandoned a history that enrolled a peer with that id.
+        """
+        removal_round, entries = self.roster.find_removal_round(peer_id), self.ledger.recoveries.values()
+        changes = [entry.signed for entry in entries if removal_round is None or entry.round <= removal_round]
+        while len(proof := msgspec.msgpack.encode(changes)) > MAX_PROOF_BYTES:
+            del changes[0]
+        return proof if changes else b""
 
     def get_address(self, peer_id: int) -> str | None:
         member = self.roster.by_id.get(peer_id)

@@ -246,6 +246,25 @@ def test_survivor_adopts_a_recovery_although_no_record_proves_its_migrated_round
         assert stale.get_status().is_voter
 
 
+def test_pruned_migrated_records_are_repaired_while_every_holder_is_wiped_in_turn(end_old_release):  # noqa: F811
+    with open_simulation(*[1] * 6) as simulation:
+        returning, *others = simulation.hosts
+        returning.kill()
+        run_rounds(simulation, others, 8)
+        end_old_release()
+        run_rounds(simulation, others, 4)
+        commit_change(simulation, others[0], pruned_round_count=others[0].ledger.round - 1)
+        for host in others:
+            host.wipe_disk()
+            host.start()
+            run_rounds(simulation, others, 6)
+
+        returning.start()
+
+        latest_round = others[0].ledger.round
+        simulation.run_until(lambda: returning.ledger.round >= latest_round, 60, "the catch-up")
+
+
 def test_stored_record_of_another_branch_does_not_stop_the_start():
     with open_simulation(2, 1, 2) as simulation:
         (other, wiped), (host, *majority) = create_fork(simulation, (12, 0))

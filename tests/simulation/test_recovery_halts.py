@@ -33,7 +33,8 @@ def test_lost_majority_halts_through_its_only_peer_that_reaches_a_member(is_rest
         wait_for_rounds(simulation, survivors, draft.parent.round + 10)
 
 
-def test_lost_peer_that_was_enrolled_while_the_survivors_were_off_halts():
+@pytest.mark.parametrize("recovery_count", [1, 2])
+def test_lost_peer_that_was_enrolled_while_the_survivors_were_off_halts(recovery_count):
     with run_fleet(*[1] * 8, spares=(0,), is_audited=False) as simulation:
         simulation.monitor.checkers.clear()
         survivors, (late,) = simulation.hosts[:3], simulation.operator.list_spares()
@@ -43,7 +44,12 @@ def test_lost_peer_that_was_enrolled_while_the_survivors_were_off_halts():
         run_rounds(simulation, 1)
         simulation.start_callbacks.clear()  # Their checks assume a single history of roster changes.
         restart_survivors(simulation, survivors)
-        recover_fleet(simulation, survivors[0])
+        draft = recover_fleet(simulation, survivors[0])
+        if recovery_count == 2:
+            wait_for_rounds(simulation, survivors, draft.parent.round + 3)
+            survivors[2].wipe_disk()
+            restart_survivors(simulation, survivors)
+            recover_fleet(simulation, survivors[0])
 
         late.start()
 

@@ -97,7 +97,7 @@ class State(msgspec.Struct, frozen=True):
     claim_id: int | None = None
     """Set from the claim or migration of a store of incarnation 0 until its first activation, also across a move."""
     halt_proof: bytes = b""
-    """The encoded SignedChange of the recovery that has halted this peer."""
+    """The Denied.proof with the recovery that has halted this peer."""
 
 
 def _read_state(disk: Disk) -> tuple[State, int, str, bool]:

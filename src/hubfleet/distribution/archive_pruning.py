@@ -65,7 +65,8 @@ class Pruner:
         """Return whether an operator has released the round, so that no copy of it may be made."""
         roster = self._context.roster
         is_ordered = roster.pruned_round_count <= round_number < self._get_ordered_round_count()
-        return is_ordered or round_number < roster.oldest_record_round
+        is_migrated = round_number in self._context.ledger.ancestry.migrated_rounds
+        return is_ordered or (round_number < roster.oldest_record_round and not is_migrated)
 
     def announce_change(self, signed: SignedChange) -> None:
         """Flood signed if it is a prune. Call this repeatedly, for as long as the operator waits for the commit."""
@@ -134,8 +135,7 @@ class Pruner:
         while True:
             await changed.wait_until(lambda: self._get_pruned_limits() > limits)  # noqa: B023
             model_limit, record_limit = limits = self._get_pruned_limits()
-            # Before the Ancestry, only the record itself shows which branch a returning peer is on (rule S11).
-            migrated_rounds = range(1, self._context.ledger.ancestry.first_round)
+            migrated_rounds = self._context.ledger.ancestry.migrated_rounds
             rounds = [
                 number
                 for number in await self._list_rounds_below(model_limit)

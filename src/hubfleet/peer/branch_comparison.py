@@ -59,9 +59,9 @@ class BranchComparison:
         if record_hash := ledger.find_record_hash(round_number):
             return record_hash
         with suppress(PrunedError, UnavailableError):
-            return (await self._components.history.search_record(round_number)).record.hash
+            return (await self._components.history.fetch_record(round_number)).record.hash
         with suppress(PrunedError, UnavailableError):  # The next round has other holders.
-            return (await self._components.history.search_record(round_number + 1)).record.body.parent_hash
+            return (await self._components.history.fetch_record(round_number + 1)).record.body.parent_hash
         return None
 
     async def find_divergence(self, channel: Channel) -> Divergence | None:

@@ -94,7 +94,7 @@ class RecoveryParticipant:
         context.messenger.serve(RestoreInitialRound, self._serve_initial_round, slot_count=1)
         context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
         context.messenger.admission.denial_callbacks.append(self._on_denied)
-        context.messenger.admission.get_recovery_proof = self._get_recovery_proof
+        context.messenger.admission.get_halt_proof = lambda: self._state.halt_proof
 
     def _may_adopt(self, ledger: Ledger) -> bool:
         current, timeline = self._context.ledger, ledger.roster.timeline
@@ -269,12 +269,6 @@ class RecoveryParticipant:
         await self._save_state()
         return ledger.round, b""
 
-    def _get_recovery_proof(self) -> bytes:
-        recoveries = list(self._context.ledger.recoveries.values())
-        return self._state.halt_proof or (
-            msgspec.msgpack.encode(recoveries[-1].signed) if recoveries else b""
-        )
-
     def _is_excluded(self, recovery: Change) -> bool:
         """Return whether a recovery that the ledger lacks removes this peer, or abandons its enrolment."""
         context = self._context
@@ -288,12 +282,18 @@ class RecoveryParticipant:
         if not denied.proof or context.is_halted:
             return
         try:
-            change = context.decode_change(msgspec.msgpack.decode(denied.proof, type=SignedChange))
+            changes = list(
+                map(context.decode_change, msgspec.msgpack.decode(denied.proof, type=list[SignedChange]))
+            )
         except ValueError as error:
             logger.debug("ignoring an invalid proof of removal: %s", error)
             return
-        # A later recovery may have started from a side that an earlier, abandoned one had removed.
-        is_later = _get_first_round(change.timeline) > _get_first_round(context.roster.timeline)
-        if change.timeline and is_later and self._is_excluded(change):
-            self._state.halt_proof = denied.proof
-            self._halt(f"the fleet was recovered without this peer in round {change.timeline.first_round}")
+        for change in changes:
+            # A later recovery may have started from a side that an earlier, abandoned one had removed.
+            is_later = _get_first_round(change.timeline) > _get_first_round(context.roster.timeline)
+            if change.timeline and is_later and self._is_excluded(change):
+                self._state.halt_proof = denied.proof
+                self._halt(
+                    f"the fleet was recovered without this peer in round {change.timeline.first_round}"
+                )
+                return

@@ -71,8 +71,8 @@ class Admission:
         self.on_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
         """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
-        self.get_recovery_proof: Callable[[], bytes] = lambda: b""
-        """Returns Denied.proof for a peer whose removal is not in the roster, as one of an abandoned history."""
+        self.get_halt_proof: Callable[[], bytes] = lambda: b""
+        """Returns the Denied.proof that has halted this peer, which passes it on."""
         self.key_generation = 0
         """The key generation of this peer's current certificate."""
         self.handshake_times: dict[int, float] = {}
@@ -159,7 +159,7 @@ class Admission:
     def _get_proof(self, peer_id: int) -> bytes:
         if peer_id in self._proof_receivers:
             return b""
-        return self._directory.get_removal_proof(peer_id) or self.get_recovery_proof()
+        return self.get_halt_proof() or self._directory.get_removal_proof(peer_id)
 
     def _send_denial(self, channel: Channel, denied: Denied) -> None:
         channel.send(denied)
