@@ -229,7 +229,9 @@ class Round:
         if is_uploading:
             self._timing.expiring_progress_time = now
         has_draft = self._draft or (self._previous and self._previous.is_closed)
-        return self.phase == Phase.COLLECT and not has_draft and now < self._get_close_time()
+        # An accepted update needs no wait, and a plan that forgets it renews the wait.
+        is_in_time = now < self._get_close_time() or self.admission.has_key(key)
+        return self.phase == Phase.COLLECT and not has_draft and is_in_time
 
     def on_content_checked(self, content: RoundContent, is_correct: bool, now: float) -> None:
         """The hubs get no request before this, since they would take a wrong checksum for a fault of their own."""

@@ -155,6 +155,15 @@ def test_round_waits_past_its_timeout_while_that_costs_less_than_a_further_round
     assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
 
 
+def test_accepted_update_in_its_last_round_is_confirmed_after_the_close_time():
+    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=2.0))
+    script.respond(expiring_owners=(6,))
+    script.run_for(10.0)
+    assert not script.round.on_expiring_update((5, 0), script.now)
+    script.submit([5])
+    assert script.round.on_expiring_update((5, 0), script.now)
+
+
 def test_pending_updates_that_never_arrive_do_not_delay_the_rotation_of_the_hubs():
     script = RoundScript()
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
