@@ -1,11 +1,19 @@
 """Faults during the upload of a batch. The uplink of the first site needs about a minute for one."""
 
+import dataclasses
+
+import pytest
 from msgspec.structs import replace
 
+from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
 from tests.simulation.test_membership import commit_change
+
+UNSTATED_RATES_CONFIG = create_config(
+    (Site(1, 100.0, 100.0),) * 5, coordinates_per_peer=2**16, has_rates_in_roster=False
+)
 
 
 def create_slow_site_config(collect_timeout):
@@ -15,6 +23,16 @@ def create_slow_site_config(collect_timeout):
         coordinates_per_peer=2**16,
         training_time=5.0,
     )
+
+
+def limit_first_uplink(simulation, copy_seconds):
+    """Start a fleet without updates. Return the first host, and a vector that needs copy_seconds on its uplink."""
+    simulation.workload.is_submitting = False
+    simulation.start_all()
+    simulation.wait_for_round(1, simulation.hosts)
+    vector = bytes(4 * simulation.config.coordinate_count)
+    simulation.network.site_ports[0].uplink.set_rate(8e-6 * len(vector) / copy_seconds)
+    return simulation.hosts[0], vector
 
 
 def test_upload_keeps_its_encoding_if_batch_bits_change_before_a_holder_is_lost():
@@ -50,3 +68,36 @@ def test_holder_that_restarts_in_mid_upload_gets_its_chunks_again_and_stays_a_hu
 
         view = run_to_round(simulation, 1)
         assert (set(view.hubs), len(view.updates)) == ({hub.name for hub in hubs}, len(simulation.hosts))
+
+
+def test_acknowledgement_waits_for_a_copy_that_makes_progress():
+    """No rate is stated, and the copy needs 25 s, which is more than the timeout of 15 s."""
+    with Simulation(UNSTATED_RATES_CONFIG, 0) as simulation:
+        owner, vector = limit_first_uplink(simulation, copy_seconds=25.0)
+
+        assert simulation.call_peer(owner, lambda peer: peer.submit_update(1, 1, vector))
+
+
+@pytest.mark.parametrize(("is_cut_off", "expected_seconds"), [(False, 45.0), (True, 15.0)])
+def test_wait_for_a_copy_is_bounded(is_cut_off, expected_seconds):
+    with Simulation(UNSTATED_RATES_CONFIG, 0) as simulation:
+        owner, vector = limit_first_uplink(simulation, copy_seconds=60.0)
+        if is_cut_off:
+            simulation.partition([owner], simulation.list_other_hosts([owner]))
+        start_time = simulation.now
+
+        with pytest.raises(UnavailableError, match="no second peer"):
+            simulation.call_peer(owner, lambda peer: peer.submit_update(1, 1, vector))
+
+        assert simulation.now - start_time == pytest.approx(expected_seconds, abs=0.5)
+
+
+def test_last_round_does_not_wait_for_an_update_whose_first_copy_is_overdue():
+    settings = Settings(round_period=10.0, collect_timeout=5.0, max_staleness=2)
+    with Simulation(dataclasses.replace(UNSTATED_RATES_CONFIG, settings=settings), 0) as simulation:
+        owner, vector = limit_first_uplink(simulation, copy_seconds=100.0)
+
+        with pytest.raises((UnavailableError, InvalidUpdateError)):
+            simulation.call_peer(owner, lambda peer: peer.submit_update(1, 1, vector))
+
+        assert simulation.history.latest_round >= 4

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 
 import msgspec
 
@@ -55,6 +56,10 @@ class UpdateReplicator:
         lan_seconds = 2 * self._transfers.estimate_lan_seconds()
         is_recent = get_time() - self._confirmed_times[entry] < self._context.heartbeat_interval + lan_seconds
         return is_recent and self._context.is_in_site(self.replicas[entry])
+
+    def get_progress_time(self, entry: Entry) -> float:
+        """Return when a copy of entry last made progress."""
+        return self._transfers.copy_progress_times.get(entry, -math.inf)
 
     async def run(self) -> None:
         tasks: dict[Entry, asyncio.Task[None]] = {}

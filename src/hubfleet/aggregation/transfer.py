@@ -15,7 +15,7 @@ from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
 from hubfleet.aggregation.uplink_probe import UplinkProbe
-from hubfleet.aggregation.vector_store import Vector, VectorKind, VectorStore
+from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import UpdateKey
@@ -89,6 +89,8 @@ class Transfers:
         self.slow_holders: dict[int, tuple[int, int]] = {}
         """The holders that have needed a backup, each with the round and the coordinator at that time."""
         self.progress = RelayProgress(context)
+        self.copy_progress_times: WeakKeyDictionary[Entry, float] = WeakKeyDictionary()
+        """When another peer last confirmed blocks of a copy of each update."""
         self.sent_bytes = RateMeter(lambda: context.settings.progress_window)
         """The payload that other sites have confirmed."""
         self.uplink_probe = UplinkProbe(context, self.sent_bytes)
@@ -229,7 +231,9 @@ class Transfers:
                 )
                 if not context.is_in_site(target):
                     self.sent_bytes.add_bytes(len(payload), get_time())
-                if kind != VectorKind.UPDATE:
+                if kind == VectorKind.UPDATE:
+                    self.copy_progress_times[vector.terms[0][1]] = get_time()
+                else:
                     self.progress.note_progress(manifest.base_round)
             return is_stored
 

@@ -18,6 +18,7 @@ from hubfleet.runtime.tasks import get_time
 MAX_PENDING_COUNT = 8
 MAX_METRIC_NAME_LENGTH = 64
 ACKNOWLEDGE_TIMEOUT_FACTOR = 3  # In request timeouts, plus the time to copy one update over the uplink.
+MAX_RENEWAL_COUNT = 2  # Of that timeout, while the copy makes progress.
 
 
 class Updates:
@@ -88,17 +89,19 @@ class Updates:
         """Return True once a second peer has entry on disk, or False once its key is settled."""
         context, replicator = self._context, self._replicator
         copy_seconds = self._vector_store.geometry.vector_size / context.member.uplink_bytes_per_second
-        deadline = (
-            get_time() + ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout + 2 * copy_seconds
-        )
-        await replicator.changed.wait_until(
+        timeout = ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout
+        deadline = get_time() + timeout + 2 * copy_seconds
+        hard_deadline = deadline + MAX_RENEWAL_COUNT * timeout
+        while get_time() < deadline and not await replicator.changed.wait_until(
             lambda: entry in replicator.replicas or not self._vector_store.contains(entry),
             deadline - get_time(),
-        )
+        ):
+            entry.is_unacknowledged |= is_new  # No further round stays open for it.
+            # The stated rate may be missing, and other transfers share the links of both peers.
+            deadline = min(hard_deadline, replicator.get_progress_time(entry) + timeout)
         if not self._vector_store.is_open(entry.manifest):
             return False
         if entry not in replicator.replicas:
-            entry.is_unacknowledged |= is_new
             raise UnavailableError("no second peer has stored the update yet; a retry is safe")
         return True
 
