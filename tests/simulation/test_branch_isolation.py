@@ -3,7 +3,7 @@
 import pytest
 
 from hubfleet.aggregation.vector_store import VectorKind
-from hubfleet.errors import InvalidUpdateError
+from hubfleet.errors import ConflictError, InvalidUpdateError
 from hubfleet.transport.channel import RefusedError
 from simulator import store
 from tests.simulation.test_forks import (
@@ -263,6 +263,37 @@ def test_pruned_migrated_records_are_repaired_while_every_holder_is_wiped_in_tur
 
         latest_round = others[0].ledger.round
         simulation.run_until(lambda: returning.ledger.round >= latest_round, 60, "the catch-up")
+
+
+@pytest.mark.parametrize(
+    "first_lost_round",
+    [
+        6,
+        pytest.param(
+            3,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="no two surviving records differ"
+            ),
+        ),
+    ],
+)
+def test_recovery_refuses_a_survivor_of_another_migrated_branch(end_old_release, first_lost_round):  # noqa: F811
+    """The branches differ from round 3 on."""
+    with open_simulation(2, 1, 2) as simulation:
+        (stale, _), majority = create_fork(simulation, (4, 10))
+        end_old_release()
+        run_rounds(simulation, majority, 2)
+        stop_hosts(majority)
+        remove_records(majority, range(first_lost_round, stale.ledger.round + 2))
+        start_hosts([stale, *majority[:2]])
+        simulation.run_for(30.0)
+        majority[1].flip_bit("state")
+        stop_hosts(majority[1:2])
+        majority[1].start()
+        simulation.run_for(30.0)
+
+        with pytest.raises(ConflictError, match=f"{stale.name} has another record of round 5"):
+            recover_fleet(simulation, majority[0])
 
 
 def test_stored_record_of_another_branch_does_not_stop_the_start():

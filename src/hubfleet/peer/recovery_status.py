@@ -24,7 +24,7 @@ from hubfleet.peer.recovery_plan import (
     is_compatible,
     list_holders,
 )
-from hubfleet.peer.recovery_verification import restore_initial_round, verify_rounds
+from hubfleet.peer.recovery_verification import check_migrated_survivors, restore_initial_round, verify_rounds
 from hubfleet.peer.survey import check_all_running_answered, check_roster_is_current, survey_members
 from hubfleet.runtime.tasks import get_time
 from hubfleet.runtime.text import format_list
@@ -103,6 +103,7 @@ async def collect_recovery_status(
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     if plan.is_needed:
         _check_stored_records(on_branch, parent)
+        await check_migrated_survivors(components, on_branch, parent)
         if order is None:
             _check_freeze_is_possible(reports, ledger, fork)
             holders = list_holders([item for item in reports if item.peer_id not in leaving], fork)

@@ -7,10 +7,13 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from hubfleet.distribution.download import VerifyRound
-from hubfleet.errors import UnavailableError
+from hubfleet.distribution.ledger_transfer import GetRecordHash
+from hubfleet.errors import ConflictError, UnavailableError
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.ledger.record import Digest
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_participant import RestoreInitialRound
-from hubfleet.peer.recovery_plan import RecoveryPlan
+from hubfleet.peer.recovery_plan import RecoveryPlan, StoreReport
 from hubfleet.peer.survey import MAX_CONCURRENT_REQUESTS
 from hubfleet.runtime.tasks import get_time, run_concurrently
 
@@ -72,3 +75,50 @@ async def restore_initial_round(components: PeerComponents, plan: RecoveryPlan) 
                 damaged_rounds=tuple(number for number in plan.damaged_rounds if number),
             )
     return plan
+
+
+async def check_migrated_survivors(
+    components: PeerComponents, reports: Sequence[StoreReport], parent: Ledger
+) -> None:
+    """Raise ConflictError if a survivor from before parent's Ancestry is on another branch.
+
+    The latest round whose hash both it and a current survivor store also covers all earlier rounds.
+    """
+    first_round = min(parent.ancestry.first_round, max(report.round for report in reports))
+
+    def list_known_rounds(report: StoreReport) -> set[int]:
+        return {
+            number - offset for number in report.stored_rounds if number <= first_round for offset in (0, 1)
+        }
+
+    async def fetch_hash(peer_id: int, round_number: int) -> bytes | None:
+        try:
+            (record_hash,), _ = await components.history.call(
+                peer_id, GetRecordHash(round_number), tuple[Digest | None]
+            )
+        except OSError as error:
+            raise UnavailableError(f"peer {parent.roster.get_name(peer_id)}: {error}") from None
+        return record_hash
+
+    holders = {
+        number: report.peer_id
+        for report in reports
+        if report.round >= first_round
+        for number in list_known_rounds(report)
+        if number > 0
+    }
+    for report in (item for item in reports if item.latest_round < first_round):
+        for number in sorted(list_known_rounds(report) & holders.keys(), reverse=True):
+            own_hash, other_hash = [
+                await fetch_hash(item, number) for item in (report.peer_id, holders[number])
+            ]
+            if not (own_hash and other_hash):
+                continue
+            if own_hash == other_hash:
+                break
+            name, holder = map(parent.roster.get_name, (report.peer_id, holders[number]))
+            raise ConflictError(
+                f"peer {name} has another record of round {number} than {holder}, so the history has forked; to "
+                f"abandon the branch of {name}, stop it, move state, rounds/, archive/ and updates/ out of its "
+                "data/, and start it"
+            )
