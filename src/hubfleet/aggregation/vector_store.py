@@ -40,9 +40,11 @@ from hubfleet.storage.disk import is_out_of_space
 from hubfleet.storage.durable import (
     TEMPORARY_SUFFIX,
     CorruptionError,
+    clean_directory,
     decode_with_checksum,
     encode_with_checksum,
     is_damage,
+    suppress_read_only,
 )
 from hubfleet.storage.spare_files import SpareFiles
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES
@@ -156,6 +158,7 @@ class VectorStore:
         self._current_plan = current_plan
         self._commit_time = self._space_error_time = -math.inf
         self._file_count = 0
+        self._are_loaded_names_synced = True
         self._spare_files = SpareFiles(context.disk, UPDATE_DIRECTORY, SPARE_FILE_COUNT, syncs_removal=False)
 
     def list_complete(self, *kinds: VectorKind) -> list[Entry]:
@@ -220,18 +223,22 @@ class VectorStore:
         disk = self._context.disk
 
         def prepare_directories() -> list[str]:
-            for directory in (UPDATE_DIRECTORY, SCRATCH_DIRECTORY):
-                disk.make_directory(directory)
-                for name in disk.list_directory(directory):
-                    if directory == SCRATCH_DIRECTORY or name.endswith(TEMPORARY_SUFFIX):
-                        disk.remove(f"{directory}/{name}")
-            disk.sync_directory(UPDATE_DIRECTORY)
-            disk.sync_directory(".")
-            return disk.list_directory(UPDATE_DIRECTORY)
+            clean_directory(disk, UPDATE_DIRECTORY)
+            clean_directory(disk, SCRATCH_DIRECTORY, suffix="")
+            self._are_loaded_names_synced = False
+            with suppress_read_only():
+                self._sync_loaded_names()
+            names = disk.list_directory(UPDATE_DIRECTORY)
+            return [name for name in names if not name.endswith(TEMPORARY_SUFFIX)]
 
         self._previous_ledger = self._context.ledger
         for name in await disk.run(prepare_directories):
             await self._try_load_update(name)
+
+    def _sync_loaded_names(self) -> None:
+        self._context.disk.sync_directory(UPDATE_DIRECTORY)
+        self._context.disk.sync_directory(".")
+        self._are_loaded_names_synced = True
 
     async def _try_load_update(self, name: str) -> None:
         """An unreadable or damaged file stays while its update is open: a read error can be transient."""
@@ -366,6 +373,11 @@ class VectorStore:
             if not self.contains(entry):
                 return FileNotFoundError("the vector is no longer needed here")
             if entry.is_complete:
+                try:
+                    if not self._are_loaded_names_synced:  # The caller may acknowledge entry.
+                        await self.run_on_disk(self._sync_loaded_names)
+                except OSError as error:
+                    return error
                 return None
             try:
                 await self.run_on_disk(write_blocks)

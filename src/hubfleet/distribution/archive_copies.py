@@ -12,7 +12,7 @@ from hubfleet.distribution.archive_queue import PAUSE_FACTOR, Job, PacedQueue
 from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import History
-from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RoundStore
+from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY, RoundStore
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.change import count_valid_rounds
 from hubfleet.runtime.buffers import Buffer
@@ -71,8 +71,21 @@ class ArchiveCopies:
                 self._fetches.run(self._changed),
                 self._verify_suspect_rounds(),
                 self._retry_failed_operations(),
+                self._report_hung_operations(),
             ]
         )
+
+    async def _report_hung_operations(self) -> None:
+        """The state file may still be writable, so its timeout does not show a read that hangs."""
+        context, paths = self._context, f"{RECENT_DIRECTORY} or {ARCHIVE_DIRECTORY}"
+        while True:
+            await asyncio.sleep(context.settings.failure_timeout)
+            try:
+                self._store.check_responsive()
+            except TimeoutError as error:
+                context.write_failures.record_failure(paths, error)
+            else:
+                context.write_failures.record_success(paths)
 
     async def _retry_failed_operations(self) -> None:
         """Each pass has a time limit, so that a newly damaged latest model does not wait for the whole archive."""
@@ -225,12 +238,17 @@ class ArchiveCopies:
             queue.add_job(round_number, job)
 
     async def _check_round(self, round_number: int, job: Job) -> None:
+        """No read holds the pruner's lock, or one that hangs would block every deletion."""
         history, store = self._history, self._store
+        if self._pruner.is_released(round_number):
+            return
+        needs_model = not history.is_pruned(round_number)
+        commit = await history.verify_round(round_number, job.verified_since, needs_model)
         async with self._pruner.lock:
             if self._pruner.is_released(round_number):
                 return
-            needs_model = not history.is_pruned(round_number)
-            commit = await history.verify_round(round_number, job.verified_since, needs_model)
+            if not self.has_files(round_number):
+                commit = None
             if commit and not store.is_archived(round_number):
                 try:
                     await store.move_to_archive(commit)
@@ -255,10 +273,7 @@ class ArchiveCopies:
                     if model is not None and not history.is_pruned(round_number):
                         await store.save_model(round_number, commit.record.body.model.sha256, model)
                     await store.move_to_archive(commit)
-                    if not await history.verify_round(
-                        round_number, needs_model=not history.is_pruned(round_number)
-                    ):
-                        raise CorruptionError("the new copy fails its verification")
+            await self._verify_new_copy(round_number)
         except PrunedError:
             pass
         except UnavailableError as error:
@@ -268,6 +283,18 @@ class ArchiveCopies:
         except OSError as error:
             self._report_write_failure(round_number, error)
         self._failed_fetches.pop(round_number, None)
+
+    async def _verify_new_copy(self, round_number: int) -> None:
+        """Raises CorruptionError, unless the copy is intact or has been deleted on purpose meanwhile."""
+        history = self._history
+        is_pruned = history.is_pruned(round_number)
+        if (
+            not await history.verify_round(round_number, needs_model=not is_pruned)
+            and round_number in self._store.archived_rounds
+            and not self._pruner.is_released(round_number)
+            and history.is_pruned(round_number) == is_pruned
+        ):
+            raise CorruptionError("the new copy fails its verification")
 
     def _compute_link_seconds(self, job: Job) -> float:
         """The rest of a fetch's duration is latency, or time that it has already left to other traffic."""

@@ -28,8 +28,8 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.disk import ResultT, is_out_of_space
 from hubfleet.storage.durable import (
-    TEMPORARY_SUFFIX,
     CorruptionError,
+    clean_directory,
     decode_with_checksum,
     encode_with_checksum,
     is_damage,
@@ -137,10 +137,7 @@ class RoundStore:
     def remove_partial_files(self) -> None:
         """Create the directories and remove what an interrupted write left. Blocks."""
         for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
-            self._disk.make_directory(directory)
-            for name in self._disk.list_directory(directory):
-                if name.endswith(TEMPORARY_SUFFIX):
-                    self._disk.remove(f"{directory}/{name}")
+            clean_directory(self._disk, directory)
 
     def sync_directories(self) -> None:
         """A killed process may have left names that are visible but not yet durable. Blocks."""

@@ -8,13 +8,16 @@ from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import Commit
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.rejoin import finish_abandonment
-from hubfleet.storage.durable import STORE_VERSION
+from hubfleet.storage.durable import STORE_VERSION, suppress_read_only
 
 logger = logging.getLogger(__name__)
 
 
 async def open_store(components: PeerComponents, read_initial_model: Callable[[], bytes]) -> None:
-    """Return once the store is usable. While the disk fails, this retries and storage_error names the cause."""
+    """Return once the store is usable. While the disk fails, this retries and storage_error names the cause.
+
+    An intact store opens on a read-only disk, since it may have the last copy of a round or an update.
+    """
     context, state = components.context, components.state
     must_save = await state.load()
     await finish_abandonment(components)
@@ -26,7 +29,7 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
         await _check_migration(components)
     components.store.model_lost_callbacks.append(components.catch_up.on_model_lost)
     # The state file names the held round, so the files of that round must be durable first.
-    await state.retry_disk_operation(lambda: context.disk.run(components.store.sync_directories))
+    await state.retry_disk_operation(lambda: _sync_rounds(components))
     context.tasks.spawn(state.run())
     if must_save:
         await state.save()
@@ -34,6 +37,11 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
     components.store.remember_commit(context.ledger.commit)
     state.add_commit(context.ledger.commit)
     await _replay_records(components)
+
+
+async def _sync_rounds(components: PeerComponents) -> None:
+    with suppress_read_only():
+        await components.context.disk.run(components.store.sync_directories)
 
 
 async def _discard_foreign_records(components: PeerComponents) -> None:
@@ -95,7 +103,8 @@ async def _prepare_files(components: PeerComponents, read_initial_model: Callabl
     is_unused = components.state.is_unused
 
     def prepare_directories() -> None:
-        disk.remove(UNUSED_MARKER)
+        if UNUSED_MARKER in disk.list_directory("."):  # EROFS takes precedence over ENOENT.
+            disk.remove(UNUSED_MARKER)
         if is_unused:  # Store version 2 published round 0 before the first quorum read.
             disk.remove(LATEST_MODEL_PATH)
         components.store.remove_partial_files()

@@ -1,6 +1,7 @@
 """Checksummed values and crash-safe file replacement. The functions block, so call them in Disk.run."""
 
 import errno
+import logging
 import posixpath
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,6 +12,8 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_digest
 from hubfleet.storage.disk import Disk
+
+logger = logging.getLogger(__name__)
 
 ValueT = TypeVar("ValueT")
 
@@ -55,6 +58,28 @@ def decode_with_checksum(data: bytes, value_type: type[ValueT]) -> ValueT:
         raise StoreFormatError(
             f"an intact file of store version {body[0]} holds no valid {value_type.__name__}: {error}"
         ) from error
+
+
+def clean_directory(disk: Disk, directory: str, suffix: str = TEMPORARY_SUFFIX) -> None:
+    """Create directory if it is missing, and remove its files with suffix. A failed removal only costs space."""
+    if directory not in disk.list_directory("."):
+        disk.make_directory(directory)
+    for name in disk.list_directory(directory):
+        if name.endswith(suffix):
+            try:
+                disk.remove(f"{directory}/{name}")
+            except OSError as error:
+                logger.warning("cannot remove a temporary file: %s", error)
+
+
+@contextmanager
+def suppress_read_only() -> Iterator[None]:
+    """Suppress EROFS. A file system that an error has made read-only also fails each fsync with it."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EROFS:
+            raise
 
 
 @contextmanager

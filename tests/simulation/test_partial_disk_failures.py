@@ -1,0 +1,136 @@
+"""A disk that is read-only, or hangs on one file, still serves what it can (promises P2 and P3)."""
+
+import asyncio
+import errno
+
+import pytest
+
+from simulator import store
+from simulator.filesystem import make_os_error
+from tests.simulation import test_update_durability
+from tests.simulation.test_archive_repair import run_fleet
+from tests.simulation.test_failed_disks import find_copies
+from tests.simulation.test_membership import run_rounds
+from tests.simulation.test_recovery import collect_status
+from tests.simulation.test_storage_limits import wait_for_inclusion
+
+WRITE_METHODS = ("create", "write", "rename", "link", "remove", "set_replaced_attribute")
+
+
+def restart_read_only(monkeypatch, host, is_aborted=False):
+    """A file system that is_aborted has become read-only after an error, and also fails each fsync."""
+
+    def raise_read_only(path, *arguments):
+        raise make_os_error(errno.EROFS, path)
+
+    host.kill()
+    for directory in ("rounds", "updates", "scratch"):
+        host.disk.files.create(f"{directory}/1.tmp")
+    host.fail_syncs(errno.EROFS, prefixes=("",) if is_aborted else ())
+    for name in WRITE_METHODS:
+        monkeypatch.setattr(host.disk, name, raise_read_only)
+    host.start()
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_last_copy_of_an_update_is_included_after_a_restart_on_a_read_only_disk(monkeypatch, is_aborted):
+    with test_update_durability.run_fleet() as simulation:
+        update_id, owner, holder = find_copies(simulation)
+        holder.lose_power()
+        restart_read_only(monkeypatch, owner, is_aborted)
+
+        wait_for_inclusion(simulation, update_id)
+
+        assert "Read-only" in owner.get_status().storage_error and not owner.get_status().is_voter
+        monkeypatch.undo()
+        owner.repair_syncs()
+        simulation.run_until(lambda: owner.get_status().is_voter, 60, "the end of the storage error")
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_second_copy_of_an_update_is_included_after_a_restart_on_a_read_only_disk(monkeypatch, is_aborted):
+    with test_update_durability.run_fleet() as simulation:
+        update_id, owner, holder = find_copies(simulation)
+        owner.lose_power()
+        restart_read_only(monkeypatch, holder, is_aborted)
+
+        wait_for_inclusion(simulation, update_id)
+
+
+def test_repeated_write_of_an_update_fails_while_its_directory_cannot_be_synced(monkeypatch):
+    with test_update_durability.run_fleet() as simulation:
+        update_id, owner, _ = find_copies(simulation)
+        restart_read_only(monkeypatch, owner, is_aborted=True)
+
+        async def repeat_write(peer):
+            await peer.wait_for_start()
+            vector_store = peer.components.vector_store
+            with pytest.raises(OSError, match="Read-only"):
+                await vector_store.write(vector_store.find_update(update_id), range(0), b"")
+
+        simulation.call_peer(owner, repeat_write)
+
+
+def test_recovery_plan_counts_the_rounds_of_a_peer_restarted_on_a_read_only_disk(monkeypatch):
+    with run_fleet(*[1] * 7) as simulation:
+        holder, *lost = simulation.list_round_holders(1)
+        via = simulation.list_other_hosts([holder, *lost])[0]
+        for host in lost:
+            host.lose_power()
+        restart_read_only(monkeypatch, holder)
+        simulation.run_for(30.0)
+
+        plan = collect_status(simulation, via).plan
+
+        assert holder.id in plan.survivors and holder.id not in plan.intact
+        assert 1 not in plan.missing_rounds
+        assert simulation.call_peer(via, lambda peer: peer.get_model(1))
+
+
+def hang_next_archive_read(host):
+    """Return a list that gets the event which ends the read."""
+    disk, run, events = host.disk, host.disk.run, []
+    read, paths = disk.read, []
+
+    def record_read(path, *arguments):
+        paths.append(path)
+        return read(path, *arguments)
+
+    async def run_or_hang(function):
+        def run_function():
+            paths.clear()
+            return function(), any(path.startswith("archive/") for path in paths)
+
+        result, has_read_archive = await run(run_function)
+        if has_read_archive and host.peer.components.history._verification_lock.locked() and not events:
+            events.append(asyncio.Event())
+            await events[0].wait()
+        return result
+
+    disk.read, disk.run = record_read, run_or_hang
+    return events
+
+
+async def get_disk_error(peer):
+    return peer.components.context.write_failures.get_error()
+
+
+def test_hung_verification_blocks_no_cleanup_and_is_reported():
+    with run_fleet(*[1] * 7) as simulation:
+        host = simulation.list_round_holders(1)[0]
+        events = hang_next_archive_read(host)
+        simulation.run_until(lambda: events, 120, "the hung read")
+
+        run_rounds(simulation, 30)
+
+        assert max(len(item.peer.components.store.recent_rounds) for item in simulation.hosts) <= 5
+        assert "has not finished" in simulation.call_peer(host, get_disk_error)
+
+        async def end_read(peer):
+            events[0].set()
+
+        archived_count = len(store.list_archive_paths(host.disk.files))
+        simulation.call_peer(host, end_read)
+        run_rounds(simulation, 5)
+        assert simulation.call_peer(host, get_disk_error) is None
+        assert len(store.list_archive_paths(host.disk.files)) > archived_count
