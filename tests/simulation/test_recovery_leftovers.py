@@ -205,18 +205,7 @@ def test_copies_of_a_survivor_that_the_kept_round_removes_do_not_count():
         assert plan.leaving == (survivors[0].id,)
 
 
-@pytest.mark.parametrize(
-    "max_staleness",
-    [
-        1,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the recovery's round includes no update"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("max_staleness", [1, 0])
 def test_update_in_its_last_round_survives_a_recovery(max_staleness):
     settings = Settings(round_period=0.0, collect_timeout=15.0, max_staleness=max_staleness)
     with Simulation(create_config(*[1] * 7, settings=settings)) as simulation:

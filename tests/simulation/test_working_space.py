@@ -147,3 +147,19 @@ def test_full_archive_repairs_a_round_to_three_copies():
 
         assert len(set(simulation.list_round_holders(round_number)) - {simulation.hosts[0]}) == 3
         set_free_rounds(simulation.hosts, 10**6)
+
+
+def test_change_that_needs_fenced_members_commits_on_a_full_archive():
+    with run_fleet(2, 2, 1) as simulation:
+        fill_archive_with_three_copies(simulation)
+        via, _, leaving, *wiped = simulation.hosts
+        full_round = via.ledger.round
+        for host in wiped:
+            host.wipe_disk()
+            host.start()
+        simulation.run_for(60.0)
+        assert via.ledger.round == full_round and all(host.get_status().fence_reason for host in wiped)
+
+        assert commit_change(simulation, via, removed=[leaving]) == full_round + 2
+
+        set_free_rounds(simulation.hosts, 10**6)

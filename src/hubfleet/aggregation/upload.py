@@ -110,9 +110,7 @@ class Upload:
             if not is_queued and len(self._unconfirmed) >= unconfirmed_count:
                 continue
             transfers.progress.note_progress(manifest.base_round)
-            if (
-                plan := self._current_plan.plan
-            ) and manifest.base_round == context.ledger.expiring_base_round:
+            if (plan := self._current_plan.plan) and context.ledger.is_last_round(manifest.base_round):
                 request = AwaitUpdate(manifest.updates[0].key, is_uploading=True)
                 with contextlib.suppress(OSError):
                     await context.messenger.call(plan.coordinator, request, bool, may_forward=True)
@@ -196,7 +194,7 @@ class Upload:
                 del self._senders[holder]
 
     def _find_slow_holders(self, plan: Plan) -> tuple[list[int], bool]:
-        """Apply the progress rule. Also return whether the uplink has finished a shard, and then had spare capacity.
+        """Apply the progress rule. Also return whether the uplink is idle after a finished shard, or carries none.
 
         A holder that still answers is left or reported only if a probe has shown that the uplink is not the bottleneck.
         """
@@ -219,7 +217,8 @@ class Upload:
                 transfers.slow_holders[holder] = plan.round, plan.coordinator
         if self._slow_holders and not is_last_shard:  # Their replacements may be as slow.
             self._expected_seconds = min((item.estimate_duration(now) for item in remote), default=0.0)
-        return suspects, is_last_shard
+        # If every holder outside the site stalls, no shard is ever finished.
+        return suspects, is_last_shard or not transfers.sent_bytes.get_rate(now)
 
     def _list_overdue_holders(self, failed: set[int], expected_seconds: float) -> list[int]:
         """expected_seconds does not apply to the holders in failed."""

@@ -115,7 +115,7 @@ def _check_against_roster(checker: LedgerChecker, view: RoundView, ledger: Ledge
     view = msgspec.structs.replace(
         view,
         peer_count=None,
-        max_staleness=roster.get_epoch(view.round).max_staleness,
+        max_staleness=roster.get_max_staleness(view.round),
         is_recovered=view.is_recovered and is_recovered,
     )
     return checker.check_round(view, set(map(roster.get_name, list_bits(roster.get_electorate(view.round)))))

@@ -125,6 +125,10 @@ class HeartbeatResponse(Message, frozen=True):
     faulty_peers: tuple[PeerId, ...] = ()
     """Peers that a responding peer has recently found to compute or read wrongly."""
     draft_progress: DraftProgress | None = None
+    has_pending_fence: bool = False
+    """The fence of a responding peer cannot end before this round commits."""
+    extended_keys: tuple[tuple[PeerId, RoundNumber], ...] = ()
+    """The held updates whose last round a recovery has moved to this one."""
 
 
 def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> HeartbeatResponse:
@@ -145,6 +149,8 @@ def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> Hear
         first.slow_holders + second.slow_holders,
         first.faulty_peers + second.faulty_peers,
         merge_draft_progress(first.draft_progress, second.draft_progress),
+        first.has_pending_fence or second.has_pending_fence,
+        first.extended_keys + second.extended_keys,
     )
 
 

@@ -13,7 +13,7 @@ from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.distribution.records import RecordExchange
 from hubfleet.distribution.round_store import RECENT_DIRECTORY, RoundStore
-from hubfleet.ledger.record import EncodedRecord
+from hubfleet.ledger.record import EncodedRecord, UpdateKey
 from hubfleet.runtime.tasks import Signal, get_time
 
 
@@ -219,4 +219,17 @@ class Voter:
             ),
             faulty_peers=self._context.faults.list_faulty_peers(),
             draft_progress=self._disseminator.get_draft_progress() if heartbeat.draft else None,
+            has_pending_fence=self._has_pending_fence(heartbeat),
+            extended_keys=self._list_extended_keys(heartbeat),
         )
+
+    def _has_pending_fence(self, heartbeat: Heartbeat) -> bool:
+        fence = self._state.fence
+        return bool(fence and fence.highest_round is not None and heartbeat.round <= fence.highest_round + 1)
+
+    def _list_extended_keys(self, heartbeat: Heartbeat) -> tuple[UpdateKey, ...]:
+        ledger = self._context.ledger
+        if heartbeat.round != ledger.round + 1:
+            return ()
+        base_rounds = range(ledger.settled.oldest_base_round, ledger.expiring_base_round)
+        return tuple((owner, number) for number in base_rounds for owner in self._list_owners(number))

@@ -46,6 +46,8 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     """The saved rounds that the operator accepts to lose through this change."""
     abandoned_update_owners: tuple[PeerId, ...] = ()
     """The peers whose unsettled updates the operator accepts to lose through this change."""
+    extends_window: bool = False
+    """No update expires with this change's round. Set by a recovery, except one of store version 1 to 3."""
 
 
 class SignedChange(msgspec.Struct, frozen=True, array_like=True):
@@ -136,6 +138,7 @@ class _Draft:
         self._pruned_round_count = roster.pruned_round_count
         self._kept_record_count = roster.kept_record_count
         self._timeline = roster.timeline
+        self._extended_rounds = roster.extended_rounds
 
     def apply(self, change: Change, round_number: int) -> None:
         id_count = self._epochs[-1].id_count
@@ -172,6 +175,8 @@ class _Draft:
             self._pruned_round_count = count
             self._kept_record_count = max(0, count - oldest_record_round)
         self._timeline = change.timeline or self._timeline
+        if change.extends_window:
+            self._extended_rounds += (round_number + 1,)
         self._settings = change.settings or self._settings
         self._epochs.append(Epoch(round_number + 1, id_count, self._settings.max_staleness))
 
@@ -179,7 +184,12 @@ class _Draft:
         """Return the lowest base round that round_number can include. A larger max_staleness revives none."""
         last_rounds = [epoch.first_round - 1 for epoch in self._epochs[1:]] + [round_number]
         pairs = zip(self._epochs, last_rounds, strict=True)
-        return max(0, *(last_round - 1 - epoch.max_staleness for epoch, last_round in pairs))
+        limits = [
+            last_round - 1 - epoch.max_staleness
+            for epoch, last_round in pairs
+            if last_round not in self._extended_rounds
+        ]
+        return max([0, *limits])
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:
@@ -196,4 +206,5 @@ class _Draft:
             pruned_round_count=self._pruned_round_count,
             timeline=self._timeline,
             kept_record_count=self._kept_record_count,
+            extended_rounds=self._extended_rounds,
         )

@@ -118,8 +118,12 @@ class Ledger:
 
     @property
     def expiring_base_round(self) -> int:
-        """The base round whose updates the next round is the last to include."""
+        """The highest base round whose updates the next round is the last to include."""
         return self.round - self.roster.settings.max_staleness
+
+    def is_last_round(self, base_round: int) -> bool:
+        """Return whether the next round is the last for base_round. After a recovery, that holds for several."""
+        return self.settled.oldest_base_round <= base_round <= self.expiring_base_round
 
     @property
     def timeline_id(self) -> bytes:
@@ -164,7 +168,7 @@ class Ledger:
     ) -> SettledKeys:
         updates = [update for batch in batches for update in batch.iterate_updates()]
         updates += [rejection.update for rejection in rejections]
-        return self.settled.add(updates, self.round + 1, roster.settings.max_staleness)
+        return self.settled.add(updates, self.round + 1, roster.get_max_staleness(self.round + 2))
 
     def build_record(
         self,

@@ -131,6 +131,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     timeline: Timeline | None = msgspec.field(default=None, name="lineage")
     kept_record_count: int = 0
     """The newest pruned rounds, which were inside the staleness window, lose only their models (promise P3)."""
+    extended_rounds: tuple[int, ...] = ()
+    """Each follows a recovery, and can also include the updates for which that empty round was the last."""
 
     @property
     def oldest_record_round(self) -> int:
@@ -179,6 +181,13 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     def get_epoch(self, round_number: int) -> Epoch:
         return self.list_epochs()[self.get_version(round_number)]
 
+    def get_max_staleness(self, round_number: int) -> int:
+        """Return the highest staleness that round_number can include."""
+        max_staleness = self.get_epoch(round_number).max_staleness
+        if round_number in self.extended_rounds:
+            return max(max_staleness, self.get_max_staleness(round_number - 1) + 1)
+        return max_staleness
+
     def get_electorate(self, round_number: int) -> int:
         """Return the bitmap of the peers that were enrolled when round_number was decided."""
         removed = (former.member.id for former in self.former_members if former.last_round < round_number)
@@ -192,7 +201,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         """
         epochs = self.list_epochs()[self.get_version(base_round + 1) :]
         for epoch, following in zip(epochs, (*epochs[1:], None), strict=True):
-            expiry_round = max(epoch.first_round, base_round + 2 + epoch.max_staleness)
+            first_round = epoch.first_round + (epoch.first_round in self.extended_rounds)
+            expiry_round = max(first_round, base_round + 2 + epoch.max_staleness)
             if following is None or expiry_round < following.first_round:
                 break
         return expiry_round - 1

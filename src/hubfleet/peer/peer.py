@@ -308,7 +308,7 @@ class Peer:
             rejected=[RejectedUpdate(rejection.update.id, rejection.reason) for rejection in body.rejections],
             roster_version=roster.get_version(body.round),
             peer_count=roster.get_electorate(body.round).bit_count(),
-            max_staleness=roster.get_epoch(body.round).max_staleness,
+            max_staleness=roster.get_max_staleness(body.round),
             is_recovered=is_recovered(commit, self._context.ledger),
         )
 

@@ -131,6 +131,8 @@ class Round:
         self._heartbeat_time = -math.inf
         self._promises = PromiseTally(ledger.roster)
         self._is_outbid = self._needs_higher_ballot = False
+        self._has_pending_fence = False
+        """A fence waited for this round before it opened, which a full archive prevents."""
         self._archived_rounds: set[int] = set()
         self._staging: Staging | None = None
         self._plan_id = 0
@@ -161,6 +163,8 @@ class Round:
         self._archived_rounds.update(response.archived_rounds)
         base_round = self._ledger.expiring_base_round
         self._expiring_keys.update(((owner, base_round), now) for owner in response.expiring_owners)
+        self._expiring_keys.update(dict.fromkeys(response.extended_keys, now))
+        self._has_pending_fence |= response.has_pending_fence and self.phase == Phase.PREPARE
         if response.higher_ballot:
             self._is_outbid = True
             self.highest_ballot_number = max(self.highest_ballot_number, response.higher_ballot[0])
@@ -223,7 +227,7 @@ class Round:
 
     def on_expiring_update(self, key: UpdateKey, now: float, is_uploading: bool = False) -> bool:
         """Return whether the update gets the whole wait for an expiring update, which no draft can cut short."""
-        if key[1] != self._ledger.expiring_base_round:
+        if not self._ledger.is_last_round(key[1]):
             return False
         self._expiring_keys[key] = now
         if is_uploading:
@@ -270,6 +274,10 @@ class Round:
             if self._needs_higher_ballot or not self._has_all_promises(now):
                 raise RefusedError("the liveness check is not over")
             self.may_raise_ballot = True
+            needs_early_close = self.phase == Phase.PREPARE or is_closing
+            if self._has_pending_fence and needs_early_close and staging.has_healthy_quorum(now):
+                self._close_by(now + self._settings.heartbeat_interval)
+                raise RefusedError(f"the change needs fenced members, which wait for round {request.round}")
             if request.was_offered:
                 self._close_by(now + self._settings.heartbeat_interval)
         elif self._staging and self._staging.change != request.change:
@@ -530,8 +538,7 @@ class Round:
         limits = self.admission.compute_limits()
         if keys := self.admission.return_mixed_batches(limits):
             # Their relays split them, and send them again.
-            base_round = self._ledger.expiring_base_round
-            self._expiring_keys.update((key, now) for key in keys if key[1] == base_round)
+            self._expiring_keys.update((key, now) for key in keys if self._ledger.is_last_round(key[1]))
             timing.plan_time = now
             timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
             self._member_ids = None

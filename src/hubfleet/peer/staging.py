@@ -44,6 +44,10 @@ class Staging:
     def has_live_quorum(self, now: float) -> bool:
         return self._roster.is_quorum(self.get_live(now))
 
+    def has_healthy_quorum(self, now: float) -> bool:
+        """Like has_live_quorum, but a fenced member counts too."""
+        return self._roster.is_quorum(self._liveness.get_healthy(now))
+
     def is_staged(self, holders: int, now: float) -> bool:
         """holders is the bitmap of the peers that have the model on disk. A promise shows the parent record."""
         return self._roster.is_quorum(holders & self.get_live(now))

@@ -113,7 +113,7 @@ class Updates:
         context, follower, key = self._context, self._follower, entry.manifest.updates[0].key
         deadline = get_time() + ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout
         while context.ledger.settled.is_open(key):
-            if key[1] != context.ledger.expiring_base_round or not follower.is_connected():
+            if not context.ledger.is_last_round(key[1]) or not follower.is_connected():
                 return True
             if get_time() > deadline:
                 raise UnavailableError(

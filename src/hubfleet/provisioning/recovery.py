@@ -117,6 +117,7 @@ class RecoveryDraft:
             settings=self.edit.get_changed_settings(),
             key_generations=dict(key_generations),
             timeline=Timeline(order.timeline_id, parent.round + 1),
+            extends_window=True,
         )
         request = InstallRecovery(
             change, parent.record.hash, self.recovery_status.model, tuple(plan.unarchived_rounds)

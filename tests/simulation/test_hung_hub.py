@@ -1,0 +1,38 @@
+"""A hub whose disk hangs keeps answering, and must not make an acknowledged update expire (promise P3)."""
+
+from hubfleet.ledger.roster import Settings
+from simulator import FleetConfig, Simulation, create_sites
+
+
+def list_expired_updates(simulation, hung):
+    """Return the acknowledged updates of the other hosts that have expired."""
+    logs = [host.peer.components.expiry_log for host in simulation.list_other_hosts([hung])]
+    return [
+        update_id
+        for update_id, item in simulation.monitor.exactly_once.acknowledgements.items()
+        if item.submission.peer != hung.name and any(update_id in log._expiries for log in logs)
+    ]
+
+
+def run_with_hung_hub(site_sizes, seed, is_coordinator, **settings):
+    """Return the result of list_expired_updates."""
+    config = FleetConfig(
+        create_sites(*site_sizes),
+        Settings(round_period=2.0, max_staleness=1, hub_count=2, **settings),
+        irregular_update_probability=0.0,
+        training_time=1.0,
+    )
+    with Simulation(config, seed) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(4, simulation.hosts)
+        simulation.run_for(0.3 + 0.25 * seed)
+        coordinator = simulation.find_hosts_with_role("coordinator")[0]
+        hubs = [simulation.hosts_by_name[name] for name in coordinator.get_status().hubs]
+        hung = next(hub for hub in hubs if (hub is coordinator) == is_coordinator)
+        hung.set_extra_disk_latency(1e9)
+        simulation.wait_for_round(simulation.history.latest_round + 5)
+        return list_expired_updates(simulation, hung)
+
+
+def test_upload_leaves_a_hung_hub_for_the_only_other_hub_in_its_own_site():
+    assert not run_with_hung_hub((3, 2), 5, False, heartbeat_interval=0.5, collect_timeout=2.0)

@@ -1,0 +1,51 @@
+"""The round of a recovery includes no update, so none expires with it."""
+
+import pytest
+
+from hubfleet.ledger.change import sign_change
+from hubfleet.ledger.record import Commit
+from hubfleet.peer.round import Phase
+from tests.unit.core.round_script import RoundScript, create_ledger
+
+
+def commit_empty_round(ledger, **fields):
+    change = sign_change(ledger.roster, ledger.round, lambda *_: b"", **fields) if fields else None
+    return ledger.advance(Commit(ledger.build_record(ledger.record.body.model, change=change), 0))
+
+
+@pytest.mark.parametrize("max_staleness", [0, 2])
+@pytest.mark.parametrize("recovery_rounds", [(4,), (4, 5), (4, 6)])
+def test_update_expires_with_the_first_ordinary_round_at_the_end_of_its_window(
+    max_staleness, recovery_rounds
+):
+    ledgers = [create_ledger(max_staleness=max_staleness)]
+    for number in range(1, 11):
+        ledgers.append(
+            commit_empty_round(ledgers[-1], **{"extends_window": True} if number in recovery_rounds else {})
+        )
+    roster = ledgers[-1].roster
+
+    for base_round in range(7):
+        expected = min(set(range(base_round + 1 + max_staleness, 11)).difference(recovery_rounds))
+        assert roster.get_last_round(base_round) == expected
+        assert ledgers[expected - 1].is_last_round(base_round)
+        assert not ledgers[expected].settled.is_open((0, base_round))
+        assert expected - 1 - base_round <= roster.get_max_staleness(expected)
+        assert expected - base_round > roster.get_max_staleness(expected + 1)
+
+
+def test_prune_after_a_recovery_keeps_the_records_of_the_extended_window():
+    ledger = commit_empty_round(commit_empty_round(create_ledger(max_staleness=0)), extends_window=True)
+    assert commit_empty_round(ledger, pruned_round_count=2).roster.oldest_record_round == 1
+
+
+def test_round_after_a_recovery_stays_open_for_an_extended_update():
+    ledger = commit_empty_round(create_ledger(max_staleness=0), extends_window=True)
+
+    def measure_collect_seconds(**fields):
+        script = RoundScript(ledger)
+        script.respond(**fields)
+        return script.run_until(lambda: script.phase != Phase.COLLECT)
+
+    expected = measure_collect_seconds(expiring_owners=(6,))
+    assert measure_collect_seconds(extended_keys=((6, 0),)) == expected > measure_collect_seconds()
