@@ -14,6 +14,6 @@ fail the fsync of a directory with `EROFS`. The start goes on then too, and a re
 state file sets `storage_error`, so the peer behaves as one whose disk became read-only while it ran. The same update is now committed within 4 s.
 
 **Cost.** Skipped files stay until they are overwritten, or until the next start. A store that must save a new fence still waits for a writable disk (rule S7).
-Such a peer cannot save a freeze, so `recover --yes` needs it repaired or stopped.
+Such a peer cannot save a freeze, so `recover` names it and refuses until it is repaired or stopped.
 
 **Tests.** `test_partial_disk_failures.py`.

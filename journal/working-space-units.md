@@ -13,5 +13,10 @@ also costs one of the named models.
 
 **Cost.** An int8 model needs 128 model sizes free before a round opens. A fleet with a quota runs into it without the archive-full stop, and then waits for a prune.
 
+So the case that showed the bug, with disks of 50 models, no longer runs: no round opens, and it exits with 2 for a failed set-up. With 160 models it
+stops after round 26, the prune commits and rounds resume.
+
+The same working space is 256 inodes. Five real peers with 20 million int8 weights and 300 inodes each stopped after round 13 with 252 to 254 free, and the prune committed.
+
 **Tests.** `test_working_space_units.py`, `test_disk_of_100_int8_models_has_no_space_for_16_vectors`, `test_fleet_without_free_inodes_waits_for_a_prune`,
 `test_prune_frees_space_under_a_quota_that_statvfs_does_not_show`.

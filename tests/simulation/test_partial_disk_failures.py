@@ -5,6 +5,7 @@ import errno
 
 import pytest
 
+from hubfleet.errors import ConflictError
 from simulator import store
 from simulator.filesystem import make_os_error
 from tests.simulation import test_update_durability
@@ -71,7 +72,7 @@ def test_repeated_write_of_an_update_fails_while_its_directory_cannot_be_synced(
         simulation.call_peer(owner, repeat_write)
 
 
-def test_recovery_plan_counts_the_rounds_of_a_peer_restarted_on_a_read_only_disk(monkeypatch):
+def test_recovery_does_not_lock_out_the_last_holder_after_its_restart_on_a_read_only_disk(monkeypatch):
     with run_fleet(*[1] * 7) as simulation:
         holder, *lost = simulation.list_round_holders(1)
         via = simulation.list_other_hosts([holder, *lost])[0]
@@ -80,10 +81,9 @@ def test_recovery_plan_counts_the_rounds_of_a_peer_restarted_on_a_read_only_disk
         restart_read_only(monkeypatch, holder)
         simulation.run_for(30.0)
 
-        plan = collect_status(simulation, via).plan
+        with pytest.raises(ConflictError, match=f"{holder.name} cannot write"):
+            collect_status(simulation, via)
 
-        assert holder.id in plan.survivors and holder.id not in plan.intact
-        assert 1 not in plan.missing_rounds
         assert simulation.call_peer(via, lambda peer: peer.get_model(1))
 
 
