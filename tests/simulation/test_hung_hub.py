@@ -14,11 +14,17 @@ def list_expired_updates(simulation, hung):
     ]
 
 
-def run_with_hung_hub(site_sizes, seed, is_coordinator, **settings):
+def run_with_hung_hub(site_sizes, seed, max_staleness):
     """Return the result of list_expired_updates."""
     config = FleetConfig(
         create_sites(*site_sizes),
-        Settings(round_period=2.0, max_staleness=1, hub_count=2, **settings),
+        Settings(
+            round_period=2.0,
+            collect_timeout=2.0,
+            hub_count=2,
+            max_staleness=max_staleness,
+            heartbeat_interval=0.5,
+        ),
         irregular_update_probability=0.0,
         training_time=1.0,
     )
@@ -28,11 +34,15 @@ def run_with_hung_hub(site_sizes, seed, is_coordinator, **settings):
         simulation.run_for(0.3 + 0.25 * seed)
         coordinator = simulation.find_hosts_with_role("coordinator")[0]
         hubs = [simulation.hosts_by_name[name] for name in coordinator.get_status().hubs]
-        hung = next(hub for hub in hubs if (hub is coordinator) == is_coordinator)
+        hung = next(hub for hub in hubs if hub is not coordinator)
         hung.set_extra_disk_latency(1e9)
         simulation.wait_for_round(simulation.history.latest_round + 5)
         return list_expired_updates(simulation, hung)
 
 
 def test_upload_leaves_a_hung_hub_for_the_only_other_hub_in_its_own_site():
-    assert not run_with_hung_hub((3, 2), 5, False, heartbeat_interval=0.5, collect_timeout=2.0)
+    assert not run_with_hung_hub((3, 2), 5, max_staleness=1)
+
+
+def test_peer_without_neighbours_leaves_a_hung_holder_whose_other_batch_makes_progress():
+    assert not run_with_hung_hub((3, 3, 2, 1), 5, max_staleness=0)

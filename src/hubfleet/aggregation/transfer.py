@@ -333,7 +333,10 @@ class Transfers:
         entry = self._vector_store.open_entry(manifest, offer.kind)
         entry.other_holder = sender
         if entry.is_complete and await self._run_while_writable(self._vector_store.is_stored(entry)):
-            return OfferReply(True, progress_count=self.progress.read_count(manifest.base_round)), b""
+            # The count also grows for a vector of the same base round that left before the disk hung.
+            is_hung = self._vector_store.has_overdue_operation()
+            count = 0 if is_hung else self.progress.read_count(manifest.base_round)
+            return OfferReply(True, progress_count=count), b""
         return OfferReply(False, encode_bitmap(make_bitmap(list(entry.digests)))), b""
 
     async def _throttle_site_senders(self) -> None:

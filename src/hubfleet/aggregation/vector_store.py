@@ -150,6 +150,7 @@ class VectorStore:
         """The obsolete files that could not be deleted yet."""
         self._hung_timers: set[asyncio.TimerHandle] = set()
         """One for each call of run_on_disk that has exceeded the disk timeout."""
+        self._overdue_timers: set[asyncio.TimerHandle] = set()
         self._previous_ledger = context.ledger
         self._context = context
         self.layout = layout
@@ -426,14 +427,23 @@ class VectorStore:
                 entry.is_unreadable = True
             self.changed.notify()
 
-        probe_timer = loop.call_later(settings.failure_timeout, self._probe_disk)
+        def mark_overdue() -> None:
+            self._overdue_timers.add(probe_timer)
+            self._probe_disk()
+
+        probe_timer = loop.call_later(settings.failure_timeout, mark_overdue)
         hang_timer = loop.call_later(compute_disk_timeout(settings), mark_hung)
         try:
             return await self._context.disk.run(function)
         finally:
             self._hung_timers.discard(hang_timer)
+            self._overdue_timers.discard(probe_timer)
             probe_timer.cancel()
             hang_timer.cancel()
+
+    def has_overdue_operation(self) -> bool:
+        """Return whether a call of run_on_disk has exceeded failure_timeout."""
+        return bool(self._overdue_timers)
 
     def check_responsive(self) -> None:
         """Raise TimeoutError while a call of run_on_disk has exceeded the disk timeout."""
