@@ -4,8 +4,9 @@
   [fixes of slow hubs](false-slow-hubs.md), and [a bisection](review-of-changed-checks.md) puts most of the rise at 22acd47.
 - **How it shows.** The row cuts the second coordinator's power when the first peer has stored the model. In the run that was traced, that peer was the coordinator itself,
   and the draft never completed without it. At most 30 s are left for the resend, so the round includes 1 to 3 updates instead of at least 8. It commits after 556 to 563 s, and the next round has the others.
-- **Cause.** Not established. The first model is now stored about 1 s sooner. Reverting the change of duplicate chunk requests changes nothing. One seed passes before the changes of the order and the backups of
-  second copies, and fails after them. A bisection over 16 seeds points to the [withdrawal of a slow peer](slow-peer-as-replacement.md): 3 fail before it, and 8 with it.
-  A withdrawn peer is also avoided as a source of chunks, which may be the link.
-- **Open.** A hub that exported each chunk of its shard once before any twice would keep the draft. That has not been tried. The fixes stay. Without the withdrawal, a single failover picks the slow peer on half of the seeds of its row, while this needs two late failovers.
-- **Test.** Seed 1 of that row in `tests/simulation/test_scenario_seeds.py`, which is expected to fail.
+- **Cause.** A reader treated all of a hub's shard as rare, so it asked the hub for chunks that its other neighbours had. In the traced run, the hub sent more than twice its shard in 7 s,
+  while 2 of the 60 chunks never left it. The race is older than 22acd47. Why that commit made it more frequent was not established.
+- **Fix.** A reader first asks a hub for the chunks of its shard that no other source offers.
+- **Result.** With this change alone, 1 of seeds 0 to 15 fails instead of 8 (simulated).
+- **Still open.** Readers see only their neighbours, so a hub can still die with one chunk unexported. The updates are then included a round late. No promise is broken.
+- **Tests.** `tests/unit/core/test_chunk_order.py`, and that row in `tests/simulation/test_scenario_seeds.py`.

@@ -9,6 +9,5 @@
 - **Two more ways**, found by an independent test of that fix. A roster change closed the round without that wait. And after a slow hub's backup, the round closed again without the
   update of the hub's site, whose resend shared the uplink with the earlier draft. The wait now also holds at an early close, and while an earlier draft that has the update advances.
 - **Cost.** A change or a fenced peer waits for such an upload too. Requests only in an update's last round. With a small `--max-staleness`, a slow site lengthens every round. A peer without a quorum acknowledges as before.
-- **Still open.** An oversized update in a mixed batch needs three uploads: the mixed batch, the ordinary updates and itself. If those take longer than P5 allows (200 s each in the test),
-  and the round is its last, it expires and is reported. Subtracting it from the mixed batch would save an upload, but loses the ordinary updates to rounding. So one of P3 and P5 must yield there.
+- **A mixed batch** with an oversized update needed three uploads, until it was [split in transit](mixed-batch-in-its-last-round.md). Subtracting that update from the batch would lose the ordinary ones to rounding.
 - **Tests.** `tests/simulation/test_last_round.py`, `tests/unit/core/test_round_deadlines.py`.

@@ -10,6 +10,5 @@
 - **Result.** Seeds 2, 3 and 714 commit after 468 to 511 s, with 5 updates of the 5 running peers. Seed 715 commits after 464 s with 8 of the 10 submitted.
   With only the [close without updates](endless-plans.md), all four had met P5 by an empty round.
 - **Cost.** A dead peer from which a download is pending takes one more request timeout to notice, and a slow hub beside slow sites is replaced some seconds later.
-- **Still open.** Seeds 1 and 5 miss P5. The hub needs 320 s for the delta at 2 Mbit/s, its own update's copy takes a fifth of that link, and the readers request some chunks twice.
-  Replacing it by a site of 8 Mbit/s was tried, and also missed P5 or left the round empty. An empty close on time alone would give every slow fleet empty rounds.
+- **Not enough.** Seeds 1 and 5 still missed P5, until [a slow round deferred its updates](slow-round-without-a-failover.md). Replacing the hub by a site of 8 Mbit/s was tried, and also missed P5 or left the round empty.
 - **Tests.** `tests/simulation/test_scenario_seeds.py`.

@@ -7,6 +7,5 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
         "catch-up/fast-neighbour-congested",
         "failover/H2-fastest-sites-cut-others-slow",
         "failover/H3-hubs-receive-only-heartbeats",
-        "failover/no-survivor-is-isolated",
     }
 )

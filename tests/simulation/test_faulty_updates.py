@@ -164,13 +164,7 @@ def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_was_mixed(
         view = run_to_round(simulation, 2)
 
         faulty, *others = simulation.hosts
-        update_id = simulation.history.submissions[faulty.name, 1][0].update_id
-        state = simulation.call_peer(others[-1], lambda peer: peer.get_update(update_id))
-        if uplink_mbit == 0.4:
-            assert (len(list_included_names(view)), list_clipped_names(view)) == (12, [faulty.name])
-        else:  # Promise P5 leaves no time for the third upload, and max_staleness allows no later round.
-            assert list_included_names(view) == sorted(host.name for host in others)
-            assert (state.state, state.reason) == ("rejected", "expired")
+        assert (len(list_included_names(view)), list_clipped_names(view)) == (12, [faulty.name])
         assert decode_bitmap(others[-1].ledger.record.size_history.clipped_peers) == 1 << faulty.id
         simulation.finish()
 

@@ -67,3 +67,16 @@ def test_peers_stay_active_through_a_partition_shorter_than_the_failure_timeout(
         simulation.heal_partition(cut_id)
         assert collect_states(simulation, simulation.hosts, 2 * ISOLATION_TIMEOUT) == {"active"}
         simulation.finish()
+
+
+def test_survivors_stay_active_while_their_promises_wait_for_the_disks():
+    with Simulation(CONFIG, 0) as simulation:
+        start_collect_phase(simulation, 0.5)
+        hubs = simulation.find_hosts_with_role("hub")
+        survivors = simulation.list_other_hosts(hubs)
+        for host in hubs:
+            host.lose_power()
+        for host in survivors:
+            host.set_extra_disk_latency(8.0)
+        assert collect_states(simulation, survivors, 2 * ISOLATION_TIMEOUT) == {"active"}
+        simulation.finish()

@@ -7,10 +7,6 @@ from simulator import Simulation, Site
 from tests.simulation.fleets import create_config, run_to_round
 from tests.simulation.test_faulty_updates import disable_prediction
 
-EXCEEDS_P5 = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="promise P5 leaves no time for a third upload"
-)
-
 
 def list_expired_ids(simulation, last_base_round):
     """Return the acknowledged updates up to last_base_round that no round includes."""
@@ -36,13 +32,11 @@ def test_update_that_misses_the_close_of_its_last_round_is_not_acknowledged(seed
         assert list_expired_ids(simulation, 11) == []
 
 
-@pytest.mark.parametrize(
-    ("uplink_mbit", "roster_rate_factor"), [(0.4, 25.0), pytest.param(0.125, 1.0, marks=EXCEEDS_P5)]
-)
+@pytest.mark.parametrize(("uplink_mbit", "roster_rate_factor"), [(0.4, 25.0), (0.125, 1.0)])
 def test_update_that_is_resent_for_clipping_in_its_last_round_is_included(
     monkeypatch, uplink_mbit, roster_rate_factor
 ):
-    """An upload takes 63 or 200 s, and the site needs three."""
+    """An upload takes 63 or 200 s, so promise P5 may leave no time to finish the mixed batch first."""
     config = create_config(
         (Site(3, uplink_mbit, 100.0, roster_rate_factor=roster_rate_factor), *[Site(3, 100.0, 100.0)] * 3),
         settings=Settings(round_period=0.0, collect_timeout=80.0, max_staleness=0),

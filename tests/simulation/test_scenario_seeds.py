@@ -34,7 +34,6 @@ SEEDS_BY_PATTERN = {
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
 FAILING_RUNS = {
-    *(("catch-up/only-fast-source-was-slow", seed) for seed in (1, 5)),
     ("commit-gap/coordinator-loses-power-2-times", 1),
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in the README's known issues")

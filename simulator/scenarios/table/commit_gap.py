@@ -83,6 +83,7 @@ def _create_scenario(
 def list_scenarios() -> Iterator[Scenario]:
     yield from _list_lost_hub_scenarios()
     yield from _list_slow_link_scenarios()
+    yield from _list_deferral_scenarios()
     yield from _list_close_time_scenarios()
 
 
@@ -177,6 +178,27 @@ def _list_slow_link_scenarios() -> Iterator[Scenario]:
         (Expect(CommitGap(3, 3) < 530),),
         chunk_count=64,
         model_bytes=40e6,
+    )
+
+
+def _list_deferral_scenarios() -> Iterator[Scenario]:
+    """The links need about 10 minutes for a delta or more, which is outside promise P4."""
+    config = create_config(
+        (*[Site(1, 8.0, 30.0)] * 5, FAST_SITE),
+        Settings(round_period=150.0, collect_timeout=100.0),
+        chunk_count=77,
+        scaled_model_bytes=MODEL_BYTES,
+    )
+    start = [*start_fleet(1), Apply(Host.lose_power, ALL[0]), SetCatchUpTimeout(ALL, HUNG_SECONDS)]
+    yield Scenario(
+        "only-fast-uplink-stays-slow",
+        config,
+        [
+            *start,
+            SetLinkRate(ALL[-1], "uplink", 1.6),
+            *(expect_commit(number, MAX_COMMIT_GAP_SECONDS) for number in range(2, 9)),
+            Expect(AbsentPeerCount(ALL[1:-1], 3, 8) == 0),
+        ],
     )
 
 

@@ -145,10 +145,18 @@ class Relay:
         if invalid:
             self._unsummable -= invalid
             self._admitted = {key: entry for key, entry in self._admitted.items() if entry not in invalid}
-            for output in [item for item in self._outputs if not invalid.isdisjoint(item.inputs)]:
+        for output in list(self._outputs):
+            if not invalid.isdisjoint(output.inputs) or self._must_split(output):
                 self._outputs.remove(output)
                 assert output.task is not None
                 output.task.cancel()
+
+    def _must_split(self, output: _Output) -> bool:
+        """Return whether output is a sum in transit that its receiver would decline for a separated update."""
+        is_sum_in_transit = len(output.inputs) > 1 and not output.is_delivered
+        return is_sum_in_transit and any(
+            not self._separated.isdisjoint(entry.manifest.keys) for entry in output.inputs
+        )
 
     def _admit_inputs(self) -> None:
         """An own update is relayed by its second holder."""

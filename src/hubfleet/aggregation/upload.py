@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from typing import NoReturn
 
 from hubfleet.aggregation.admission import Submit
-from hubfleet.aggregation.manifest import encode_placement
+from hubfleet.aggregation.manifest import Manifest, encode_placement
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON, Vector
 from hubfleet.context import PeerContext
@@ -35,6 +35,8 @@ class AwaitUpdate(Message, frozen=True):
     key: tuple[PeerId, RoundNumber]
     is_uploading: bool = False
     """The sender's upload of it has just made progress, which renews the wait."""
+    manifest: Manifest | None = None
+    """Of that upload, once per plan. A batch that must be split need not be finished first."""
 
 
 class Upload:
@@ -101,6 +103,7 @@ class Upload:
     async def _report_progress(self) -> NoReturn:
         """While the uplink carries this batch or those before it, its senders and its last round wait for it."""
         context, transfers, manifest = self._context, self._transfers, self._vector.manifest
+        announced_plan_id = None
         while True:
             sent_bytes, unconfirmed_count = transfers.sent_bytes.total_bytes, len(self._unconfirmed)
             await asyncio.sleep(context.heartbeat_interval)
@@ -111,9 +114,12 @@ class Upload:
                 continue
             transfers.progress.note_progress(manifest.base_round)
             if (plan := self._current_plan.plan) and context.ledger.is_last_round(manifest.base_round):
-                request = AwaitUpdate(manifest.updates[0].key, is_uploading=True)
+                request = AwaitUpdate(
+                    manifest.updates[0].key, True, None if plan.id == announced_plan_id else manifest
+                )
                 with contextlib.suppress(OSError):
                     await context.messenger.call(plan.coordinator, request, bool, may_forward=True)
+                    announced_plan_id = plan.id
 
     async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:
         await self._current_plan.changed.wait_until(lambda: self._current_plan.plan != plan)

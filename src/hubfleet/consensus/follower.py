@@ -18,6 +18,7 @@ from hubfleet.transport.channel import Channel
 
 OVERDUE_PROMISE_HEARTBEATS = 1.75
 MAX_KNOWN_BALLOT_COUNT = 256
+MAX_DEFERRAL_COUNT = 2  # The first can move the batches off a slow hub, and the second the close forward.
 TIMEOUT_GROWTH = 1.25
 MAX_TIMEOUT_FACTOR = 4.0
 SUSPECTED_TIMEOUT_SHARE = 0.45  # Of timeout: about 1.5 heartbeat intervals, which a live coordinator meets.
@@ -43,8 +44,10 @@ class Follower:
         """When the open round first opened, or will open."""
         self.commit_time = -math.inf
         """When the previous round committed, if this peer followed it."""
+        self.spare_deferral_count = MAX_DEFERRAL_COUNT
+        """How many further rounds in a row may defer their batches for promise P5 without any failover."""
         self.dissemination_seconds: float | None = None
-        """The time from the draft to the commit of the latest followed round that changed the model."""
+        """From the draft to the commit of the latest followed round that changed the model or ran out of time."""
         self.highest_ballot_number = 0
         self.heard_peer_count = 0
         """The size of the latest finished liveness check, or of the one in progress if that is larger."""
@@ -59,7 +62,7 @@ class Follower:
         self._round = context.ledger.round + 1
         self._failure_count = 0
         self._draft_time = math.inf
-        self._connected_time = -math.inf
+        self._connected_time = self._pending_quorum_time = -math.inf
         self._liveness_check_end_time = -math.inf
         self._sequences: dict[object, int] = {}
         self._early_heartbeat: tuple[Channel, Heartbeat] | None = None
@@ -112,6 +115,11 @@ class Follower:
     def has_quorum_contact(self) -> bool:
         """Return whether a quorum has promised within 2 failure timeouts, which excludes fenced peers."""
         return get_time() - self.quorum_time < 2 * self._context.settings.failure_timeout
+
+    def has_voter_contact(self) -> bool:
+        """Return has_quorum_contact, but also count the voters whose promise still waits for their disk."""
+        is_recent = get_time() - self._pending_quorum_time < 2 * self._context.settings.failure_timeout
+        return is_recent or self.has_quorum_contact()
 
     def is_connected(self) -> bool:
         """Return whether a quorum has responded within 2 failure timeouts, with or without promises."""
@@ -193,20 +201,25 @@ class Follower:
                 self._links.broadcast(Suspicion(followed.ballot, followed.sequence))
             self._failure_count += followed is not None and followed.has_quorum and not self.is_live
             self._tree.start_ballot()
+            self._draft_time = math.inf  # An outage may lie between two ballots.
             self._liveness_check_end_time = max(self._liveness_check_end_time, get_time() + 0.9 * interval)
         self._sequences[heartbeat.ballot] = heartbeat.sequence
         if len(self._sequences) > MAX_KNOWN_BALLOT_COUNT:
             del self._sequences[next(iter(self._sequences))]
         is_routine = heartbeat.has_quorum and get_time() - self.heartbeat_time > 0.75 * interval
         self.heartbeat, self.heartbeat_time = heartbeat, get_time()
-        if heartbeat.draft and not (
-            followed and (followed.ballot, followed.draft) == (heartbeat.ballot, heartbeat.draft)
+        if (
+            heartbeat.draft
+            and heartbeat.draft.delta
+            and not (followed and (followed.ballot, followed.draft) == (heartbeat.ballot, heartbeat.draft))
         ):
             self._draft_time = self.heartbeat_time
         is_new = self.heartbeat_time < self._liveness_check_end_time
         self.heard_peer_count = max(heartbeat.heard_peer_count, self.heard_peer_count if is_new else 0)
         if heartbeat.heard_peer_count >= roster.quorum_size:
             self._connected_time = self.heartbeat_time
+        if heartbeat.has_pending_quorum:  # The responses answer the previous heartbeat.
+            self._pending_quorum_time = self.heartbeat_time - interval
         if heartbeat.has_quorum:
             self.quorum_time = self.heartbeat_time - self._get_overdue_promise_age(heartbeat)
             open_time = self.heartbeat_time - heartbeat.open_milliseconds / 1000
@@ -252,8 +265,7 @@ class Follower:
                 self.open_time = min(self.open_time, now + round_period)
             else:  # A round can also close early for a change that it leaves out, or for a fenced peer.
                 self.open_time = max(now, min(now, self.open_time) + round_period)
-            if context.ledger.record.body.batches and self._draft_time <= now and self.is_live:
-                self.dissemination_seconds = min(now - self._draft_time, COMMIT_INTERVAL_SECONDS / 2)
+            self._measure_round(now)
             self.commit_time = now
             self.heard_peer_count = context.ledger.record.live_peers.bit_count()
             self._liveness_check_end_time = now + context.settings.request_timeout
@@ -266,6 +278,22 @@ class Follower:
         self._votes = VoteTally()
         self._tree.drop_unsent_messages()
         asyncio.get_running_loop().call_soon(self._retry_early_heartbeat)
+
+    def _measure_round(self, now: float) -> None:
+        """Call at the commit of a followed round, before commit_time changes."""
+        has_batches = bool(self._context.ledger.record.body.batches)
+        if self._draft_time <= now and self.is_live:
+            seconds = min(now - self._draft_time, COMMIT_INTERVAL_SECONDS / 2)
+            # An abandoned draft gives only a lower bound.
+            self.dissemination_seconds = max(
+                seconds, 0.0 if has_batches else self.dissemination_seconds or 0.0
+            )
+        if COMMIT_INTERVAL_SECONDS < now - self.commit_time < math.inf:
+            self.spare_deferral_count = 0
+        elif has_batches:
+            self.spare_deferral_count = MAX_DEFERRAL_COUNT
+        elif self.heartbeat and self.heartbeat.late_failover_count:
+            self.spare_deferral_count = max(0, self.spare_deferral_count - 1)
 
     def _retry_early_heartbeat(self) -> None:
         if self._early_heartbeat and self._early_heartbeat[1].round <= self._round:

@@ -63,6 +63,7 @@ class LivenessTracker:
         """Likewise for Flag.QUARANTINED, Flag.PENDING and Flag.UPLOADING."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
+        self._accepting = FreshSet(timeout)
         self._healthy = 0
         self._contributing = 0
 
@@ -72,6 +73,7 @@ class LivenessTracker:
         self.ever_live_peers |= live_peers
         self._live_peers.add(live_peers, now)
         self._promised.add(promised, now)
+        self._accepting.add(select_flagged(entries, Flag.ACCEPTING), now)
         self._healthy = self._healthy & ~live_peers | healthy
         self._contributing = self._contributing & ~live_peers | contributing
         self.full = self.full & ~live_peers | select_flagged(entries, Flag.FULL)
@@ -95,6 +97,9 @@ class LivenessTracker:
 
     def get_promised(self, now: float) -> int:
         return self._promised.get_bitmap(now)
+
+    def get_accepting(self, now: float, max_age: float) -> int:
+        return self._accepting.get_bitmap(now, max_age)
 
     def get_possible_voters(self, now: float) -> int:
         return self.get_promised(now) & self.get_healthy(now)

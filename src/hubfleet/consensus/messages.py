@@ -12,7 +12,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import Draft, DraftProgress, merge_draft_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 8
+FLAG_BIT_COUNT = 9
 
 
 class Flag(enum.IntEnum):
@@ -26,6 +26,7 @@ class Flag(enum.IntEnum):
     QUARANTINED = 32  # It has just computed or read wrongly, or had no space for a vector.
     PENDING = 64  # It has an own update that is not settled.
     UPLOADING = 128  # It sends an unsettled batch to the hubs, or has sent one.
+    ACCEPTING = 256  # It can vote in this ballot, although its promise may not be durable yet.
 
 
 def select_flagged(entries: tuple[int, ...], flag: Flag) -> int:
@@ -71,6 +72,8 @@ class Heartbeat(Message, frozen=True):
     is_stepping_down: bool = False
     quorum_age_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
     """With has_quorum, the age of the oldest promise that the quorum needs."""
+    has_pending_quorum: bool = False
+    """Without has_quorum, a quorum has just responded with Flag.ACCEPTING. Only the peers' statuses read it."""
     separated_peers: bytes = b""
     """See Plan.separated_peers."""
     excluded_peers: bytes = b""

@@ -158,7 +158,8 @@ class Voter:
         last = self._last_response
         if last is None or (last.round, last.ballot) != (heartbeat.round, heartbeat.ballot):
             # If a promise follows at once, its response also answers the liveness check.
-            if heartbeat.sequence > 2 or not self._may_accept(heartbeat) or self._catch_up.vote_delay:
+            is_overdue = heartbeat.sequence > (2 if heartbeat.has_quorum else 1)
+            if is_overdue or not self._may_accept(heartbeat) or self._catch_up.vote_delay:
                 self.report_changes()
         elif get_time() - self._response_time > self._context.heartbeat_interval / 2:
             self._send(self._build_response(heartbeat), is_urgent=False)
@@ -195,6 +196,7 @@ class Voter:
             | Flag.CONTRIBUTING * (is_healthy and self.is_contributing())
             | Flag.PENDING * (is_healthy and self._has_pending_update())
             | Flag.UPLOADING * self._is_uploading()
+            | Flag.ACCEPTING * self._may_accept(heartbeat)
             | Flag.PROMISED * has_promised
             | Flag.VOTED * (has_promised and self._has_voted(heartbeat))
             | Flag.FULL * self._is_disk_full()

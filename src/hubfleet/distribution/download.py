@@ -127,7 +127,9 @@ class Download:
                     item != self.last_source,
                 ),
             )
-            self._start_request(source, rare[source] or sources[source] & needed, pacer)
+            # A draft is lost with its hub for as long as any chunk of the shard has not left it.
+            unexported = rare[source] & ~common & shards.get(source, 0)
+            self._start_request(source, unexported or rare[source] or sources[source] & needed, pacer)
 
     def _get_plentiful_chunks(self, sources: dict[int, int], slow_source: int) -> int:
         """Sources with a lower stated rate do not count, since an outage also makes a request time out."""

@@ -59,6 +59,7 @@ class Coordinator:
                 open_time,
                 follower.commit_time,
                 follower.dissemination_seconds,
+                follower.spare_deferral_count,
             ),
             vector_store.geometry,
             vector_store.projector,

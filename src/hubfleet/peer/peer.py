@@ -152,7 +152,7 @@ class Peer:
             self._context.is_enrolled
             and not self._context.is_stopped_by_fork
             and catch_up.has_read_quorum
-            and (self.components.follower.has_quorum_contact() or catch_up.is_quorum_read_recent())
+            and (self.components.follower.has_voter_contact() or catch_up.is_quorum_read_recent())
         )
 
     def _is_contributing(self) -> bool:

@@ -15,8 +15,8 @@ ACCEPT       Paxos phase 2, for the model that a quorum has reported. No vote ca
 
 Failover is one transition, back to COLLECT under a new plan, which excludes a peer that is lost, has failed, or
 needs a backup by the progress rule. The sites send only that peer's chunks again. An earlier draft keeps
-spreading meanwhile, and wins if a quorum reports it first. If failovers use up the time of promise P5, the round
-closes without batches, and their holders keep the chunks for the next round.
+spreading meanwhile, and wins if a quorum reports it first. If failovers or slow links use up the time of
+promise P5, the round closes without batches, and their holders keep the chunks for the next round.
 """
 
 import enum
@@ -27,7 +27,8 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from hubfleet.aggregation.admission import BatchAdmission, Submit
-from hubfleet.aggregation.manifest import Geometry, Placement
+from hubfleet.aggregation.limits import Limits
+from hubfleet.aggregation.manifest import Geometry, Manifest, Placement
 from hubfleet.aggregation.reduction import Members, ReduceShard, Shard
 from hubfleet.consensus.liveness import FreshSet, LivenessTracker
 from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, select_flagged
@@ -142,6 +143,7 @@ class Round:
         self._on_time = ledger.expected_peers
         self._expiring_keys: dict[UpdateKey, float] = {}
         """When each update in its last round was last reported."""
+        self._separation_time = math.inf
         self._content: RoundContent | None = None
         """Of the latest close."""
         self._member_ids: frozenset[bytes] | None = None
@@ -237,6 +239,11 @@ class Round:
         is_in_time = now < self._get_close_time() or self.admission.has_key(key)
         return self.phase == Phase.COLLECT and not has_draft and is_in_time
 
+    def on_announced_batch(self, manifest: Manifest, now: float) -> None:
+        """The round stays open for the upload of manifest. Announcements share one computation of the limits."""
+        self.admission.announce_batch(manifest)
+        self._separation_time = min(self._separation_time, now + self._settings.request_timeout)
+
     def on_content_checked(self, content: RoundContent, is_correct: bool, now: float) -> None:
         """The hubs get no request before this, since they would take a wrong checksum for a fault of their own."""
         if not is_correct:
@@ -316,6 +323,9 @@ class Round:
             self._replace_workers(now)
             if self._should_defer_batches(now):
                 self._close_without_batches(now)
+        if self.phase == Phase.COLLECT and self._should_separate_updates(now):
+            self._separation_time = math.inf
+            self._return_mixed_batches(self.admission.separate_announced_updates(), now)
         if self.phase == Phase.COLLECT and self._should_close(now):
             self._close(now)
         if self.phase == Phase.REDUCE:
@@ -414,8 +424,7 @@ class Round:
                 )
         assignment.mark_slow_receivers(timing, now)
         for hub in self._list_stragglers(estimated_seconds, now):
-            holders = self._content.get_holders(hub) if self._content and self.phase == Phase.REDUCE else 0
-            if former_hubs := holders & ~make_bitmap(hubs):
+            if former_hubs := self._get_awaited_former_hubs(hub):
                 # A replacement would wait for them too. The hub is judged once it holds its whole shard.
                 assignment.failed_peers |= former_hubs
             else:
@@ -423,9 +432,19 @@ class Round:
                     "hub %s needs a backup in phase %s", self._roster.get_name(hub), self.phase.name
                 )
                 assignment.mark_slow(hub)
+        if now - self._progress_time > self._get_stall_timeout():
+            # Otherwise this coordinator would step down, and each successor would read from them anew.
+            for hub in self._shard_progress:
+                assignment.failed_peers |= self._get_awaited_former_hubs(hub)
         if unusable := assignment.find_unusable(workers, now):
             assignment.exclude_peers(unusable, now)
             self._start_plan(now)
+
+    def _get_awaited_former_hubs(self, hub: int) -> int:
+        """Return the bitmap of the peers that are no hubs, and whose partial sums hub may still be reading."""
+        if self.phase != Phase.REDUCE or not self._content or hub in self._content.chunk_digests:
+            return 0
+        return self._content.get_holders(hub) & ~make_bitmap(self.assignment.hubs)
 
     def _count_unexported_chunks(self, now: float) -> dict[int, int]:
         exported, shards = self._exported_chunks.get_bitmap(now), self._draft[0].shards if self._draft else {}
@@ -481,6 +500,12 @@ class Round:
             and not any(self._count_unexported_chunks(now).values())
         )
 
+    def _should_separate_updates(self, now: float) -> bool:
+        """Return whether the round waits only for announced batches, so that its limits are known."""
+        return now >= self._separation_time and (
+            now >= self._get_close_time() or not self.get_awaited_peers(now) & ~self.admission.announced_peers
+        )
+
     def _should_close(self, now: float) -> bool:
         timing, admission = self._timing, self.admission
         if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
@@ -501,15 +526,14 @@ class Round:
         return not is_expiring and (is_complete or self._has_all_members())
 
     def _should_defer_batches(self, now: float) -> bool:
-        """Time alone is no reason, or a fleet with slow links would commit only empty rounds."""
+        """Deferrals in a row are limited, or a fleet with slow links would commit only empty rounds."""
         is_empty = self.phase > Phase.COLLECT and not self._member_ids
-        if is_empty or not self._late_failover_count or now < self._timing.empty_close_time:
+        if is_empty or now < self._timing.empty_close_time:
             return False
-        if (
-            self._timing.get_spare_seconds(now)
-            and self._ledger.record.body.batches
-            and not self._expiring_keys
-        ):
+        may_defer = self._timing.may_defer_batches or (
+            self._late_failover_count and self._ledger.record.body.batches
+        )
+        if may_defer and self._timing.get_spare_seconds(now) and not self._expiring_keys:
             return True
         max_count = MAX_LATE_FAILOVER_COUNT * (2 if self._expiring_keys else 1)
         return self.phase == Phase.COLLECT and self._late_failover_count >= max_count
@@ -524,8 +548,19 @@ class Round:
         self._draft = None
         self._close(now)
 
-    def _close(self, now: float) -> None:
+    def _return_mixed_batches(self, limits: Limits, now: float) -> bool:
+        """Return whether any batch was removed from the admission."""
         timing, hubs = self._timing, self.assignment.hubs
+        if keys := self.admission.return_mixed_batches(limits):
+            # Their relays split them, and send them again.
+            self._expiring_keys.update((key, now) for key in keys if self._ledger.is_last_round(key[1]))
+            timing.plan_time = now
+            timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
+            self._member_ids = None
+        return bool(keys)
+
+    def _close(self, now: float) -> None:
+        hubs = self.assignment.hubs
         if self._draft and self._member_ids and self._has_all_members():
             # Further batches would change every chunk of the draft that is already spreading.
             accepted = self.admission.accepted
@@ -536,14 +571,8 @@ class Round:
                 ):
                     self.admission.add(manifest)
         limits = self.admission.compute_limits()
-        if keys := self.admission.return_mixed_batches(limits):
-            # Their relays split them, and send them again.
-            self._expiring_keys.update((key, now) for key in keys if self._ledger.is_last_round(key[1]))
-            timing.plan_time = now
-            timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
-            self._member_ids = None
-            if not self._should_close(now):
-                return
+        if self._return_mixed_batches(limits, now) and not self._should_close(now):
+            return
         self._content = content = RoundContent(
             self._ledger,
             self._geometry,
@@ -666,7 +695,12 @@ class Round:
         draft = self._draft[0] if self._draft and not self._proposal else None
         separated_peers = encode_bitmap(self.admission.separated_peers)
         content = quorum_age is not None, self._plan_id, draft, self._proposal, separated_peers
-        is_due = is_stepping_down or now - self._heartbeat_time >= self._settings.heartbeat_interval - 0.002
+        interval = self._settings.heartbeat_interval
+        has_pending_quorum = quorum_age is None and self._roster.is_quorum(
+            self.liveness.get_accepting(now, max_age=1.5 * interval)
+        )
+        is_due = is_stepping_down or now - self._heartbeat_time >= interval - 0.002
+        is_due |= has_pending_quorum and not (last and last.has_pending_quorum)
         if (
             last
             and not is_due
@@ -692,6 +726,7 @@ class Round:
             proposal=self._proposal,
             is_stepping_down=is_stepping_down,
             quorum_age_milliseconds=math.ceil(1000 * (quorum_age or 0.0)),
+            has_pending_quorum=has_pending_quorum,
             separated_peers=separated_peers,
             excluded_peers=encode_bitmap(assignment.excluded_peers),
             slow_peers=encode_bitmap(assignment.slow_peers),

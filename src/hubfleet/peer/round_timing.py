@@ -27,6 +27,8 @@ class RoundTiming:
     """Of the previous round, or minus infinity if this peer has not seen it."""
     dissemination_seconds: float | None
     """From the draft to the commit of the last round with updates, if this peer has seen one."""
+    spare_deferral_count: int = 0
+    """See Follower.spare_deferral_count."""
     early_close_time: float = math.inf
     """Set for a roster change or a fenced peer, which wait for the commit."""
     plan_time: float = -math.inf
@@ -52,6 +54,19 @@ class RoundTiming:
         settings = self.settings
         reserve_seconds = min(COMMIT_RESERVE_SECONDS, 2 * settings.failure_timeout + settings.request_timeout)
         return self.start_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
+
+    @property
+    def _min_close_seconds(self) -> float:
+        """Peers always get as long after a commit as they do when every round lasts until its timeout."""
+        return max(self.settings.round_period, self.settings.collect_timeout)
+
+    @property
+    def may_defer_batches(self) -> bool:
+        """Whether the settings allow promise P5, and the previous rounds suggest that the fleet can keep it."""
+        return (
+            self._min_close_seconds + COMMIT_RESERVE_SECONDS < COMMIT_INTERVAL_SECONDS
+            and self.spare_deferral_count > 0
+        )
 
     def get_spare_seconds(self, now: float) -> float:
         """Return how long the round can go on under promise P5."""
@@ -101,8 +116,7 @@ class RoundTiming:
         )
         timeout_time = self.open_time + settings.collect_timeout
         commit_limit = self.start_time + COMMIT_INTERVAL_SECONDS
-        # Peers always get as long after a commit as they do when every round lasts until its timeout.
-        min_time = self.start_time + max(settings.round_period, settings.collect_timeout)
+        min_time = self.start_time + self._min_close_seconds
         if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) >= commit_limit:
             return timeout_time, math.inf  # The settings rule the promise out, or it is already missed.
         reserve_seconds = max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * dissemination_seconds)

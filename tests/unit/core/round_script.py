@@ -61,6 +61,7 @@ class RoundScript:
         now=0.0,
         ballot=BALLOT,
         open_time=0.0,
+        spare_deferral_count=0,
     ):
         self.ledger, self.now, self.ballot = ledger or create_ledger(), now, ballot
         self.settings = self.ledger.roster.settings
@@ -82,6 +83,7 @@ class RoundScript:
                 open_time,
                 0.0,
                 DISSEMINATION_SECONDS,
+                spare_deferral_count,
             ),
             random.Random(ballot[0]),
         )

@@ -4,6 +4,7 @@ import pytest
 
 from hubfleet.consensus.messages import Flag
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.peer.round import Phase
 from tests.unit.core.round_script import PEERS, USUAL_FLAGS, RoundScript, create_ledger
 from tests.unit.core.test_round import BACKUP_SECONDS, QUORUM, list_excluded_peers
 
@@ -35,6 +36,14 @@ def test_overdue_hubs_are_replaced_together():
     script.return_shards(0)
     assert script.run_to_next_plan() == pytest.approx(BACKUP_SECONDS, abs=0.6)
     assert script.heartbeat.hubs == (0, 4, 5, 6)
+
+
+def test_stall_of_all_hubs_excludes_their_former_hub():
+    """With slow links, the progress rule expects no gain from a resend, and the stall timeout comes first."""
+    script = RoundScript(create_ledger(model_size=80_000_000, last_mbit=8.0))
+    script.submit(holders=(5,))
+    script.run_until(lambda: script.outcome or script.phase == Phase.COLLECT)
+    assert (script.outcome, script.heartbeat.hubs, list_excluded_peers(script)) == (None, (0, 1, 2), [5])
 
 
 def test_hub_that_waits_for_a_former_hub_stays():

@@ -1,5 +1,10 @@
 """Every round ends, and no sooner than an acknowledged update in its last round allows."""
 
+from unittest.mock import Mock
+
+import pytest
+
+from hubfleet.consensus.follower import Follower
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.peer.round import Phase
 from tests.unit.core.builders import commit_round
@@ -32,6 +37,42 @@ def test_slow_round_without_a_failover_keeps_its_batches():
     script.run_for(2 * COMMIT_INTERVAL_SECONDS)
     script.report_draft({RESULT: PEERS})
     assert script.list_included_peers() == [*PEERS]
+
+
+@pytest.mark.parametrize(
+    ("settings", "is_deferred"),
+    [({}, True), ({"collect_timeout": 570.0}, False), ({"max_staleness": 0}, False)],
+)
+def test_slow_round_with_a_spare_deferral_keeps_the_commit_interval(settings, is_deferred):
+    """Unless the settings rule promise P5 out, or an update would expire."""
+    script = RoundScript(create_ledger(**settings), spare_deferral_count=1)
+    script.round.on_expiring_update((6, 0), script.now)
+    script.submit()
+    script.return_shards()
+    script.report_draft(is_advancing=True)
+    script.run_for(COMMIT_INTERVAL_SECONDS - 10)
+    script.report_draft({RESULT: PEERS})
+    assert script.list_included_peers() == ([] if is_deferred else [*PEERS])
+
+
+@pytest.mark.parametrize(
+    ("rounds", "expected_count"),
+    [
+        ([(590.0, False)], 1),
+        ([(590.0, False)] * 3, 0),
+        ([(700.0, True)], 0),
+        ([(700.0, True), (500.0, True)], 2),
+    ],
+)
+def test_deferrals_are_renewed_only_by_a_round_with_batches_in_time(rounds, expected_count):
+    """rounds has the duration of each round, and whether it includes its batches or defers them."""
+    context, now = Mock(**{"ledger.round": 0}), 0.0
+    follower = Follower(context, Mock(), Mock())
+    for seconds, has_batches in rounds:
+        context.ledger.record.body.batches = [Mock()] * has_batches
+        follower.commit_time, follower.heartbeat = now, Mock(late_failover_count=int(not has_batches))
+        follower._measure_round(now := now + seconds)
+    assert follower.spare_deferral_count == expected_count
 
 
 def test_round_waits_for_an_expiring_update_that_fresh_ones_overtake():

@@ -79,6 +79,8 @@ class Observation:
     """Since the peer last learnt of a commit."""
     is_connecting: bool = False
     """The peer has just started or resumed, so silence says nothing about the fleet yet."""
+    are_promises_overdue: bool = False
+    """The peer hears a quorum of voters, but none has promised for 2 failure timeouts."""
 
     @property
     def is_isolated(self) -> bool:
@@ -132,7 +134,11 @@ def diagnose_fleet(observation: Observation) -> Health:
         problems += _list_fleet_problems(observation) + _list_limited_peers(observation)
     if observation.is_connecting:
         problems.append("this peer has just started or resumed, and is connecting")
-    elif status.state == "isolated" and phase not in (*_STALLED_PHASES, "no_coordinator", "polling"):
+    elif (status.state == "isolated" or observation.are_promises_overdue) and phase not in (
+        *_STALLED_PHASES,
+        "no_coordinator",
+        "polling",
+    ):
         problems.append("no quorum has promised, so the disks may be slow")
     if phase == "too_few_voters":
         problems += _explain_missing_voters(observation)

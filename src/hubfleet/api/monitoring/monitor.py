@@ -80,4 +80,6 @@ class FleetMonitor:
             heartbeat_age=get_time() - components.follower.heartbeat_time,
             idle_seconds=self._round_log.get_idle_seconds(),
             is_connecting=is_connecting,
+            are_promises_overdue=components.follower.has_voter_contact()
+            and not (components.follower.has_quorum_contact() or components.catch_up.is_quorum_read_recent()),
         )
