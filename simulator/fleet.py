@@ -82,7 +82,7 @@ class Fleet:
 
     @property
     def settings(self) -> Settings:
-        return self.membership.versions[-1].settings
+        return self.membership.versions[-1].settings.clamp_heartbeat_interval()
 
     @property
     def quorum_size(self) -> int:

@@ -10,7 +10,7 @@ from hubfleet.ledger.change import SIGNATURE_PURPOSE, Change, SignedChange
 from hubfleet.ledger.fork import Branches, may_vote
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.roster import Member, Roster, Settings
+from hubfleet.ledger.roster import Member, Roster
 from hubfleet.runtime.tasks import Signal, TaskOwner
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.write_failures import WriteFailures
@@ -39,6 +39,9 @@ class PeerContext:
         self.peer_id = peer_id
         self.ledger = Ledger.from_genesis(genesis)
         """Known to be committed, though possibly not yet on this peer's disk."""
+        self.settings = self.roster.settings.clamp_heartbeat_interval()
+        """roster.settings, with the heartbeat interval that is in effect. Every timeout follows these."""
+        self._min_heartbeat_interval = 0.0
         self.branches: Branches = ()
         """The sides of a fork that no recovery has settled yet (rule S11)."""
         self.awaited_timeline_id: bytes | None = None
@@ -50,7 +53,7 @@ class PeerContext:
             {member.id: member for member in genesis.checkpoint.joining} if genesis.checkpoint else {}
         )
         self.may_adopt: Callable[[Ledger], bool] = lambda ledger: True
-        self.faults = FaultTable(peer_id, lambda: self.ledger)
+        self.faults = FaultTable(peer_id, lambda: self.ledger, lambda: self.settings.failure_timeout)
         self.disk = disk
         self.write_failures = WriteFailures()
         self.rng = rng
@@ -67,12 +70,8 @@ class PeerContext:
         return self.ledger.roster
 
     @property
-    def settings(self) -> Settings:
-        return self.ledger.roster.settings
-
-    @property
     def heartbeat_interval(self) -> float:
-        return self.ledger.roster.settings.heartbeat_interval
+        return self.settings.heartbeat_interval
 
     @property
     def member(self) -> Member:
@@ -127,10 +126,18 @@ class PeerContext:
             if ledger.timeline_id != current.timeline_id:
                 self.branches = ()
             self.ledger = ledger
-            self.messenger.request_timeout = self.settings.request_timeout
+            self._update_settings()
             self.ledger_changed.notify()
             if is_roster_changed:
                 self.roster_changed.notify()
+
+    def set_min_heartbeat_interval(self, seconds: float) -> None:
+        self._min_heartbeat_interval = seconds
+        self._update_settings()
+
+    def _update_settings(self) -> None:
+        self.settings = self.roster.settings.clamp_heartbeat_interval(self._min_heartbeat_interval)
+        self.messenger.request_timeout = self.settings.request_timeout
 
     def get_access(self, peer_id: int, key_generation: int) -> Access:
         roster = self.ledger.roster

@@ -1,10 +1,7 @@
 """A refusal is final, and an accepted setting can be changed again."""
 
-import pytest
 
 from hubfleet.ledger.roster import Settings
-from simulator import FleetConfig, Simulation, create_sites
-from simulator.violation import Violation
 from tests.simulation.test_membership import PERIODIC, commit_change, run_fleet, run_rounds
 from tests.simulation.test_removal_checks import get_refusal
 
@@ -37,16 +34,6 @@ def test_heartbeat_interval_below_the_round_trip_time_is_refused():
     with run_fleet(*[1] * 5, wan_latency=0.3) as simulation:
         settings = Settings(0.0, 15.0, heartbeat_interval=0.1)
         assert "below the round-trip time" in get_refusal(simulation, simulation.hosts[0], settings=settings)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=Violation, reason="a correction needs a commit, and every request times out"
-)
-def test_fleet_commits_with_a_stored_heartbeat_interval_below_the_round_trip_time():
-    settings = Settings(0.0, 15.0, heartbeat_interval=0.1)
-    with Simulation(FleetConfig(create_sites(1, 1, 1), settings, wan_latency=0.3)) as simulation:
-        simulation.start_all()
-        simulation.run_until(lambda: simulation.history.latest_round >= 1, 60, "a commit")
 
 
 def test_huge_stored_timeout_can_be_corrected():

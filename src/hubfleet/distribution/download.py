@@ -45,7 +45,9 @@ class Download:
         self.is_catch_up = is_catch_up
         self.is_behind = is_behind
         """Whether this peer lacks the previous round. Unlike is_catch_up, it also applies to a candidate."""
-        self.policy = ImportPolicy(context.roster, context.member, target, is_catch_up, is_behind)
+        self.policy = ImportPolicy(
+            context.roster, context.settings, context.member, target, is_catch_up, is_behind
+        )
         self.was_cut_off = False
         """Whether this peer heard no quorum at some time since the latest chunk arrived."""
         self.failing_sources: set[int] = set()

@@ -15,7 +15,7 @@ from collections.abc import Collection, Iterator, Sequence
 from hubfleet.distribution.target import Target
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.ranking import shuffle_peers
-from hubfleet.ledger.roster import Member, Roster
+from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.overlay.gateways import select_gateways
 
 IMPORT_FAN_OUT = 3
@@ -99,9 +99,16 @@ def _iterate_parents(roster: Roster, roots: Sequence[Member], order: Sequence[Me
 
 class ImportPolicy:
     def __init__(
-        self, roster: Roster, member: Member, target: Target, is_catch_up: bool, is_behind: bool = False
+        self,
+        roster: Roster,
+        settings: Settings,
+        member: Member,
+        target: Target,
+        is_catch_up: bool,
+        is_behind: bool = False,
     ) -> None:
         self._roster = roster
+        self._failure_timeout = settings.failure_timeout
         self._site_peers = frozenset(roster.by_site.get(member.site, ()))
         hubs = self._site_peers.intersection(
             target.hubs if target.parent else ()
@@ -118,7 +125,7 @@ class ImportPolicy:
         """Whether the peers ranked before this one may be unable to import for it."""
         self.lacks_fast_source = False
         """Whether find_new_source has failed, so that the avoided peers may be the only fast sources (promise P4)."""
-        heartbeat_interval = roster.settings.catch_up_heartbeat_interval
+        heartbeat_interval = settings.catch_up_heartbeat_interval
         self.step_seconds = (
             heartbeat_interval + 4 * target.manifest.chunk_size / member.downlink_bytes_per_second
         )
@@ -148,7 +155,7 @@ class ImportPolicy:
 
     def is_starved(self, now: float) -> bool:
         """Return whether no chunk has arrived for much longer than the site's link needs for one."""
-        timeout = self._roster.settings.failure_timeout + STARVATION_STEP_COUNT * self.step_seconds
+        timeout = self._failure_timeout + STARVATION_STEP_COUNT * self.step_seconds
         return now - self._progress_time > timeout
 
     def note_progress(self, source: int, now: float) -> None:

@@ -16,11 +16,14 @@ QUARANTINE_TIMEOUT_FACTOR = 2
 
 
 class FaultTable:
-    def __init__(self, peer_id: int, get_ledger: Callable[[], Ledger]) -> None:
+    def __init__(
+        self, peer_id: int, get_ledger: Callable[[], Ledger], get_failure_timeout: Callable[[], float]
+    ) -> None:
         self.changed = Signal()
         self.own_fault_time = -math.inf
         self._peer_id = peer_id
         self._get_ledger = get_ledger
+        self._get_failure_timeout = get_failure_timeout
         self._fault_rounds: dict[int, int] = {}
 
     def report_fault(self, peer_id: int, reason: object) -> None:
@@ -43,5 +46,5 @@ class FaultTable:
 
     def is_quarantined(self) -> bool:
         """Return whether this peer must refuse the vectors of other peers, so that they take another route."""
-        timeout = QUARANTINE_TIMEOUT_FACTOR * self._get_ledger().roster.settings.failure_timeout
+        timeout = QUARANTINE_TIMEOUT_FACTOR * self._get_failure_timeout()
         return get_time() < self.own_fault_time + timeout

@@ -16,6 +16,10 @@ MAX_PEER_ID = 2**16 - 1
 DEFAULT_LINK_MBIT = 1000.0
 HUB_RATE_MARGIN = 2.0
 MAX_DERIVED_HUB_COUNT = 64  # Every heartbeat lists the hubs, and every site connects to each.
+DEFAULT_HEARTBEAT_SECONDS = 2.0
+MIN_HEARTBEAT_SECONDS = 0.1
+MAX_HEARTBEAT_SECONDS = 12.5
+"""At this interval, compute_catch_up_delay reaches CATCH_UP_SECONDS."""
 MAX_CATCH_UP_HEARTBEAT_SECONDS = 2.0
 COMMIT_INTERVAL_SECONDS = 600.0  # Promise P5.
 
@@ -60,7 +64,7 @@ class Settings(msgspec.Struct, frozen=True):
     collect_timeout: float = 180.0
     hub_count: int | None = None
     max_staleness: int = 288
-    heartbeat_interval: float = 2.0
+    heartbeat_interval: float = DEFAULT_HEARTBEAT_SECONDS
     update_limits: bool | msgspec.UnsetType = msgspec.UNSET
     """False turns off the capping, clipping and rejection of updates. Unset means True, and is not encoded, which
     preserves the digests of rosters that have no such field."""
@@ -88,6 +92,11 @@ class Settings(msgspec.Struct, frozen=True):
     def catch_up_heartbeat_interval(self) -> float:
         """The unit of a catch-up's delays. It is capped, since promise P4's limit does not follow the heartbeat."""
         return min(self.heartbeat_interval, MAX_CATCH_UP_HEARTBEAT_SECONDS)
+
+    def clamp_heartbeat_interval(self, min_interval: float = 0.0) -> "Settings":
+        """Return the settings that a peer applies. Releases before 0.3.0 stored any positive heartbeat_interval."""
+        interval = max(self.heartbeat_interval, min_interval, MIN_HEARTBEAT_SECONDS)
+        return msgspec.structs.replace(self, heartbeat_interval=min(interval, MAX_HEARTBEAT_SECONDS))
 
 
 class FormerMember(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -184,7 +184,7 @@ class Changes:
         if (
             attempt.offered_round < 0
             and not attempt.has_checked_round_trips
-            and roster.settings.heartbeat_interval < self._context.heartbeat_interval
+            and roster.settings.heartbeat_interval < self._context.roster.settings.heartbeat_interval
         ):
             await self._check_round_trips(attempt.signed, roster)
             attempt.has_checked_round_trips = True  # heartbeat may be several rounds old by now.

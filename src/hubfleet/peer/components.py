@@ -24,6 +24,7 @@ from hubfleet.distribution.records import RecordExchange
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.model.layout import Layout
 from hubfleet.overlay.elevator import Elevator
+from hubfleet.overlay.heartbeat_backoff import HeartbeatBackoff
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.peer.expiry_log import ExpiryLog
@@ -39,6 +40,7 @@ class PeerComponents:
         self.state = state = DurableState(context, store, fleet_id)
         store.get_held_round = lambda: state.held_round
         self.links = links = Links(context, self._has_quorum_contact)
+        HeartbeatBackoff(context, links)
         self.current_plan = current_plan = CurrentPlan()
 
         self.vector_store = vector_store = VectorStore(

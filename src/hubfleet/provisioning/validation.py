@@ -8,15 +8,19 @@ from dataclasses import dataclass
 from typing import Literal
 
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, MAX_PEER_ID, MIN_QUORUM_SIZE, Settings
+from hubfleet.ledger.roster import (
+    COMMIT_INTERVAL_SECONDS,
+    MAX_HEARTBEAT_SECONDS,
+    MAX_PEER_ID,
+    MIN_HEARTBEAT_SECONDS,
+    MIN_QUORUM_SIZE,
+    Settings,
+)
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
 from hubfleet.transport.network import MAX_HEADER_BYTES
 
 CATCH_UP_SECONDS = 60.0
 """Promise P4."""
-MIN_HEARTBEAT_SECONDS = 0.1
-MAX_HEARTBEAT_SECONDS = 12.5
-"""At this interval, compute_catch_up_delay reaches CATCH_UP_SECONDS."""
 MAX_ROUND_SECONDS = 540.0
 """From this round_period or collect_timeout on, a round has no latest close, which promise P5 needs."""
 MAX_NAME_LENGTH = 63

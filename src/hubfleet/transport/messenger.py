@@ -84,6 +84,8 @@ class Messenger:
         self.is_started = False
         self.request_timeout = request_timeout
         self.find_next_hop: Callable[[int], int | None] = lambda target: None
+        self.on_dial_ended: Callable[[int, float], None] = lambda peer_id, seconds: None
+        """Receives the duration of each open_channel call, whether or not it succeeds."""
         self.close_callbacks: list[Callable[[Channel], None]] = []
         self._peer_id = peer_id
         self._network = network
@@ -235,7 +237,16 @@ class Messenger:
 
     async def open_channel(self, peer_id: int) -> Channel:
         """Dial a connection that is not pooled. Raises OSError."""
-        return await self.black_holes.open_channel(peer_id)
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        try:
+            return await self.black_holes.open_channel(peer_id)
+        finally:
+            self.on_dial_ended(peer_id, loop.time() - start_time)
+
+    async def probe_handshake(self, peer_id: int) -> None:
+        """Dial peer_id and close the connection. Raises OSError. The caller applies a timeout."""
+        (await self._open_unverified(peer_id, has_small_packets=False)).close()
 
     async def _open_unverified(self, peer_id: int, has_small_packets: bool) -> Channel:
         address = self._get_address(peer_id)

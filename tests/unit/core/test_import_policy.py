@@ -28,7 +28,7 @@ def create_target(roster, **fields):
 
 def create_policy(rank, absent=(), is_catch_up=False):
     target = create_target(ROSTER, live_peers=ROSTER.bitmap & ~make_bitmap(absent))
-    return ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[rank]], target, is_catch_up)
+    return ImportPolicy(ROSTER, ROSTER.settings, ROSTER.by_id[RANKED_PEERS[rank]], target, is_catch_up)
 
 
 def is_importing(policy, now):
@@ -49,7 +49,10 @@ def test_absent_peer_gives_up_its_rank():
 def test_hub_is_the_only_importer_of_a_delta_in_its_site():
     target = create_target(ROSTER, hubs=[RANKED_PEERS[3]], live_peers=ROSTER.bitmap)
     target = dataclasses.replace(target, parent=target.manifest)
-    policies = [ImportPolicy(ROSTER, ROSTER.by_id[peer_id], target, False) for peer_id in RANKED_PEERS]
+    policies = [
+        ImportPolicy(ROSTER, ROSTER.settings, ROSTER.by_id[peer_id], target, False)
+        for peer_id in RANKED_PEERS
+    ]
     assert [is_importing(policy, 0.0) for policy in policies] == [False, False, False, True]
 
 
@@ -125,7 +128,7 @@ def test_outage_during_a_download_does_not_count_as_a_stall():
     target = create_target(ROSTER, live_peers=ROSTER.bitmap)
     manifest = msgspec.structs.replace(target.manifest, chunk_digests=(bytes(32),) * 4)
     target = dataclasses.replace(target, manifest=manifest)
-    policy = ImportPolicy(ROSTER, ROSTER.by_id[RANKED_PEERS[0]], target, is_catch_up=False)
+    policy = ImportPolicy(ROSTER, ROSTER.settings, ROSTER.by_id[RANKED_PEERS[0]], target, is_catch_up=False)
     sources = dict.fromkeys((REMOTE, SLOW_REMOTE), ALL_CHUNKS)
     policy.split_sources(sources, 0b1110, (), 0.0)
     policy.split_sources({}, 0b1110, (), 10.0)
