@@ -1,6 +1,5 @@
 """A refusal is final, and an accepted setting can be changed again."""
 
-
 from hubfleet.ledger.roster import Settings
 from tests.simulation.test_membership import PERIODIC, commit_change, run_fleet, run_rounds
 from tests.simulation.test_removal_checks import get_refusal

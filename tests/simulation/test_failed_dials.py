@@ -6,7 +6,7 @@ import pytest
 
 from hubfleet.ledger.roster import Settings
 from hubfleet.overlay.links import REDRAW_HEARTBEATS
-from simulator import FleetConfig, Simulation, Violation, create_sites
+from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.test_membership import commit_change
 
 SETTINGS = Settings(round_period=300.0, collect_timeout=15.0)
@@ -49,20 +49,9 @@ def test_peer_that_is_no_gateway_and_cannot_dial_is_found_without_a_roster_chang
         simulation.run_until(lambda: (absent.get_status().round or 0) >= 4, 40, "the catch-up")
 
 
-@pytest.mark.parametrize(
-    "is_in_liveness_check",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                raises=Violation, strict=False, reason="no member searches for a listed peer"
-            ),
-        ),
-    ],
-)
-def test_site_whose_peers_cannot_dial_each_other_catches_up(is_in_liveness_check):
-    with Simulation(FleetConfig(create_sites(12, 12, 12), SETTINGS)) as simulation:
+@pytest.mark.parametrize(("is_in_liveness_check", "seed"), [(False, 0), *((True, seed) for seed in range(6))])
+def test_site_whose_peers_cannot_dial_each_other_catches_up(is_in_liveness_check, seed):
+    with Simulation(FleetConfig(create_sites(12, 12, 12), SETTINGS), seed) as simulation:
         others, site = simulation.hosts[:24], simulation.hosts[24:]
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)

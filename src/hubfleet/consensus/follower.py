@@ -214,6 +214,8 @@ class Follower:
             and not (followed and (followed.ballot, followed.draft) == (heartbeat.ballot, heartbeat.draft))
         ):
             self._draft_time = self.heartbeat_time
+        if heartbeat.lost_peers is not None:
+            self._links.search.lost_peers = decode_bitmap(heartbeat.lost_peers)
         is_new = self.heartbeat_time < self._liveness_check_end_time
         self.heard_peer_count = max(heartbeat.heard_peer_count, self.heard_peer_count if is_new else 0)
         if heartbeat.heard_peer_count >= roster.quorum_size:

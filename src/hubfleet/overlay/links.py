@@ -57,7 +57,7 @@ class Links:
         self.has_quorum_contact = has_quorum_contact
         self._dialling: dict[int, bool] = {}  # Whether each dial counts towards the number of links.
         self._retry_times: dict[int, float] = {}
-        self._search = PeerSearch(context)
+        self.search = PeerSearch(context)
         self._partition = PartitionMembership(context, self.broadcast)
         self._scan = ReachabilityScan(
             context, self._partition, lambda peer_id: self._dial_in_turn([peer_id], 1)
@@ -129,7 +129,7 @@ class Links:
                 self._start_dial(is_in_site=context.rng.random() < 0.25 or not targets[False][0])
             if get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval:
                 search_time = get_time()
-                self._dial_in_turn(self._search.list_absent_peers(), SEARCH_WIDTH)
+                self._dial_in_turn(self.search.list_absent_peers(), SEARCH_WIDTH)
             if context.is_stopped_by_fork:
                 # A link to the other branch is retired at once, so waking on _changed would dial in a busy loop.
                 await asyncio.sleep(context.heartbeat_interval / 2)

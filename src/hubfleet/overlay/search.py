@@ -12,23 +12,33 @@ MAX_SEARCH_SIZE = 128
 
 class PeerSearch:
     def __init__(self, context: PeerContext) -> None:
+        self.lost_peers = 0
+        """The latest Heartbeat.lost_peers of the open round."""
         self._context = context
         self._roster_version = 0
         self._entry_round: int | None = None
         """The round that added or last changed this peer's entry, if the entry is among the recent ones."""
         self._informed = 0
         """Bitmap of the peers that were in a liveness check after _entry_round."""
+        context.ledger_changed.subscribe(self._clear_lost_peers)
+
+    def _clear_lost_peers(self) -> None:
+        self.lost_peers = 0
+
+    @property
+    def _live_peers(self) -> int:
+        return self._context.ledger.record.live_peers & ~self.lost_peers
 
     def list_absent_peers(self) -> list[int]:
         """Return the absent peers to dial, since they may know no address that they can reach.
 
-        Each peer in record.live_peers dials the absent peers that follow it in the roster, or else its share of
+        Each live peer dials the absent peers that follow it in the roster, or else its share of
         all absent peers. A peer cannot dial a member that it does not know.
         So the NEWEST_COUNT newest members dial every absent peer, and other added or moved members dial those
         that no record has listed in live_peers since _entry_round.
         """
         context = self._context
-        roster, live_peers = context.roster, context.ledger.record.live_peers
+        roster, live_peers = context.roster, self._live_peers
         is_newest = context.peer_id >= max(roster.id_count - NEWEST_COUNT, roster.list_epochs()[0].id_count)
         # The liveness check of the round that enrols a member cannot list it.
         if not (is_newest or has_bit(live_peers, context.peer_id)) or not context.is_enrolled:
@@ -51,7 +61,7 @@ class PeerSearch:
 
         Peers that cannot dial each other need a link each, and one searcher neither dials nor keeps that many.
         """
-        context, live_peers = self._context, self._context.ledger.record.live_peers
+        context, live_peers = self._context, self._live_peers
         searchers = [
             peer_id
             for peer_id, successor in itertools.pairwise(peer_ids + peer_ids[:1])

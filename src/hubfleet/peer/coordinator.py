@@ -13,8 +13,9 @@ from hubfleet.aggregation.reduction import GetMembers, Members, Shard
 from hubfleet.aggregation.transfer import GetIntakeRate
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
-from hubfleet.ledger.bitmap import has_bit, list_bits
+from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits
 from hubfleet.ledger.record import EncodedRecord, UpdateKey
+from hubfleet.overlay.links import SEARCH_HEARTBEATS
 from hubfleet.overlay.plan import Draft
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.round import CheckContent, Outcome, Phase, RequestShard, Round
@@ -45,6 +46,7 @@ class Coordinator:
         self._ballot = ballot
         self._previous = previous
         self._is_running = True
+        self._loss_report_time = get_time() + context.settings.failure_timeout
         self._shard_requests: list[asyncio.Task[None]] = []
         self._verification_lock = asyncio.Lock()
         follower, vector_store = components.follower, components.vector_store
@@ -108,7 +110,11 @@ class Coordinator:
                             components.records.add_candidate(action)
                         case Heartbeat():
                             follower.send_heartbeat(
-                                msgspec.structs.replace(action, has_expired_update=self._has_expired_update())
+                                msgspec.structs.replace(
+                                    action,
+                                    has_expired_update=self._has_expired_update(),
+                                    lost_peers=self._report_lost_peers(action),
+                                )
                             )
                         case Outcome():
                             return action
@@ -124,6 +130,14 @@ class Coordinator:
                 task.cancel()
             self._is_running = False
             self.changed.notify()
+
+    def _report_lost_peers(self, heartbeat: Heartbeat) -> bytes | None:
+        """Return Heartbeat.lost_peers. The bitmap has 500 bytes for 4,000 peers, so most heartbeats omit it."""
+        now = get_time()
+        if now < self._loss_report_time or not heartbeat.has_quorum:
+            return None
+        self._loss_report_time = now + SEARCH_HEARTBEATS * self._context.heartbeat_interval
+        return encode_bitmap(self._ledger.record.live_peers & ~self.round.liveness.get_live_peers(now))
 
     def _has_expired_update(self) -> bool:
         return any(condition == Condition.EXPIRED_UPDATE for _, condition, _ in self.notice_times)
