@@ -60,6 +60,7 @@ class PeerSearch:
         """Divide the absent peers among the live peers whose successor in peer_ids is live.
 
         Peers that cannot dial each other need a link each, and one searcher neither dials nor keeps that many.
+        A searcher's site may be unable to dial too, so each share has two searchers, half of the fleet apart.
         """
         context, live_peers = self._context, self._live_peers
         searchers = [
@@ -70,9 +71,9 @@ class PeerSearch:
         if context.peer_id not in searchers:
             return []
         absent = [peer_id for peer_id in peer_ids if not has_bit(live_peers, peer_id)]
-        return absent[
-            (searchers.index(context.peer_id) + context.ledger.round) % len(searchers) :: len(searchers)
-        ]
+        searchers.sort(key=lambda peer_id: context.roster.by_id[peer_id].site)
+        index, count = searchers.index(context.peer_id) + context.ledger.round, len(searchers)
+        return absent[index % count :: count] + absent[(index + count // 2) % count :: count]
 
     def _update_entry_round(self) -> None:
         context = self._context
