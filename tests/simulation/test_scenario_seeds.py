@@ -26,6 +26,9 @@ SEEDS_BY_PATTERN = {
     # Seeds on which a row has failed.
     "catch-up/lagging-peer-finishes-downloads": [2],
     "catch-up/only-fast-source-was-slow": [1, 2, 3, 5, 714],
+    "catch-up/only-fast-source-timed-out": [6, 20],
+    "catch-up/outage-in-download-heartbeat-10": [11, 25, 29],
+    "catch-up/sources-cut-after-outage": [23],
     "commit-gap/coordinator-uplink-slow-in-upload": [715],
     "failover/no-survivor-is-isolated": [*range(8), 22, 24],
     "slow-links/failover-with-unacknowledged-update": [1, 6],

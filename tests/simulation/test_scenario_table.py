@@ -16,11 +16,8 @@ from simulator.scenarios.steps import Apply, Expect, Finish, SetDiskRate, Sleep,
 from simulator.scenarios.table import SCENARIOS
 from simulator.scenarios.table.common import create_slow_training_config, expect_commit, start_fleet
 
-SEED_INDEPENDENT_FAILURES = {"catch-up/fast-neighbour-congested"}
 MARKS_BY_NAME = {
-    name: pytest.mark.xfail(
-        strict=name in SEED_INDEPENDENT_FAILURES, raises=AssertionError, reason="listed in KNOWN_FAILURES"
-    )
+    name: pytest.mark.xfail(strict=False, raises=AssertionError, reason="listed in KNOWN_FAILURES")
     for name in KNOWN_FAILURES
 }
 CONFIG = create_slow_training_config(create_sites(1, 1, 1, 1, 1))

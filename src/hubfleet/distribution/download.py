@@ -54,6 +54,8 @@ class Download:
         """Those whose latest request was refused, has failed or is overdue."""
         self.forwarded_sources: set[int] = set()
         """Those that are asked through other peers if they cannot be dialled."""
+        self._is_committed = self.policy.needs_spare_source = target.round <= context.ledger.round
+        """At the start of the download. A quorum then has every chunk, so any source can be replaced."""
         self._on_progress = on_progress
         self._priority = Priority.CATCH_UP if is_catch_up else Priority.ROUND
         self._context = context
@@ -106,8 +108,7 @@ class Download:
                 peer_id
                 for peer_id, chunks in sources.items()
                 if chunks & needed
-                and self._request_counts[peer_id]
-                < (1 if peer_id in self._slow_sources else MAX_REQUESTS_PER_SOURCE)
+                and self._request_counts[peer_id] < self._get_request_limit(peer_id)
                 and self._retry_times.get(peer_id, now) <= now
             ]
             if not candidates:
@@ -132,6 +133,11 @@ class Download:
             # A draft is lost with its hub for as long as any chunk of the shard has not left it.
             unexported = rare[source] & ~common & shards.get(source, 0)
             self._start_request(source, unexported or rare[source] or sources[source] & needed, pacer)
+
+    def _get_request_limit(self, source: int) -> int:
+        """A new pacer allows two requests. A source that may be congested must not take both."""
+        is_unmeasured = self._is_committed and not self._duplicates.is_measured(source)
+        return 1 if is_unmeasured or source in self._slow_sources else MAX_REQUESTS_PER_SOURCE
 
     def _get_plentiful_chunks(self, sources: dict[int, int], slow_source: int) -> int:
         """Sources with a lower stated rate do not count, since an outage also makes a request time out."""
@@ -203,6 +209,8 @@ class Download:
             elif fetch.result() is None and get_time() - start_time < TARGET_DELAY + (
                 MAX_REQUESTS_PER_SOURCE * request.size / self.policy.get_rate(source)
             ):
+                if self._is_committed and source in self._slow_sources:
+                    self.policy.note_recovered_source(source)
                 self._slow_sources.discard(source)
             self._duplicates.remove_request(tracked, fetch.result() is None, get_time())
             self._request_counts[source] -= 1

@@ -36,6 +36,9 @@ class DuplicatePolicy:
         if has_succeeded:
             self._delays[request.source] = now - request.start_time
 
+    def is_measured(self, source: int) -> bool:
+        return source in self._delays
+
     def get_excluded_chunks(self, source: int, now: float) -> int:
         """Return the bitmap of the requested chunks that source is not expected to deliver much sooner."""
         ages = [now - request.start_time for request in self._requests if request.source == source]

@@ -123,6 +123,8 @@ class ImportPolicy:
         self.is_importer = rank == 0
         self.has_only_path = False
         """Whether the peers ranked before this one may be unable to import for it."""
+        self.needs_spare_source = False
+        """Whether one fast source is not enough, since it may be congested. The first chunk or dial clears it."""
         self.lacks_fast_source = False
         """Whether find_new_source has failed, so that the avoided peers may be the only fast sources (promise P4)."""
         heartbeat_interval = settings.catch_up_heartbeat_interval
@@ -159,9 +161,14 @@ class ImportPolicy:
         return now - self._progress_time > timeout
 
     def note_progress(self, source: int, now: float) -> None:
-        self._progress_time = now
+        self._progress_time, self.needs_spare_source = now, False
         if source in self._site_peers:
             self._local_progress_time = now
+
+    def note_recovered_source(self, source: int) -> None:
+        """End the stall if source, which had timed out, fills the downlink: slow sources would only displace it."""
+        if self.get_rate(source) >= self._downlink_rate and source not in self._site_peers:
+            self._is_stalled = False
 
     def get_rate(self, source: int) -> float:
         """Return the bytes per second that the roster's link rates allow from source."""
@@ -183,19 +190,19 @@ class ImportPolicy:
         def is_fast(peer_id: int) -> bool:
             return self.get_rate(peer_id) >= self._fast_rate and self._is_preferred(peer_id, avoided)
 
-        if self._supplied_time == math.inf or any(
-            chunks & missing and (peer_id in self._site_peers or is_fast(peer_id))
-            for peer_id, chunks in sources.items()
-        ):
+        suppliers = [peer_id for peer_id, chunks in sources.items() if chunks & missing]
+        fast_count = sum(map(is_fast, suppliers))
+        is_supplied = fast_count > self.needs_spare_source or not self._site_peers.isdisjoint(suppliers)
+        if self._supplied_time == math.inf or is_supplied:
             self._supplied_time = now
         if now - self._supplied_time < self._dial_delay + self._import_delay:
             return None
-        self._supplied_time = now
+        self._supplied_time, self.needs_spare_source = now, False
         for member in rng.choices(self._roster.members, k=SOURCE_DRAW_COUNT):
             is_new = member.id not in self._site_peers and member.id not in sources
             if is_new and has_bit(self._live_peers, member.id) and is_fast(member.id):
                 return member.id
-        self.lacks_fast_source = True
+        self.lacks_fast_source |= fast_count == 0
         return None
 
     def split_sources(

@@ -52,7 +52,14 @@ class RemoteSourceSearch:
         if self._task:
             self._task.cancel()
             self._task, self._tried_peers = None, 0
-            self._adverts.set_remote_sources({})
+            self._set_sources({})
+
+    def _set_sources(self, adverts: dict[int, Advert]) -> None:
+        """No link detects the failure of a remote source, so one that is dropped counts as a retired link."""
+        if download := self._get_download():
+            for source in self._adverts.remote_sources.keys() - adverts.keys():
+                download.abandon_source(source, download.policy.step_seconds)
+        self._adverts.set_remote_sources(adverts)
 
     def _list_useful_sources(self) -> set[int]:
         if (download := self._get_download()) is None:
@@ -72,7 +79,7 @@ class RemoteSourceSearch:
                     adverts[source], _ = await context.messenger.call(
                         source, GetAdvert(), Advert, may_forward=True
                     )
-            self._adverts.set_remote_sources(adverts)
+            self._set_sources(adverts)
             await asyncio.sleep(POLL_HEARTBEATS * context.settings.catch_up_heartbeat_interval)
 
     def _draw_source(self) -> int | None:
