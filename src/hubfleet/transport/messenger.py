@@ -45,6 +45,9 @@ Reply: TypeAlias = tuple[Any, Buffer]
 CONGESTED_REPLY_COUNT = 3
 CONGESTION_SECONDS = 1.0
 IDLE_TIMEOUT_FACTOR = 6  # An unused connection closes after this many request timeouts.
+MAX_REUSE_SECONDS = 32.0
+"""A connection that is idle for longer gets no request: after an outage, TCP's backoff can block it for as long
+again (promise P4). At the default heartbeat interval it has been closed by then."""
 _DECODE_ERRORS = (msgspec.DecodeError, ValueError, RecursionError)
 
 
@@ -338,7 +341,9 @@ class Messenger:
 
     def _find_pooled(self, peer_id: int) -> Channel | None:
         channel = self._pool.get(peer_id)
-        return channel if channel and channel.is_open and not channel.has_timed_out else None
+        if channel is None or not channel.is_open or channel.has_timed_out:
+            return None
+        return channel if channel.is_busy or get_time() - channel.received_time < MAX_REUSE_SECONDS else None
 
     def _find_fallback_link(self, peer_id: int) -> Channel | None:
         """Return a link to a peer that cannot be dialled. Otherwise links carry no payloads, which delay heartbeats."""
