@@ -14,5 +14,11 @@ a cut-off site retired its only path (`test_peers_of_a_large_fleet_find_a_single
 
 **Tests.** `test_site_whose_peers_cannot_dial_each_other_catches_up`, `test_peers_that_cannot_dial_keep_their_last_link_when_its_dialler_retires_it`.
 
-**Still open.** Members take the absent peers from the latest record. A peer that stops between a round's liveness check and its download is listed there, so only a random dial finds it before
-the next commit: 3 of 6 seeds missed 60 s. Only the coordinator knows who is absent now, and no message spreads that. The first test shows this as an expected failure.
+## Peers that the latest record lists as live
+
+Members took the absent peers from the latest record. A peer that stopped between a round's liveness check and its download is listed there, so only a random dial found it before the next commit.
+
+**Fix.** Every eighth heartbeat carries the bitmap of the listed peers that no longer respond. That alone left 5 of 24 simulated restarts unfinished after 70 s, against 24 before:
+a peer that had been found became a searcher, and could not dial its share. Each share now has two searchers, half of the fleet apart in the order of sites. All 24 took at most 40 s.
+
+**Cost.** Up to 500 bytes in 8 heartbeats for 4,000 peers, and one more dial for each absent peer in that time.

@@ -88,7 +88,7 @@ class Messenger:
         self.request_timeout = request_timeout
         self.find_next_hop: Callable[[int], int | None] = lambda target: None
         self.on_dial_ended: Callable[[int, float], None] = lambda peer_id, seconds: None
-        """Receives the duration of each open_channel call, whether or not it succeeds."""
+        """Receives the duration of each open_channel call that succeeds or times out."""
         self.close_callbacks: list[Callable[[Channel], None]] = []
         self._peer_id = peer_id
         self._network = network
@@ -240,12 +240,14 @@ class Messenger:
 
     async def open_channel(self, peer_id: int) -> Channel:
         """Dial a connection that is not pooled. Raises OSError."""
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
+        start_time = get_time()
         try:
-            return await self.black_holes.open_channel(peer_id)
-        finally:
-            self.on_dial_ended(peer_id, loop.time() - start_time)
+            channel = await self.black_holes.open_channel(peer_id)
+        except TimeoutError:
+            self.on_dial_ended(peer_id, get_time() - start_time)
+            raise
+        self.on_dial_ended(peer_id, get_time() - start_time)
+        return channel
 
     async def probe_handshake(self, peer_id: int) -> None:
         """Dial peer_id and close the connection. Raises OSError. The caller applies a timeout."""

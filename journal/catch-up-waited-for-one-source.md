@@ -1,0 +1,16 @@
+# A catch-up waited for one congested or lost source
+
+**Found by** the `catch-up/*` scenarios on seeds 0 to 39. A slow downlink has two requests in flight, so two that get no reply stop the download.
+
+| scenario | how it showed | cause | fix |
+| --- | --- | --- | --- |
+| `fast-neighbour-congested` | 36 seeds, up to 31 s for a limit of 26.7 s | Both requests went to a neighbour whose stated rate was wrong, until they timed out. | For a committed round, a source gets one request until it has answered. Without any chunk after a second, the peer dials a second fast source. |
+| `only-fast-source-timed-out` | Seed 20, 32.1 s for 32 s | An outage that closed only some links admitted the slow sources for the rest of the download. | A timely reply from a fast source that had timed out ends the stall. |
+| `sources-cut-after-outage` | Seed 23, 43.5 s for 32 s | A request went to a source beyond the neighbours, whose failure no link detects. The outage had raised the timeout to 44 s. | Such a source counts as a retired link once it is dropped. |
+| `outage-in-download-heartbeat-10` | Seeds 11, 25 and 29 broke P4 | After the outage, both requests went over a pooled connection that was still in TCP's backoff, for over 40 s. | A connection that has been idle for 32 s gets no request. At the default heartbeat it is closed by then. |
+
+**Failed attempt.** Limited to downloads of whole models, the first fix changed nothing: a peer that is one round behind fetches the delta.
+
+**Cost.** One round trip per new source, at most one more dial per download, and more handshakes with a heartbeat interval above the default.
+
+**Tests.** These rows in `test_scenario_table.py` and `test_scenario_seeds.py`.
