@@ -69,6 +69,7 @@ def _create_fleet(*sites: Site, heartbeat_interval: float = 2.0) -> FleetConfig:
 def list_scenarios() -> Iterator[Scenario]:
     yield from _list_source_scenarios()
     yield from _list_site_scenarios()
+    yield from _list_partial_return_scenarios()
     yield from _list_fast_round_scenarios()
 
 
@@ -258,6 +259,42 @@ def _list_site_scenarios() -> Iterator[Scenario]:
             expect_catch_up(1, site, CATCH_UP_TIMEOUT_SECONDS / 2),
         ],
     )
+
+
+def _list_partial_return_scenarios() -> Iterator[Scenario]:
+    """The site's downlink carries one model in 40 s, and P4 allows 42 s."""
+
+    def create_fleet(peer_count: int) -> FleetConfig:
+        sites = Site(peer_count, 100.0, 0.8), *[Site(peer_count // 2 + 1, 100.0, 100.0)] * 2
+        return create_config(sites, Settings(150.0, 30.0), chunk_count=16, scaled_model_bytes=4e6)
+
+    site, others = ALL[:8], ALL[8:]
+    for count in (1, 2):
+        returning = ALL[8 - count : 8]
+        yield Scenario(
+            f"{count}-of-8-peers-return",
+            create_fleet(8),
+            [
+                *start_fleet(1),
+                Apply(Host.lose_power, site),
+                WaitForRound(3, others),
+                Apply(Host.start, returning),
+                expect_catch_up(3, returning, CATCH_UP_TIMEOUT_SECONDS),
+            ],
+        )
+    for index in range(2):
+        peer = ALL[index]
+        yield Scenario(
+            f"peer-{index}-returns-during-delta-import",
+            create_fleet(2),
+            [
+                *start_fleet(1),
+                Apply(Host.lose_power, peer),
+                WaitForRound(3),
+                Apply(Host.start, peer),
+                expect_catch_up(3, ALL[:2], CATCH_UP_TIMEOUT_SECONDS),
+            ],
+        )
 
 
 def _list_fast_round_scenarios() -> Iterator[Scenario]:

@@ -307,6 +307,20 @@ class ModelDisseminator:
             chunks |= offered if self._context.is_in_site(peer_id) else 0
         return chunks
 
+    def _get_awaited_delta_chunks(self, model: Target) -> int:
+        """Return the site's chunks of the delta that yields model, if that import is nearer to its end, or else 0.
+
+        A peer without the parent cannot join that import, and one of its own would halve the rate of both.
+        """
+        if model.parent or not (model.record and model.record.body.delta):
+            return 0
+        delta = dataclasses.replace(model, manifest=model.record.body.delta)
+        chunks = self._get_site_chunks(delta)
+        is_nearer = delta.count_missing_bytes(chunks) <= model.count_missing_bytes(
+            self._get_site_chunks(model)
+        )
+        return chunks & ~self._get_chunks(delta) if is_nearer else 0
+
     def _find_committed(self, target: Target) -> Target | None:
         """Return target with its record, if that is committed and its model is newer than any on this disk."""
         commit = self._store.find_cached_commit(target.round)
@@ -369,6 +383,7 @@ class ModelDisseminator:
             avoided = set()
         sources, missing = self._adverts.list_sources(*target.key), buffer.all_chunks & ~buffer.chunks
         if target.round <= context.ledger.round:
+            download.probe_predecessors(self._links.get_peer_ids(), now)
             excluded = avoided | download.failing_sources
             if (peer_id := policy.find_new_source(sources, missing, excluded, now, context.rng)) is not None:
                 self._links.add_link(peer_id)
@@ -381,6 +396,7 @@ class ModelDisseminator:
             download.forwarded_sources = sources.keys() - self._links.get_peer_ids()
         download.was_cut_off |= not self._links.has_quorum_contact()
         policy.has_only_path = self._links.may_have_only_path()
+        policy.note_site_delta(self._get_awaited_delta_chunks(target), now)
         local, remote = policy.split_sources(sources, missing, avoided, now)
         download.request_chunks(local, context.transfer_engine.lan_downlink)
         download.request_chunks(remote, context.transfer_engine.wan_downlink)

@@ -11,7 +11,7 @@ from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.target import Target
 from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.record import RoundNumber
-from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message
 from hubfleet.transport.pacer import TARGET_DELAY, Pacer, Priority
 
@@ -61,6 +61,7 @@ class Download:
         self._context = context
         self._changed = changed
         self._start_time = self._progress_time = get_time()
+        self._next_probe_time = self._start_time
         self._has_stalled = False
         self._requested: Counter[Pacer] = Counter()
         """For each link, the bitmap of the chunks in flight."""
@@ -86,6 +87,26 @@ class Download:
             now - self._progress_time > self._context.settings.failure_timeout + self.policy.step_seconds
         )
         return self._has_stalled
+
+    def probe_predecessors(self, neighbours: Collection[int], now: float) -> None:
+        """Find the stopped peers that rank before this one. After a site's outage, no record tells which returned.
+
+        A peer with a predecessor among its neighbours leaves that to the predecessor, so few peers of a site probe.
+        """
+        context, policy = self._context, self.policy
+
+        async def count_stopped() -> None:
+            timeout = context.settings.catch_up_heartbeat_interval / 2
+            probes = (context.messenger.is_listening(peer_id, timeout) for peer_id in policy.predecessors)
+            policy.stopped_predecessor_count = (await run_concurrently(probes)).count(False)
+            self._changed.notify()
+
+        needs_probe = policy.stopped_predecessor_count or policy.is_site_idle(now)
+        if not set(neighbours).isdisjoint(policy.predecessors):
+            policy.stopped_predecessor_count = 0
+        elif policy.predecessors and needs_probe and now >= self._next_probe_time:
+            self._next_probe_time = now + policy.step_seconds
+            context.tasks.spawn(count_stopped())
 
     def request_chunks(self, sources: dict[int, int], pacer: Pacer) -> None:
         """Start as many requests as flow control allows. sources maps peers to bitmaps of their chunks."""

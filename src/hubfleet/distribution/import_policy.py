@@ -40,9 +40,15 @@ def find_importer(site_peer_ids: Sequence[int], round_number: int, live_peers: i
     return _rank_site(select_gateways(site_peer_ids, live_peers), round_number, live_peers)[0]
 
 
-def get_site_rank(roster: Roster, member: Member, round_number: int, live_peers: int) -> int:
+def list_predecessors(roster: Roster, member: Member, round_number: int, live_peers: int) -> list[int]:
+    """Return the peers that rank before member in its site."""
     peer_ids = list(dict.fromkeys((*roster.by_site.get(member.site, ()), member.id)))
-    return _rank_site(peer_ids, round_number, live_peers).index(member.id)
+    ranked = _rank_site(peer_ids, round_number, live_peers)
+    return ranked[: ranked.index(member.id)]
+
+
+def get_site_rank(roster: Roster, member: Member, round_number: int, live_peers: int) -> int:
+    return len(list_predecessors(roster, member, round_number, live_peers))
 
 
 def find_upstream(roster: Roster, member: Member, target: Target) -> int | None:
@@ -115,12 +121,14 @@ class ImportPolicy:
         )  # A hub imports for its site.
         # With short rounds, each one would add an importer before the first has a chunk of a whole model to share.
         rank_round = 0 if is_behind else target.round
-        rank = (
-            0
+        self.predecessors = (
+            []
             if member.id in hubs
-            else bool(hubs) + get_site_rank(roster, member, rank_round, target.live_peers)
+            else [*sorted(hubs)[:1], *list_predecessors(roster, member, rank_round, target.live_peers)]
         )
-        self.is_importer = rank == 0
+        self.stopped_predecessor_count = 0
+        """How many of predecessors have not answered the latest port probe. They do not count towards the rank."""
+        self.is_importer = not self.predecessors
         self.has_only_path = False
         """Whether the peers ranked before this one may be unable to import for it."""
         self.needs_spare_source = False
@@ -131,7 +139,7 @@ class ImportPolicy:
         self.step_seconds = (
             heartbeat_interval + 4 * target.manifest.chunk_size / member.downlink_bytes_per_second
         )
-        self._rank = rank
+        self._site_delta_chunks = 0
         awaits_site_links = is_catch_up and len(self._site_peers) > 1
         self._first_delay = CATCH_UP_DELAY_HEARTBEATS * heartbeat_interval * awaits_site_links
         self._downlink_rate = member.downlink_bytes_per_second
@@ -147,7 +155,18 @@ class ImportPolicy:
 
     @property
     def _import_delay(self) -> float:
-        return self.step_seconds * math.log2(1 + (min(self._rank, 1) if self.has_only_path else self._rank))
+        rank = max(len(self.predecessors) - self.stopped_predecessor_count, bool(self._site_delta_chunks))
+        return self.step_seconds * math.log2(1 + (min(rank, 1) if self.has_only_path else rank))
+
+    def is_site_idle(self, now: float) -> bool:
+        """Return whether another site offers chunks, and this site has supplied none for _dial_delay."""
+        return now - max(self._offer_time, self._local_progress_time) >= self._dial_delay
+
+    def note_site_delta(self, chunks: int, now: float) -> None:
+        """Wait for the site's import of the delta, of which it has chunks. Its importer will then offer the model."""
+        if chunks & ~self._site_delta_chunks:
+            self._local_progress_time = self._progress_time = self._supplied_time = now
+        self._site_delta_chunks = chunks
 
     def continue_delays(self, abandoned: "ImportPolicy") -> None:
         """Count the delays from an abandoned download, since rounds may be shorter than they are (promise P4)."""
