@@ -14,3 +14,6 @@
 **Cost.** One round trip per new source, at most one more dial per download, and more handshakes with a heartbeat interval above the default.
 
 **Tests.** These rows in `test_scenario_table.py` and `test_scenario_seeds.py`.
+
+**Still open.** `only-fast-source-timed-out` now fails on 4 of 40 seeds instead of 1, with up to 33.4 s for a limit of 32 s. In the traced seeds, the fast source's replies
+take up to 1 s, which keeps the window at its minimum. The peer's own upload on that connection is the suspected cause. Those seeds are expected to fail.

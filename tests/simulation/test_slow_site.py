@@ -3,7 +3,7 @@
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from simulator import FleetConfig, Simulation, Site
+from simulator import FleetConfig, Simulation, Site, Violation, connection
 
 MODEL_BYTES = 10**6
 
@@ -44,6 +44,18 @@ def test_site_follows_rounds_that_are_shorter_than_a_download(peer_count, model_
         simulation.wait_for_round(1)
 
         assert measure_max_lag(simulation, simulation.hosts[-peer_count:], 150) <= 60
+
+
+@pytest.mark.xfail(
+    raises=(AssertionError, Violation), strict=False, reason="listed in the README's known issues"
+)
+def test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up(monkeypatch):
+    monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)  # Small frames take bandwidth too.
+    with Simulation(create_config(8, 19, Settings(round_period=2.0, collect_timeout=2.0))) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1)
+
+        assert measure_max_lag(simulation, simulation.hosts[-8:], 150) <= 60
 
 
 def test_deltas_in_memory_do_not_grow_with_the_lagging_sites():
