@@ -113,7 +113,9 @@ class Archive:
         return [
             number
             for number in range(request.first_round, stop_round)
-            if has_round(number) and (number <= request.branch.round or number in self._store.archived_rounds)
+            if has_round(number)
+            and (number <= request.branch.round or number in self._store.archived_rounds)
+            and (not request.is_pinned or self._copies.is_pinned(number))
         ], b""
 
     def _discard_confirmations(self) -> None:

@@ -118,6 +118,9 @@ class ArchiveCopies:
         round_seconds = settings.round_period + settings.collect_timeout + settings.failure_timeout
         self._drain_end_time = get_time() + DRAIN_ROUND_COUNT * round_seconds
 
+    def is_pinned(self, round_number: int) -> bool:
+        return round_number in self._pinned
+
     def has_files(self, round_number: int) -> bool:
         """Return whether the record is here, in rounds/ or archive/, and a model unless it is pruned."""
         has_model = self._history.is_pruned(round_number) or bool(self._store.list_models(round_number))

@@ -34,6 +34,8 @@ class ListRounds(Message, frozen=True):
     """A round after branch.round is listed only if it is in archive/."""
     is_leaving: bool
     """The receiver must confirm no further copy."""
+    is_pinned: bool = False
+    """List only the rounds that the receiver has pinned. A restart forgets the pins."""
 
 
 @dataclass(frozen=True)
@@ -101,13 +103,16 @@ class ArchiveDrain:
         return not self._pending and self._last_round >= change_round - STAGED_ROUND_COUNT
 
     async def list_again(self) -> None:
-        """Make the rounds pending whose result is outdated, since a peer has stopped, returned or lost its store."""
+        """Make the rounds pending whose result is outdated, since a peer has stopped, returned or restarted."""
         unreachable, self._unreachable, self._stored_by = self._unreachable, set(self._skipped), {}
         await self._add_rounds_at_risk(self._context.roster.oldest_record_round)
+        pinned_by: dict[int, list[int]] = {}
+        holder_ids = sorted(set().union(*self._confirmed_holders.values()) - self._unreachable)
+        await self._list_rounds(holder_ids, self._context.roster.oldest_record_round, pinned_by)
         outdated = [
             number
             for number, holders in self._confirmed_holders.items()
-            if len(set(holders).intersection(self._stored_by.get(number, ()))) < MIN_COPY_COUNT
+            if len(set(holders).intersection(pinned_by.get(number, ()))) < MIN_COPY_COUNT
         ]
         if unreachable - self._unreachable:
             outdated += self._unavailable + self._unplaced
@@ -149,13 +154,19 @@ class ArchiveDrain:
         await self._list_rounds(sorted(self._context.roster.by_id.keys() - self._unreachable), first_round)
         self._add_rounds(self._list_rounds_at_risk(first_round))
 
-    async def _list_rounds(self, peer_ids: Iterable[int], first_round: int) -> None:
+    async def _list_rounds(
+        self, peer_ids: Iterable[int], first_round: int, pinned_by: dict[int, list[int]] | None = None
+    ) -> None:
+        """Add the peers' rounds to _stored_by, or with pinned_by, add their pinned rounds to that."""
+        listed_by = self._stored_by if pinned_by is None else pinned_by
         context, slots = self._context, asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
         async def ask_peer(peer_id: int) -> None:
             is_leaving = peer_id in self._leaving
             for start in range(first_round, context.ledger.round + 2, PAGE_ROUND_COUNT):
-                request = ListRounds(start, self._history.get_branch(self._last_round), is_leaving)
+                request = ListRounds(
+                    start, self._history.get_branch(self._last_round), is_leaving, pinned_by is not None
+                )
                 try:
                     async with slots:
                         rounds, _ = await self._history.call(peer_id, request, list[int])
@@ -163,7 +174,7 @@ class ArchiveDrain:
                     self._unreachable.add(peer_id)
                     return
                 for number in rounds:
-                    if peer_id not in (peers := self._stored_by.setdefault(number, [])):
+                    if peer_id not in (peers := listed_by.setdefault(number, [])):
                         peers.append(peer_id)
                 self._add_rounds(rounds if is_leaving else ())
 
