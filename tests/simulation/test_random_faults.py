@@ -63,6 +63,8 @@ def plant_unseen_hard_links(monkeypatch):
 def plant_trust_in_unused_bundles(monkeypatch):
     monkeypatch.setattr(StartupCatchUp, "_check_store", lambda catch_up: None)
     monkeypatch.setattr(StartupCatchUp, "_is_sufficient", lambda catch_up, result: True)
+    # The activation of the earlier store also keeps this one's claim id out of the registry.
+    monkeypatch.setattr(StartupCatchUp, "_is_registered", lambda catch_up, result: bool(result.registered))
 
 
 def plant_publication_before_catch_up(monkeypatch):
