@@ -130,8 +130,9 @@ async def _check_absent_peers(
     """Raise ConflictError if a member without a report is running, since the recovery would remove it."""
     if _describe_running_peers(components, reports):
         # By then, the links and the promises of a peer that stopped before start_time have timed out.
-        expiry_time = start_time + 3 * components.context.settings.failure_timeout
-        await asyncio.sleep(max(0.0, expiry_time - get_time()))
+        # A survivor that answered late may have just forwarded an old heartbeat, which counts as quorum contact.
+        failure_timeout = components.context.settings.failure_timeout
+        await asyncio.sleep(max(2 * failure_timeout, start_time + 3 * failure_timeout - get_time()))
         reports = reports | (await _collect_reports(components, reports, request))[0]
         if evidence := _describe_running_peers(components, reports):
             raise ConflictError(
