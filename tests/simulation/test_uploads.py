@@ -92,6 +92,35 @@ def test_wait_for_a_copy_is_bounded(is_cut_off, expected_seconds):
         assert simulation.now - start_time == pytest.approx(expected_seconds, abs=0.5)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_site_with_a_slow_uplink_sends_updates_that_are_crossing_its_lan_in_one_batch(seed):
+    """An upload needs 6 s, and a LAN transfer 2 s. The root's own update makes two of those."""
+    config = create_config(
+        (Site(2, 2.0, 100.0), *[Site(1, 100.0, 100.0)] * 4),
+        settings=Settings(round_period=0.0, collect_timeout=8.0),
+        coordinates_per_peer=2**16,
+        lan_mbit=6.0,
+    )
+    with Simulation(config, seed) as simulation:
+        simulation.workload.fixed_training_times |= dict.fromkeys(simulation.hosts, 0.1)
+        simulation.workload.sample_counts = [100] * len(simulation.hosts)
+        simulation.start_all()
+        simulation.run_until(
+            lambda: len(simulation.history.submissions) == len(simulation.hosts), 30, "all updates"
+        )
+        simulation.workload.is_submitting = False
+
+        included_rounds = simulation.monitor.exactly_once.included_rounds
+        simulation.run_until(
+            lambda: any(item.startswith(("0-", "1-")) for item in included_rounds), 60, "an inclusion"
+        )
+
+        batches = max(
+            (host.ledger for host in simulation.hosts), key=lambda item: item.round
+        ).record.body.batches
+        assert {0, 1} in [{update.peer for update in batch.iterate_updates()} for batch in batches]
+
+
 def test_last_round_does_not_wait_for_an_update_whose_first_copy_is_overdue():
     settings = Settings(round_period=10.0, collect_timeout=5.0, max_staleness=2)
     with Simulation(dataclasses.replace(UNSTATED_RATES_CONFIG, settings=settings), 0) as simulation:

@@ -20,6 +20,8 @@ class Submit(Message, frozen=True):
     plan_id: int
     manifest: Manifest
     placement: Placement
+    upload_seconds: float = 0.0
+    """How long the chunks took to reach their holders, since any earlier submission."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +56,8 @@ class BatchAdmission:
         self.accepted: list[Manifest] = []
         self.contributors = 0
         """The bitmap of the peers with an update in accepted."""
+        self.current_contributors = 0
+        """Likewise, for the updates that have the latest round as their base."""
         self.separated_peers = separated_peers
         """The bitmap of the peers whose updates are accepted only as batches of one."""
         self._ledger = ledger
@@ -78,6 +82,8 @@ class BatchAdmission:
             self.accepted.append(manifest)
             self._owners.update(dict.fromkeys(manifest.keys, manifest.id))
             self.contributors |= make_bitmap(peer_id for peer_id, _ in manifest.keys)
+            if manifest.base_round == self._ledger.round:
+                self.current_contributors |= make_bitmap(peer_id for peer_id, _ in manifest.keys)
             for key in manifest.keys:
                 self.returned_updates.pop(key, None)
         return conflicts
@@ -118,6 +124,9 @@ class BatchAdmission:
         self.accepted = [manifest for manifest in self.accepted if manifest.id not in mixed]
         self._owners = {key: owner for key, owner in self._owners.items() if owner not in mixed}
         self.contributors = make_bitmap(peer_id for peer_id, _ in self._owners)
+        self.current_contributors = make_bitmap(
+            key[0] for key in self._owners if key[1] == self._ledger.round
+        )
         self.returned_updates |= updates
         return list(updates)
 

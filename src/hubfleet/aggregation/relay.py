@@ -27,7 +27,7 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import CurrentPlan
-from hubfleet.runtime.tasks import Signal
+from hubfleet.runtime.tasks import Signal, get_time
 
 logger = logging.getLogger(__name__)
 
@@ -158,13 +158,15 @@ class Relay:
             not self._separated.isdisjoint(entry.manifest.keys) for entry in output.inputs
         )
 
+    def _is_own_update(self, entry: Entry) -> bool:
+        return entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._context.peer_id
+
     def _admit_inputs(self) -> None:
         """An own update is relayed by its second holder."""
         for entry in self._vector_store.list_complete(VectorKind.UPDATE, VectorKind.BATCH):
             manifest = entry.manifest
-            is_own = entry.kind == VectorKind.UPDATE and manifest.updates[0].peer == self._context.peer_id
             # A copy from store version 1 has no signature, and waits for its owner's offer.
-            if is_own or not manifest.signatures:
+            if self._is_own_update(entry) or not manifest.signatures:
                 continue
             if self._admitted.keys().isdisjoint(manifest.keys) and self._is_valid(entry):
                 self._admitted.update({update.key: entry for update in manifest.updates})
@@ -189,6 +191,8 @@ class Relay:
         if group[1]:
             with self._progress.count_as_progress(group[0]):
                 await self._site_wait.wait_for_senders(group[0], is_root, has_arrived, self._admitted_changed)
+        if is_root:
+            await self._wait_for_arriving_inputs(group)
         # One batch of a group travels at a time, so that late updates share the next one.
         await self._admitted_changed.wait_until(
             lambda: all(output.is_delivered for output in self._outputs if output.group == group)
@@ -202,6 +206,23 @@ class Relay:
             output.task = self._context.tasks.spawn(self._run_output(output, is_root))
             earlier.append(output)
         self._changed.notify()
+
+    async def _wait_for_arriving_inputs(self, group: Group) -> None:
+        """An input that misses the batch needs a further upload, for which the round stays open."""
+        context = self._context
+        deadline = get_time() + min(self._transfers.estimate_wan_seconds(), context.settings.progress_window)
+
+        def is_arriving(entry: Entry) -> bool:
+            if entry.kind == VectorKind.SHARD or self._get_group(entry) != group:
+                return False
+            if not self._admitted.keys().isdisjoint(entry.manifest.keys) or not self._is_valid(entry):
+                return False
+            if self._is_own_update(entry):  # It returns from its second holder.
+                return self._site_wait.is_contributing(group[0])
+            return not entry.is_complete and get_time() - entry.used_time < context.heartbeat_interval
+
+        while get_time() < deadline and any(map(is_arriving, self._vector_store.entries.values())):
+            await self._admitted_changed.wait(min(deadline - get_time(), context.heartbeat_interval / 4))
 
     def _group_inputs(self, inputs: list[Entry]) -> list[list[Entry]]:
         manifests = [entry.manifest for entry in inputs]

@@ -1,6 +1,6 @@
 """Chooses the peers that a vector goes to next, and avoids those that have just failed."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from hubfleet.aggregation.progress import MAX_HELD_ROUND_COUNT
 from hubfleet.aggregation.site_tree import SiteTree
@@ -19,6 +19,8 @@ STANDBY_COUNT = 8
 
 class Routes:
     def __init__(self, context: PeerContext, links: Links, current_plan: CurrentPlan) -> None:
+        self.get_ineligible_neighbours: Callable[[], set[int]] = set
+        """Those that report a slow link or a fault."""
         self._context = context
         self._links = links
         self._current_plan = current_plan
@@ -79,8 +81,10 @@ class Routes:
         """
         context, skipped = self._context, self.get_skipped()
         remote_holders = self.list_remote_holders(base_round, context.peer_id)[:REMOTE_HOLDER_COUNT]
+        ineligible = self.get_ineligible_neighbours()
         neighbours = sorted(
-            self._links.get_peer_ids(), key=lambda item: item not in context.roster.well_connected
+            self._links.get_peer_ids(),
+            key=lambda item: (item in ineligible, item not in context.roster.well_connected),
         )
         # Nobody measures a neighbour's uplink, so the update needs the rounds in which to leave a slow one.
         spare_round_count = context.roster.get_last_round(base_round) - context.ledger.round
@@ -88,7 +92,9 @@ class Routes:
             fast = [
                 item
                 for item in neighbours
-                if item in context.roster.well_connected and item not in remote_holders
+                if item in context.roster.well_connected
+                and item not in remote_holders
+                and item not in ineligible
             ]
             remote_holders = (
                 shuffle_peers(fast, mix_seed(base_round, context.peer_id))[:REMOTE_HOLDER_COUNT]

@@ -79,6 +79,7 @@ class Upload:
         manifest = await transfers.build_sent_manifest(self._vector, may_quantize=True)
         while True:
             await current_plan.changed.wait_until(lambda: current_plan.plan)
+            start_time = get_time()
             try:
                 plan = await run_until_first(
                     self._place_chunks(), self._forward_plan_changes(), self._report_progress()
@@ -87,7 +88,7 @@ class Upload:
                 for task, _ in self._senders.values():
                     task.cancel()
                 self._senders.clear()
-            request = Submit(plan.id, manifest, encode_placement(self._holders))
+            request = Submit(plan.id, manifest, encode_placement(self._holders), get_time() - start_time)
             on_delivered()
             with transfers.progress.count_as_progress(manifest.base_round):
                 if conflicts := await run_until_first(

@@ -59,8 +59,8 @@ class LivenessTracker:
         self.ever_live_peers = 0
         self.full = 0
         """Bitmap of the peers whose latest response has Flag.FULL."""
-        self.quarantined = self.pending = self.uploading = 0
-        """Likewise for Flag.QUARANTINED, Flag.PENDING and Flag.UPLOADING."""
+        self.quarantined = self.pending = self.uploading = self.current = 0
+        """Likewise for Flag.QUARANTINED, Flag.PENDING, Flag.UPLOADING and Flag.CURRENT."""
         self._live_peers = FreshSet(timeout)
         self._promised = FreshSet(timeout)
         self._accepting = FreshSet(timeout)
@@ -78,6 +78,7 @@ class LivenessTracker:
         self._contributing = self._contributing & ~live_peers | contributing
         self.full = self.full & ~live_peers | select_flagged(entries, Flag.FULL)
         self.quarantined = self.quarantined & ~live_peers | select_flagged(entries, Flag.QUARANTINED)
+        self.current = self.current & ~live_peers | select_flagged(entries, Flag.CURRENT)
         self.pending = self.pending & ~live_peers | select_flagged(entries, Flag.PENDING)
         self.uploading = self.uploading & ~live_peers | select_flagged(entries, Flag.UPLOADING)
         return promised

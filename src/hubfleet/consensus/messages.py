@@ -12,7 +12,7 @@ from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import Draft, DraftProgress, merge_draft_progress
 from hubfleet.transport.channel import Message
 
-FLAG_BIT_COUNT = 9
+FLAG_BIT_COUNT = 10
 
 
 class Flag(enum.IntEnum):
@@ -27,6 +27,7 @@ class Flag(enum.IntEnum):
     PENDING = 64  # It has an own update that is not settled.
     UPLOADING = 128  # It sends an unsettled batch to the hubs, or has sent one.
     ACCEPTING = 256  # It can vote in this ballot, although its promise may not be durable yet.
+    CURRENT = 512  # One of its pending updates has the latest round as its base.
 
 
 def select_flagged(entries: tuple[int, ...], flag: Flag) -> int:

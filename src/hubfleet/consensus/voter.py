@@ -19,7 +19,7 @@ from hubfleet.runtime.tasks import Signal, get_time
 
 def _get_urgent_fields(response: HeartbeatResponse) -> tuple[object, ...]:
     """Return the fields whose change triggers a response before the next heartbeat."""
-    entries = [entry & ~(Flag.PENDING | Flag.UPLOADING) for entry in response.entries]
+    entries = [entry & ~(Flag.PENDING | Flag.UPLOADING | Flag.CURRENT) for entry in response.entries]
     holders = response.draft_progress.holders if response.draft_progress else ()
     ballots = response.round, response.ballot, response.higher_ballot
     return ballots, entries, holders, response.archived_rounds, response.faulty_peers
@@ -39,7 +39,7 @@ class Voter:
         is_disk_full: Callable[[], bool],
         list_archived_rounds: Callable[[], tuple[int, ...]],
         lacks_vector_space: Callable[[], bool],
-        has_pending_update: Callable[[], bool],
+        list_pending_rounds: Callable[[], list[int]],
         is_uploading: Callable[[], bool],
         slow_holders: Mapping[int, tuple[int, int]],
         list_owners: Callable[[int], tuple[int, ...]],
@@ -56,7 +56,7 @@ class Voter:
         self._is_disk_full = is_disk_full
         self._lacks_vector_space = lacks_vector_space
         self._list_archived_rounds = list_archived_rounds
-        self._has_pending_update = has_pending_update
+        self._list_pending_rounds = list_pending_rounds
         self._is_uploading = is_uploading
         self._slow_holders = slow_holders
         self._list_owners = list_owners
@@ -194,7 +194,8 @@ class Voter:
         flags = (
             Flag.HEALTHY * is_healthy
             | Flag.CONTRIBUTING * (is_healthy and self.is_contributing())
-            | Flag.PENDING * (is_healthy and self._has_pending_update())
+            | Flag.PENDING * (is_healthy and bool(self._list_pending_rounds()))
+            | Flag.CURRENT * (is_healthy and heartbeat.round - 1 in self._list_pending_rounds())
             | Flag.UPLOADING * self._is_uploading()
             | Flag.ACCEPTING * self._may_accept(heartbeat)
             | Flag.PROMISED * has_promised

@@ -119,7 +119,7 @@ class PeerComponents:
             is_disk_full=lambda: archive.space.is_full,
             list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
             lacks_vector_space=vector_store.lacks_space,
-            has_pending_update=lambda: bool(self.replicator.list_own()),
+            list_pending_rounds=lambda: [entry.manifest.base_round for entry in self.replicator.list_own()],
             is_uploading=lambda: transfers.upload_count > 0,
             slow_holders=transfers.slow_holders,
             list_owners=vector_store.list_owners,
@@ -137,6 +137,7 @@ class PeerComponents:
         vector_store.changed.subscribe(self.voter.report_expiring_updates)
 
         # Circular dependencies: each callee is constructed after its caller.
+        routes.get_ineligible_neighbours = elevator.get_ineligible_neighbours
         transfers.wait_for_download = disseminator.wait_for_download
         transfers.takes_updates = lambda: catch_up.has_joined and not self.drain.is_leaving
         transfers.is_drained = lambda: self.drain.is_active

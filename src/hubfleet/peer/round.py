@@ -19,6 +19,7 @@ spreading meanwhile, and wins if a quorum reports it first. If failovers or slow
 promise P5, the round closes without batches, and their holders keep the chunks for the next round.
 """
 
+import bisect
 import enum
 import logging
 import math
@@ -140,6 +141,8 @@ class Round:
         self._placements: dict[bytes, Placement] = {}
         self._holders = 0
         """Bitmap of the peers in _placements."""
+        self._upload_times: list[float] = []
+        """Sorted."""
         self._on_time = ledger.expected_peers
         self._expiring_keys: dict[UpdateKey, float] = {}
         """When each update in its last round was last reported."""
@@ -225,6 +228,8 @@ class Round:
         if not (conflicts := self.admission.add(request.manifest)):
             self._placements[request.manifest.id], self._timing.submit_time = request.placement, now
             self._holders |= make_bitmap(holder for holder, _ in request.placement)
+            bisect.insort(self._upload_times, request.upload_seconds)
+            self._timing.typical_upload_seconds = self._upload_times[(len(self._upload_times) - 1) // 2]
         return conflicts
 
     def on_expiring_update(self, key: UpdateKey, now: float, is_uploading: bool = False) -> bool:
@@ -479,8 +484,12 @@ class Round:
 
     def get_awaited_peers(self, now: float) -> int:
         """Return the bitmap of the peers without whose update the round does not close before its close time."""
-        awaited = self.liveness.get_contributing(now) & self._on_time & ~self.admission.contributors
+        awaited = self.liveness.get_contributing(now) & self._on_time & ~self._get_arrived_peers()
         return awaited | self.admission.returned_peers & self.liveness.get_live_peers(now)
+
+    def _get_arrived_peers(self) -> int:
+        """Return the bitmap of the contributors, except those whose update for this round is still on its way."""
+        return self.admission.contributors & (self.admission.current_contributors | ~self.liveness.current)
 
     def _get_close_time(self) -> float:
         return self._timing.get_close_time(self.assignment.hubs)
@@ -515,7 +524,7 @@ class Round:
             return False
         is_expiring = not all(map(admission.has_key, self._expiring_keys))
         missing_count = (
-            self.liveness.pending & self.liveness.get_live_peers(now) & ~admission.contributors
+            self.liveness.pending & self.liveness.get_live_peers(now) & ~self._get_arrived_peers()
         ).bit_count()
         arrived_count = admission.contributors.bit_count()
         missing_ratio = missing_count / arrived_count if arrived_count else math.inf if missing_count else 0.0

@@ -37,6 +37,8 @@ class RoundTiming:
     """How long they need for that."""
     submit_time: float = -math.inf
     """When the latest batch was accepted."""
+    typical_upload_seconds: float = 0.0
+    """The lower median of the upload times of the batches that this ballot has accepted."""
     expiring_progress_time: float = -math.inf
     """When the upload of an update in its last round, or an earlier draft that has it, last made progress."""
 
@@ -90,6 +92,10 @@ class RoundTiming:
         # Updates that take longer than a whole upload are stuck, and the next round's hubs may help.
         upload_seconds = self.estimate_resend_seconds(hubs, 1.0) + settings.failure_timeout
         wait_seconds = min(missing_ratio * dissemination_seconds, upload_seconds + dissemination_seconds)
+        # On busy links, batches arrive up to one dissemination, or one copy and one upload, apart.
+        gap_seconds = max(dissemination_seconds, 2 * self.typical_upload_seconds)
+        if missing_ratio and gap_seconds > settings.heartbeat_interval:
+            wait_seconds = max(wait_seconds, min(gap_seconds, settings.failure_timeout))
         extended_time = max(
             self.plan_time + resend_seconds, max(self.submit_time, self.plan_time) + wait_seconds
         )

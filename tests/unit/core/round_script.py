@@ -146,15 +146,20 @@ class RoundScript:
         plan_id = self.heartbeat.plan_id
         return self.run_until(lambda: self.heartbeat.plan_id != plan_id)
 
-    def submit(self, peer_ids=PEERS, holders=None):
+    def submit(self, peer_ids=PEERS, holders=None, staleness=0, upload_seconds=0.0):
         """Submit one batch for each peer. Its chunks are on holders, by default the hubs."""
         shards = split_into_shards(len(GEOMETRY.chunks), holders or self.heartbeat.hubs)
         placement = encode_placement([holder for holder, shard in shards.items() for _ in shard])
         checksum = PROJECTOR.compute_checksum(bytes(GEOMETRY.vector_size))
         for peer_id in peer_ids:
-            manifest = create_manifest(peer_id, base_round=self.ledger.round)
+            manifest = create_manifest(peer_id, base_round=self.ledger.round - staleness)
             manifest = msgspec.structs.replace(manifest, checksum=checksum)
-            assert self.round.on_submit(Submit(self.heartbeat.plan_id, manifest, placement), self.now) == []
+            assert (
+                self.round.on_submit(
+                    Submit(self.heartbeat.plan_id, manifest, placement, upload_seconds), self.now
+                )
+                == []
+            )
         self.advance()
 
     def return_shards(self, *hubs):

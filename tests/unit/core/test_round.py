@@ -152,6 +152,32 @@ def test_round_waits_past_its_timeout_while_that_costs_less_than_a_further_round
     assert script.phase == Phase.COLLECT, "no update has arrived"
     script.submit(PEERS[:arrived_count])
     expected_seconds = DISSEMINATION_SECONDS * (len(PEERS) - arrived_count) / arrived_count
+    expected_seconds = max(expected_seconds, DISSEMINATION_SECONDS)
+    assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
+
+
+@pytest.mark.parametrize("has_current_update", [False, True])
+def test_stale_update_completes_a_round_unless_its_peer_has_submitted_a_current_one(has_current_update):
+    script = RoundScript(commit_round(create_ledger()))
+    script.flags[6] |= Flag.PENDING | Flag.CURRENT * has_current_update
+    script.respond()
+    script.submit(staleness=1)
+    if has_current_update:
+        script.run_for(10.0)
+        assert script.phase == Phase.COLLECT
+        script.submit([6])
+    assert script.phase == Phase.REDUCE
+
+
+@pytest.mark.parametrize(
+    ("slow_count", "expected_seconds"), [(1, DISSEMINATION_SECONDS), (5, Settings().failure_timeout)]
+)
+def test_round_waits_longer_for_its_last_update_if_most_uploads_were_slow(slow_count, expected_seconds):
+    script = RoundScript(create_ledger(collect_timeout=2.0))
+    script.flags[6] |= Flag.PENDING
+    script.respond()
+    script.submit(PEERS[:slow_count], upload_seconds=30.0)
+    script.submit(PEERS[slow_count:6])
     assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
 
 
