@@ -38,7 +38,6 @@ SEEDS_BY_PATTERN = {
 }
 FAILING_RUNS = {
     *(("catch-up/only-fast-source-timed-out", seed) for seed in (2, 4, 12, 16)),
-    ("commit-gap/coordinator-loses-power-2-times", 1),
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in the README's known issues")
 RUNS = [
@@ -53,6 +52,12 @@ RUNS = [
 @pytest.mark.parametrize(("name", "seed"), RUNS)
 def test_scenario_meets_its_limits_on_a_further_seed(name, seed):
     assert not run_scenario(SCENARIOS[name], seed).failures
+
+
+def test_two_late_failovers_at_most_defer_updates():
+    """The row is a known failure only for its count of updates, so its other limits are checked here."""
+    failures = run_scenario(SCENARIOS["commit-gap/coordinator-loses-power-2-times"], 0).failures
+    assert [item for item in failures if not re.fullmatch(r"UpdateCount: \d \(limit >= 8\)", item)] == []
 
 
 @pytest.mark.parametrize("pattern", SEEDS_BY_PATTERN)
