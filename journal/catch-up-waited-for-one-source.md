@@ -15,5 +15,5 @@
 
 **Tests.** These rows in `test_scenario_table.py` and `test_scenario_seeds.py`.
 
-**Still open.** `only-fast-source-timed-out` now fails on 4 of 40 seeds instead of 1, with up to 33.4 s for a limit of 32 s. In the traced seeds, the fast source's replies
-take up to 1 s, which keeps the window at its minimum. The peer's own upload on that connection is the suspected cause. Those seeds are expected to fail.
+**Still open.** `only-fast-source-timed-out` failed on 1 of 40 seeds before, on 4 after these fixes, and on seeds 24 and 26 after later changes, with up to 32.6 s for a limit of 32 s. In the traced seeds, the fast source's replies
+take up to 1 s, which keeps the window at its minimum. The peer's own upload on that connection is the suspected cause.

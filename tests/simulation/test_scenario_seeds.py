@@ -26,7 +26,7 @@ SEEDS_BY_PATTERN = {
     # Seeds on which a row has failed.
     "catch-up/lagging-peer-finishes-downloads": [2],
     "catch-up/only-fast-source-was-slow": [1, 2, 3, 5, 714],
-    "catch-up/only-fast-source-timed-out": [2, 4, 6, 12, 16, 20],
+    "catch-up/only-fast-source-timed-out": [6, 20, 24, 26],
     "catch-up/outage-in-download-heartbeat-10": [11, 25, 29],
     "catch-up/sources-cut-after-outage": [23],
     "commit-gap/coordinator-uplink-slow-in-upload": [715],
@@ -37,7 +37,7 @@ SEEDS_BY_PATTERN = {
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
 FAILING_RUNS = {
-    *(("catch-up/only-fast-source-timed-out", seed) for seed in (2, 4, 12, 16)),
+    *(("catch-up/only-fast-source-timed-out", seed) for seed in (24, 26)),
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in the README's known issues")
 RUNS = [

@@ -49,13 +49,15 @@ def test_site_follows_rounds_that_are_shorter_than_a_download(peer_count, model_
 @pytest.mark.xfail(
     raises=(AssertionError, Violation), strict=False, reason="listed in the README's known issues"
 )
-def test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up(monkeypatch):
+@pytest.mark.parametrize("seed", range(3))
+def test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up(monkeypatch, seed):
     monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)  # Small frames take bandwidth too.
-    with Simulation(create_config(8, 19, Settings(round_period=2.0, collect_timeout=2.0))) as simulation:
+    config = create_config(12, 20, Settings(round_period=2.0, collect_timeout=2.0))
+    with Simulation(config, seed) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1)
 
-        assert measure_max_lag(simulation, simulation.hosts[-8:], 150) <= 60
+        assert measure_max_lag(simulation, simulation.hosts[-12:], 150) <= 60
 
 
 def test_deltas_in_memory_do_not_grow_with_the_lagging_sites():
