@@ -642,3 +642,12 @@ def test_coordinator_that_cannot_be_a_hub_steps_down(cause):
     script.is_voter = cause != "fence"
     assert script.run_until(lambda: script.outcome) <= (BACKUP_SECONDS + 0.6) * (cause == "slow shard") + 0.5
     assert (script.outcome, script.heartbeat.is_stepping_down) == (Outcome.STEPPED_DOWN, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new plan drops an expiring key")
+def test_last_round_ends_its_wait_for_an_update_that_was_never_acknowledged():
+    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=2.0))
+    script.respond(expiring_owners=(6,))
+    script.submit(PEERS[:6])
+    script.run_for(3 * script.settings.failure_timeout)  # Peer 6 responds, and no longer reports the update.
+    assert script.phase != Phase.COLLECT
