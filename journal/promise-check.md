@@ -701,3 +701,35 @@ Both were changed while the drafts still ran, and both drafts then failed.
   timed out without a violation. It now has a model of 9.6 s, and waits for a round that lacks an update which is at least 3 s old.
 - `dissemination_outages` had links of 16 Mbit/s. Rounds took 20 s and the scenario over 11 minutes, so the rate became 40 Mbit/s. The draft exceeded the limit of `inclusion`
   three times, with 60.6 to 62.0 s: an update missed one close, and the next round had the outage, which took 43 or 49 s. The manual allows both. That rate was not run again.
+
+## The check of 0.3.0
+
+All 59 small scenarios ran on real processes, on a 32-core VM that other work shared. Each passed at least once, but **no run had all of them on one commit**,
+and three still fail on some runs. No safety check failed, and no check or limit changed. The seed is 19047 unless stated.
+
+| code | passed | failed | load average |
+| --- | --- | --- | --- |
+| cbae42c, 12 at a time, aborted | 16 of 22 | `dissemination_outages`, `black_hole_peers`, `black_hole_coordinator`, `slow_staleness`, `slow_coordinator`, `slow_hub`: inclusions of 62 to 122 s | up to 515 |
+| cbae42c with a log of all transfers, seed 13818 | 4 of 5 | 40, 41 | up to 515 |
+| The same, seed 42409, aborted | 1 of 1 | | up to 515 |
+| f009bd8 with the fix of 41 and a part of 40 | 33 of 35 | 42; 40 (83.2 s, seed 13818) | 90 to 400 |
+| Drafts of the fix of 40, some with seeds 13818 and 42409 | 28 of 30 | 40 (61.0 s), 43 | 90 to 160 |
+| Its last two drafts, likewise | 14 of 16 | 44 (63.3 s), 35 (71.2 s) | 30 to 120 |
+| 9906c29 | 10 of 12 | 44 (74.3 s), 45 | 30 to 105 |
+| 782c75e, `black_hole_staleness` only | 1 of 1 | | 65 |
+
+In the first run, the peers ran for 1% of the time and waited for a core for 45 to 86% of it. Its last five failures passed with less load.
+
+| | finding | outcome |
+| --- | --- | --- |
+| 35 | `slow_link_large_model` failed 1 of 7 runs, again after the slow peer had been a hub | Open. 12 simulated seeds with that trigger pass |
+| 36 | A slow coordinator stepped down in one traced fault, and committed an empty round after 19 s in the other | Left. No check fails |
+| 37 | It had no test | `test_owner_leaves_a_holder_that_relays_nothing_and_delays_a_repeated_offer` |
+| 38 | No run failed for it, but newer batches still overtook one whose connection carried 17 KB/s of 125. In another run, such sockets had 2 packets in flight and a window of 100, probably from the kernel's limit per socket on a local queue | Left. The pacer orders only the requests that wait |
+| 39 | The longest catch-up in `slow_hub` was 9.9 s in 6 runs | Not reproduced |
+| 40 | In `dissemination_outages`, an inclusion took 77.9 s | [Fixed](updates-a-round-behind.md). The last 4 runs had 38.5 to 44.1 s |
+| 41 | Healthy peers answered 503 during their second copy | [Fixed](acknowledgement-timed-out-while-copying.md) |
+| 42 | A NaN put a traceback into the log | [Fixed](nan-logged-a-traceback.md) |
+| 43 | An accepted update got 503 in its last round | [Fixed](accepted-update-got-503.md) |
+| 44 | `black_hole_staleness`, 2 of 6 runs: a coordinator behind the black hole commits an empty round, and the next takes 47 or 58 s. In the traced run, it waited for an update that its owner could never copy | Open. Only a new plan drops such a key. Dropping it sooner contradicts the row `failover-with-unacknowledged-update`, which expects the wait. One run of 782c75e does not show whether this is a regression |
+| 45 | `slow_upload_outages`, 1 of 5 runs: the slow site had a hub in rounds 3 to 6, none got a backup, and the fast sites' updates waited for 92 s | Open, and not traced. It was the only run on 9906c29, so it may be a regression |

@@ -6,7 +6,7 @@ missed one close near an outage exceeded the limit of 60 s. A log of every trans
 | cause | fix |
 | --- | --- |
 | A site's root closed its batch at the deadline while another update was crossing the LAN. That update then needed a second upload, for which the round stayed open anyway. Slower uploads moved the deadline earlier, so every site sent two batches | The root waits for inputs that are arriving, for at most one upload or 10 s. So does a hub for the updates of lone peers |
-| The round waited for the last of 9 updates for an eighth of a dissemination, 0.8 s, but batches arrived up to 5 s apart. Most rounds deferred one | The wait is at least one dissemination and twice the round's median upload, up to 6.5 s |
+| The round waited for the last of 9 updates for an eighth of a dissemination, 0.8 s, but batches arrived up to 5 s apart. Most rounds deferred one | The wait is at least one dissemination and twice the round's median upload, up to 6.5 s, if that exceeds a heartbeat |
 | A deferred update counted as its peer's contribution to the next round. With one from every peer, that round closed after 3 s and deferred all new ones. One run stayed a round behind for 20 rounds, until its end | A peer reports whether it holds an update for the latest round (`Flag.CURRENT`), and has contributed only once that one has arrived |
 
 Real processes, on a VM with load averages of 100 to 500:
@@ -20,7 +20,7 @@ Real processes, on a VM with load averages of 100 to 500:
 The second and third were not measured apart, and the later runs had less load. That minimum failed because the first round after the links slow down
 has not measured a dissemination yet. A minimum of the time since the plan began counted training too, and failed the rows `slow-site-stated-rate-*`. [The promise check](promise-check.md) has the runs with the final rule.
 
-**Cost.** A round that is past its collect timeout and has a stuck or very slow update lasts up to 6.5 s longer. Heartbeat responses have a ninth flag bit, and a submission has its upload time.
+**Cost.** A round that is past its collect timeout and has a stuck or very slow update lasts up to 6.5 s longer. Heartbeat responses have another flag bit, and a submission has its upload time.
 
 **Left.** A round that loses both hubs still needs 44 s, so an update that misses the close before it can exceed the limit.
 

@@ -9,6 +9,6 @@
 | `holder-downlink-slow-after-slow-uplink` was expected to fail | Its trigger caught another transfer, 20 s before the timed copy began. With fixed training times it passes the same limit |
 | `fast-neighbour-congested` was expected to fail | [Fixed](catch-up-waited-for-one-source.md), with the same limit |
 | The disk delay of `no-survivor-is-isolated` became constant | Both forms run. The random one fails on some seeds: `active` needs a quorum's promises within 13 s, and a promise waits for the disk. Counting responses instead was not built, since the first one comes 4 s into the ballot |
-| `dissemination_outages` of the promise check went from 16 to 40 Mbit/s | It has 16 Mbit/s again, and fails: an inclusion took 76 s, and acknowledgements over 15 s. Rounds need 20 s on those links without a fault. Every update was included |
+| `dissemination_outages` of the promise check went from 16 to 40 Mbit/s | It has 16 Mbit/s again, and failed until [its causes were fixed](updates-a-round-behind.md): an inclusion took 76 s, and acknowledgements over 15 s. Rounds need 20 s on those links without a fault. Every update was included |
 
 The rows in `known_failures.py` pass on some seeds, so their marks are no longer strict.
