@@ -7,7 +7,7 @@
 - **Cause.** A reader treated all of a hub's shard as rare, so it asked the hub for chunks that its other neighbours had. In the traced run, the hub sent more than twice its shard in 7 s,
   while 2 of the 60 chunks never left it. The race is older than 22acd47. Why that commit made it more frequent was not established.
 - **Fix.** A reader first asks a hub for the chunks of its shard that no other source offers.
-- **Result.** With this change alone, 1 of seeds 0 to 15 fails instead of 8 (simulated). After further changes of timing, seeds 0 and 9 fail, so the row is a known failure.
+- **Result.** With this change alone, 1 of seeds 0 to 15 fails instead of 8 (simulated). After further changes of timing, seeds 0 and 9 failed, so the row is a known failure. At e82a4ed only seed 0 fails.
 - **What failed.** A later close while most updates are missing. Those two seeds then included 7 updates, and a fourth failover left its round empty.
 - **Still open.** Readers see only their neighbours, so a hub can still die with one chunk unexported. The updates are then included a round late. No promise is broken.
 - **Tests.** `tests/unit/core/test_chunk_order.py`, and that row in `tests/simulation/test_scenario_seeds.py`.

@@ -13,4 +13,7 @@ and an independent test showed that one small norm then got the rest of it clipp
 
 **Cost.** None was measured: the tests of uneven honest fleets pass unchanged. The square root remains, so a large box may still send a larger norm than a small one.
 
+**Still open.** In a large half of two peers, one oversized norm is that median, and looks like an ordinary norm beside a small one.
+`test_oversized_update_of_one_of_two_large_peers_is_clipped` is expected to fail.
+
 **Test.** `test_oversized_update_with_a_large_uncapped_count_is_clipped`, and the seed.

@@ -60,3 +60,23 @@ The suite of 782c75e ran none of these seeds. Any change of timing moves a failu
 | `test_limits`, `test_checksum` | No ordinary update may be limited, and every wrong model must raise |
 | `Workload.verify_history` | It also waits for the updates that it submits itself |
 | `test_stored_fleets`, `test_founding_model` | More fixtures, configurations and mutations |
+
+## From cbae42c to e82a4ed
+
+The modified and deleted lines of that range were read in the same way, and so were several commits that changed a test which is new in it.
+No change was found to hide a wrong model, a fork, or a lost round or update. One hid an unclipped update.
+
+| check | change | verdict |
+| --- | --- | --- |
+| `test_oversized_update_with_a_large_uncapped_count_is_clipped` | ff2b628 replaced its fleet of 4 by one of 6 | **Weakened.** The fleet of 4 fails. Its norms are nearly a multiple of those that `test_one_small_norm…[2]` requires to pass unclipped. It is back as a strict expected failure, with a known issue |
+| `coordinator-loses-power-2-times` | A known failure on every seed, instead of seed 1 | **Weakened, and partly restored.** Of seeds 0 to 15 only 0 fails, with 4 updates for a limit of 8. It had to pass before, and stays marked. Seeds 1 and 9 must pass now, and seed 0 may no longer have an empty round |
+| `only-fast-source-timed-out` | 0579f96 dropped seeds 2, 4, 12 and 16, which had failed | **Restored** without a mark. All four pass |
+| `plant_trust_in_unused_bundles` | It also replaced all of `_is_registered` | **Narrowed.** Only the comparison of claim ids is disabled, and both faults still expose the bug |
+| `test_lost_peer_that_was_enrolled…` | 14fef8a removed every start callback, including the trainers and the round monitor | **Narrowed** to the operator's, which assumes one roster history. It passes |
+| `test_peer_whose_record_an_older_release_has_pruned…` | New, and requires a wait | Right after a fork. Without one the same wait misses P4, which now has an expected failure and a known issue |
+| `Fleet.settings` | The heartbeat interval is clamped, as in a peer | Holds. It changes only intervals outside 0.1 to 12.5 s, and does not follow a peer's raised interval |
+| `test_round_waits_past_its_timeout…` | It expects at least one dissemination | Holds. That is [the new rule](updates-a-round-behind.md), with the same tolerance on both sides |
+| `test_round_waits_for_the_second_upload…[0.125]` | All 12 updates must be included. One had to expire | Stricter |
+| `test_liveness` | 10 flags instead of 8 | Still exact |
+| ca7048b | `recover` waits longer | It changes the product, and no check |
+| `KNOWN_FAILURES` | No mark is strict | Holds. The only strict row is fixed, and must pass |

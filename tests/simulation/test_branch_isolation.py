@@ -209,6 +209,27 @@ def test_peer_whose_record_an_older_release_has_pruned_waits_for_the_operator(en
         assert not returning.get_status().is_ancestry_unproven
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer of another branch looks the same")
+def test_peer_without_a_fork_catches_up_from_a_round_that_an_older_release_has_pruned(end_old_release):  # noqa: F811
+    with open_simulation(*[1] * 5) as simulation:
+        returning, *others = simulation.hosts
+        run_rounds(simulation, simulation.hosts, 2)
+        returning.kill()
+        stored_round = returning.ledger.round
+        run_rounds(simulation, others, 8)
+        end_old_release()
+        run_rounds(simulation, others, 2)
+        commit_change(simulation, others[0], pruned_round_count=stored_round + 4)
+        run_rounds(simulation, others, 2)
+        stop_hosts(others)
+        remove_records(others, range(stored_round + 4))
+
+        start_hosts(simulation.hosts)
+        simulation.run_for(60.0)
+
+        assert returning.ledger.round > stored_round
+
+
 def test_migrated_rounds_that_cannot_be_compared_are_abandoned(end_old_release):  # noqa: F811
     """The branches differ from round 3 on, and the continuing one has lost its records of rounds 3 to 9."""
     with open_simulation(2, 1, 2) as simulation:

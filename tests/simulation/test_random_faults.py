@@ -2,7 +2,9 @@
 
 import errno
 import re
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from hubfleet.aggregation import vector_store
@@ -63,8 +65,15 @@ def plant_unseen_hard_links(monkeypatch):
 def plant_trust_in_unused_bundles(monkeypatch):
     monkeypatch.setattr(StartupCatchUp, "_check_store", lambda catch_up: None)
     monkeypatch.setattr(StartupCatchUp, "_is_sufficient", lambda catch_up, result: True)
-    # The activation of the earlier store also keeps this one's claim id out of the registry.
-    monkeypatch.setattr(StartupCatchUp, "_is_registered", lambda catch_up, result: bool(result.registered))
+    is_registered = StartupCatchUp._is_registered
+
+    def is_registered_with_any_claim_id(catch_up, result):
+        """The activation of the earlier store also keeps this one's claim id out of the registry."""
+        claim_ids = {catch_up._context.peer_id: catch_up._state.claim_id}
+        known = msgspec.structs.replace(result.known, claim_ids=claim_ids)
+        return is_registered(catch_up, SimpleNamespace(known=known, registered=result.registered))
+
+    monkeypatch.setattr(StartupCatchUp, "_is_registered", is_registered_with_any_claim_id)
 
 
 def plant_publication_before_catch_up(monkeypatch):

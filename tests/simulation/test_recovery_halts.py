@@ -42,7 +42,8 @@ def test_lost_peer_that_was_enrolled_while_the_survivors_were_off_halts(recovery
             host.kill()
         commit_change(simulation, simulation.hosts[3], added_count=1)
         run_rounds(simulation, 1)
-        simulation.start_callbacks.clear()  # Their checks assume a single history of roster changes.
+        # This callback assumes a single history of roster changes.
+        simulation.start_callbacks.remove(simulation.operator._watch_roster)
         restart_survivors(simulation, survivors)
         draft = recover_fleet(simulation, survivors[0])
         if recovery_count == 2:

@@ -4,7 +4,6 @@ import re
 
 import pytest
 
-from simulator.scenarios.known_failures import KNOWN_FAILURES
 from simulator.scenarios.runner import run_scenario
 from simulator.scenarios.table import SCENARIOS
 
@@ -26,9 +25,10 @@ SEEDS_BY_PATTERN = {
     # Seeds on which a row has failed.
     "catch-up/lagging-peer-finishes-downloads": [2],
     "catch-up/only-fast-source-was-slow": [1, 2, 3, 5, 714],
-    "catch-up/only-fast-source-timed-out": [6, 20, 24, 26],
+    "catch-up/only-fast-source-timed-out": [2, 4, 6, 12, 16, 20, 24, 26],
     "catch-up/outage-in-download-heartbeat-10": [11, 25, 29],
     "catch-up/sources-cut-after-outage": [23],
+    "commit-gap/coordinator-loses-power-2-times": [9],
     "commit-gap/coordinator-uplink-slow-in-upload": [715],
     "failover/no-survivor-is-isolated": [*range(8), 22, 24],
     "slow-links/failover-with-unacknowledged-update": [1, 6],
@@ -41,7 +41,7 @@ FAILING_RUNS = {
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in the README's known issues")
 RUNS = [
-    pytest.param(name, seed, marks=[IS_OPEN_BUG] * (name in KNOWN_FAILURES or (name, seed) in FAILING_RUNS))
+    pytest.param(name, seed, marks=[IS_OPEN_BUG] * ((name, seed) in FAILING_RUNS))
     for pattern, seeds in SEEDS_BY_PATTERN.items()
     for name, scenario in SCENARIOS.items()
     for seed in seeds
@@ -57,7 +57,7 @@ def test_scenario_meets_its_limits_on_a_further_seed(name, seed):
 def test_two_late_failovers_at_most_defer_updates():
     """The row is a known failure only for its count of updates, so its other limits are checked here."""
     failures = run_scenario(SCENARIOS["commit-gap/coordinator-loses-power-2-times"], 0).failures
-    assert [item for item in failures if not re.fullmatch(r"UpdateCount: \d \(limit >= 8\)", item)] == []
+    assert [item for item in failures if not re.fullmatch(r"UpdateCount: [1-7] \(limit >= 8\)", item)] == []
 
 
 @pytest.mark.parametrize("pattern", SEEDS_BY_PATTERN)

@@ -91,6 +91,13 @@ def test_oversized_update_with_a_large_uncapped_count_is_clipped(counts):
     assert adjustments == {len(counts) - 1: (counts[-1], pytest.approx(1 / 800, rel=0.01))}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the norms are also those of a large half with one small norm"
+)
+def test_oversized_update_of_one_of_two_large_peers_is_clipped():
+    test_oversized_update_with_a_large_uncapped_count_is_clipped([10, 10, 10**4, 10**4])
+
+
 @pytest.mark.parametrize("half_size", [2, 3])
 def test_one_small_norm_does_not_clip_the_rest_of_the_large_half(half_size):
     fleet, counts = Fleet(2 * half_size), [10] * half_size + [10**4] * half_size
