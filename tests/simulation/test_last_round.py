@@ -5,6 +5,7 @@ import pytest
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from tests.simulation.fleets import create_config, run_to_round
+from tests.simulation.test_absent_holders import submit_update
 from tests.simulation.test_faulty_updates import disable_prediction
 
 
@@ -48,3 +49,25 @@ def test_update_that_is_resent_for_clipping_in_its_last_round_is_included(
         run_to_round(simulation, 1)
         simulation.workload.faulty_host = simulation.hosts[0]
         assert len(run_to_round(simulation, 2).updates) == 12
+
+
+def test_last_round_waits_for_the_new_copy_of_a_lone_box_whose_holder_has_stopped():
+    config = create_config(
+        (Site(1, 100.0, 100.0), *[Site(3, 1000.0, 1000.0)] * 3),
+        settings=Settings(round_period=10.0, collect_timeout=15.0, max_staleness=0),
+        training_time=3.0,
+        chunk_count=16,
+        scaled_model_bytes=4e6,
+    )
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 1)
+        replicas = simulation.hosts[0].peer.components.replicator.replicas
+        simulation.workload.is_submitting = False
+        run_to_round(simulation, 3)
+        submit_update(simulation, simulation.hosts[0])
+        ((entry, holder),) = replicas.items()
+        simulation.network.site_ports[0].uplink.set_rate(0.4)
+        simulation.hosts[holder].kill()
+
+        view = run_to_round(simulation, entry.manifest.base_round + 1)
+        assert entry.manifest.updates[0].id in [update.update_id for update in view.updates]

@@ -58,6 +58,16 @@ def test_second_copy_of_an_update_is_included_after_a_restart_on_a_read_only_dis
         wait_for_inclusion(simulation, update_id)
 
 
+def test_update_of_an_older_store_version_is_included_after_a_restart_on_a_read_only_disk(monkeypatch):
+    with test_update_durability.run_fleet() as simulation:
+        update_id, owner, holder = find_copies(simulation)
+        owner.lose_power()
+        monkeypatch.setattr("hubfleet.aggregation.vector_store.FIRST_SYNCING_STORE_VERSION", 255)
+        restart_read_only(monkeypatch, holder)
+
+        wait_for_inclusion(simulation, update_id)
+
+
 def test_repeated_write_of_an_update_fails_while_its_directory_cannot_be_synced(monkeypatch):
     with test_update_durability.run_fleet() as simulation:
         update_id, owner, _ = find_copies(simulation)

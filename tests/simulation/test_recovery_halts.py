@@ -55,3 +55,25 @@ def test_lost_peer_that_was_enrolled_while_the_survivors_were_off_halts(recovery
         late.start()
 
         wait_until_halted(simulation, [late])
+
+
+def test_peer_that_halted_without_the_proof_fetches_it_and_halts_the_others():
+    """Store versions 1 to 3 have no halt_proof."""
+    with open_simulation(*[1] * 9) as simulation:
+        survivors, (bridge, *others) = simulation.hosts[:3], simulation.hosts[3:]
+        restart_survivors(simulation, survivors)
+        recover_fleet(simulation, survivors[0])
+        simulation.partition(survivors, others)
+        bridge.start()
+        wait_until_halted(simulation, [bridge])
+        bridge.peer.components.state.halt_proof = b""
+        simulation.call_peer(bridge, lambda peer: peer.components.state.save())
+        assert not bridge.peer.components.state.saved.halt_proof
+        bridge.kill()
+        bridge.start()
+        simulation.run_for(30.0)
+
+        for host in others:
+            host.start()
+
+        wait_until_halted(simulation, others)

@@ -91,6 +91,7 @@ class Transfers:
         self.progress = RelayProgress(context)
         self.copy_progress_times: WeakKeyDictionary[Entry, float] = WeakKeyDictionary()
         """When another peer last confirmed blocks of a copy of each update."""
+        self.on_wan_copy_progress: Callable[[Entry], None] = lambda entry: None
         self.sent_bytes = RateMeter(lambda: context.settings.progress_window)
         """The payload that other sites have confirmed."""
         self.uplink_probe = UplinkProbe(context, self.sent_bytes)
@@ -233,6 +234,8 @@ class Transfers:
                     self.sent_bytes.add_bytes(len(payload), get_time())
                 if kind == VectorKind.UPDATE:
                     self.copy_progress_times[vector.terms[0][1]] = get_time()
+                    if not context.is_in_site(target):
+                        self.on_wan_copy_progress(vector.terms[0][1])
                 else:
                     self.progress.note_progress(manifest.base_round)
             return is_stored

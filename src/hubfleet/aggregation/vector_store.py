@@ -291,8 +291,9 @@ class VectorStore:
         if path != _name_update(manifest):
             raise CorruptionError("a power loss undid the renaming of a reused file")
         if trailer[4 + DIGEST_SIZE] < FIRST_SYNCING_STORE_VERSION:
-            disk.write(path, 0, [vector, trailer])  # In place, since the disk may be full.
-            disk.sync_file(path)
+            with suppress_read_only():  # This may be the last copy.
+                disk.write(path, 0, [vector, trailer])  # In place, since the disk may be full.
+                disk.sync_file(path)
         return Entry(
             manifest,
             VectorKind.UPDATE,

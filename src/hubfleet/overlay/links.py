@@ -112,7 +112,10 @@ class Links:
         context = self._context
         redraw_time = search_time = self._start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
-        while not context.is_removed and not context.is_halted:
+        # A halted peer dials until a member has sent it the signed recovery, with which it halts other peers.
+        while not context.is_removed and (
+            not context.is_halted or context.messenger.admission.lacks_halt_proof()
+        ):
             self._check_isolation()
             self._check_links()
             self.throttle.update_requests()

@@ -95,6 +95,9 @@ class RecoveryParticipant:
         context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
         context.messenger.admission.denial_callbacks.append(self._on_denied)
         context.messenger.admission.get_halt_proof = lambda: self._state.halt_proof
+        context.messenger.admission.lacks_halt_proof = lambda: (
+            context.is_halted and not self._state.halt_proof
+        )
 
     def _may_adopt(self, ledger: Ledger) -> bool:
         current, timeline = self._context.ledger, ledger.roster.timeline
@@ -279,7 +282,7 @@ class RecoveryParticipant:
 
     def _on_denied(self, denied: Denied) -> None:
         context = self._context
-        if not denied.proof or context.is_halted:
+        if not denied.proof or (context.is_halted and self._state.halt_proof):
             return
         try:
             changes = list(
@@ -293,6 +296,8 @@ class RecoveryParticipant:
             is_later = _get_first_round(change.timeline) > _get_first_round(context.roster.timeline)
             if change.timeline and is_later and self._is_excluded(change):
                 self._state.halt_proof = denied.proof
+                if context.is_halted:
+                    self._state.request_save()
                 self._halt(
                     f"the fleet was recovered without this peer in round {change.timeline.first_round}"
                 )

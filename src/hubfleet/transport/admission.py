@@ -72,6 +72,7 @@ class Admission:
         """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
         self.get_halt_proof: Callable[[], bytes] = lambda: b""
+        self.lacks_halt_proof: Callable[[], bool] = lambda: False
         """Returns the Denied.proof that has halted this peer, which passes it on."""
         self.key_generation = 0
         """The key generation of this peer's current certificate."""
@@ -181,6 +182,10 @@ class Admission:
         for channels in list(self._channels.values()):
             for channel in list(channels):
                 self.check_channel(channel)
+
+    def is_awaited_denial(self, type_name: str) -> bool:
+        """A halted peer knows no member, but needs the signed recovery in a denial to halt other peers."""
+        return type_name == Denied.__name__ and self.lacks_halt_proof()
 
     def admit_message(self, channel: Channel) -> bool:
         """Return whether a request or notification is within the rate limit of its sender."""

@@ -162,7 +162,11 @@ class Messenger:
         self.counters.received_bytes += len(header) + len(payload)
         try:
             envelope = self._envelope_decoder.decode(header)
-            if not is_member and envelope.kind in (Kind.NOTIFICATION, Kind.REQUEST):
+            if (
+                not is_member
+                and envelope.kind in (Kind.NOTIFICATION, Kind.REQUEST)
+                and not self.admission.is_awaited_denial(envelope.type_name)
+            ):
                 return
             if envelope.kind == Kind.NOTIFICATION:
                 decoder, handler = self._subscriptions[envelope.type_name]
