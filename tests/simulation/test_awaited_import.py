@@ -4,7 +4,8 @@ import pytest
 
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site, Violation
-from tests.simulation.fleets import create_config
+from simulator.large_fleet import scale_flow_control
+from simulator.scenarios.table.common import create_config
 
 
 @pytest.mark.parametrize(
@@ -17,8 +18,8 @@ from tests.simulation.fleets import create_config
 def test_peer_that_awaits_a_delta_import_catches_up_in_time(is_importer_killed):
     """The site's downlink carries one model in 40 s."""
     sites = Site(2, 100.0, 0.8), *[Site(2, 100.0, 100.0)] * 2
-    config = create_config(sites, settings=Settings(150.0, 30.0), chunk_count=16, scaled_model_bytes=4e6)
-    with Simulation(config) as simulation:
+    config = create_config(sites, Settings(150.0, 30.0), chunk_count=16, scaled_model_bytes=4e6)
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
         importer, returning, *others = simulation.hosts
         simulation.start_all()
         simulation.wait_for_round(1, simulation.hosts)

@@ -5,7 +5,6 @@ import pytest
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from tests.simulation.fleets import create_config, run_to_round
-from tests.simulation.test_absent_holders import submit_update
 from tests.simulation.test_faulty_updates import disable_prediction
 
 
@@ -53,8 +52,8 @@ def test_update_that_is_resent_for_clipping_in_its_last_round_is_included(
 
 def test_last_round_waits_for_the_new_copy_of_a_lone_box_whose_holder_has_stopped():
     config = create_config(
-        (Site(1, 100.0, 100.0), *[Site(3, 1000.0, 1000.0)] * 3),
-        settings=Settings(round_period=10.0, collect_timeout=15.0, max_staleness=0),
+        (Site(1, 10.0, 10.0), *[Site(3, 1000.0, 1000.0)] * 3),
+        settings=Settings(round_period=10.0, collect_timeout=15.0, max_staleness=0, hub_count=2),
         training_time=3.0,
         chunk_count=16,
         scaled_model_bytes=4e6,
@@ -62,9 +61,8 @@ def test_last_round_waits_for_the_new_copy_of_a_lone_box_whose_holder_has_stoppe
     with Simulation(config) as simulation:
         run_to_round(simulation, 1)
         replicas = simulation.hosts[0].peer.components.replicator.replicas
-        simulation.workload.is_submitting = False
         run_to_round(simulation, 3)
-        submit_update(simulation, simulation.hosts[0])
+        simulation.run_until(lambda: [item.manifest.base_round for item in replicas] == [3], 60, "the copy")
         ((entry, holder),) = replicas.items()
         simulation.network.site_ports[0].uplink.set_rate(0.4)
         simulation.hosts[holder].kill()
