@@ -55,8 +55,7 @@ def test_last_round_waits_for_the_new_copy_of_a_lone_box_whose_holder_has_stoppe
         (Site(1, 10.0, 10.0), *[Site(3, 1000.0, 1000.0)] * 3),
         settings=Settings(round_period=10.0, collect_timeout=15.0, max_staleness=0, hub_count=2),
         training_time=3.0,
-        chunk_count=16,
-        scaled_model_bytes=4e6,
+        coordinates_per_peer=2**17,
     )
     with Simulation(config) as simulation:
         run_to_round(simulation, 1)
@@ -67,5 +66,6 @@ def test_last_round_waits_for_the_new_copy_of_a_lone_box_whose_holder_has_stoppe
         simulation.network.site_ports[0].uplink.set_rate(0.4)
         simulation.hosts[holder].kill()
 
-        view = run_to_round(simulation, entry.manifest.base_round + 1)
+        simulation.run_until(lambda: 4 in simulation.history.views, 600, "round 4")
+        view = simulation.history.views[4]
         assert entry.manifest.updates[0].id in [update.update_id for update in view.updates]
