@@ -6,7 +6,7 @@ from hubfleet.distribution import placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.absent_holders import INCARNATION_PATH
-from simulator import store
+from simulator import Violation, store
 from simulator.history import Submission
 from tests.simulation import test_removal_checks
 from tests.simulation.test_absent_holders import submit_update
@@ -60,8 +60,13 @@ def test_rounds_that_commit_during_an_outage_of_the_removal_are_handed_over():
         assert_rounds_are_kept(simulation, request)
 
 
-def test_rounds_are_handed_over_again_if_their_new_holder_is_wiped_before_the_commit():
-    with run_fleet(6, 3, settings=Settings(round_period=20.0, collect_timeout=15.0)) as simulation:
+@pytest.mark.parametrize(
+    "seed",
+    [0, pytest.param(1, marks=pytest.mark.xfail(raises=Violation, reason="the command gets no outcome"))],
+)
+def test_rounds_are_handed_over_again_if_their_new_holder_is_wiped_before_the_commit(seed):
+    settings = Settings(round_period=20.0, collect_timeout=15.0)
+    with run_fleet(6, 3, settings=settings, seed=seed) as simulation:
         run_rounds(simulation, 10)
         leaving, staying = simulation.hosts[:6], simulation.hosts[6:]
         cut_ids = cut_at_first_offer(simulation, leaving[0], leaving[:1], is_delivered=False)
