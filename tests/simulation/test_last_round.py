@@ -50,7 +50,8 @@ def test_update_that_is_resent_for_clipping_in_its_last_round_is_included(
         assert len(run_to_round(simulation, 2).updates) == 12
 
 
-def test_last_round_waits_for_the_new_copy_of_a_lone_box_whose_holder_has_stopped():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_last_round_waits_for_the_new_copy_of_a_lone_box_whose_holder_has_stopped(is_restarted):
     config = create_config(
         (Site(1, 10.0, 10.0), *[Site(3, 1000.0, 1000.0)] * 3),
         settings=Settings(round_period=10.0, collect_timeout=15.0, max_staleness=0, hub_count=2),
@@ -65,6 +66,9 @@ def test_last_round_waits_for_the_new_copy_of_a_lone_box_whose_holder_has_stoppe
         ((entry, holder),) = replicas.items()
         simulation.network.site_ports[0].uplink.set_rate(0.4)
         simulation.hosts[holder].kill()
+        if is_restarted:
+            simulation.hosts[0].kill()
+            simulation.hosts[0].start()
 
         simulation.run_until(lambda: 4 in simulation.history.views, 600, "round 4")
         view = simulation.history.views[4]

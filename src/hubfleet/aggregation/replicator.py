@@ -51,7 +51,7 @@ class UpdateReplicator:
                 request = AwaitUpdate(update.key, is_uploading=True)
                 await context.messenger.call(coordinator, request, bool, may_forward=True)
 
-        is_acknowledged = entry in self.replicas or update.peer != context.peer_id
+        is_acknowledged = entry in self.replicas or entry.is_loaded or update.peer != context.peer_id
         is_due = get_time() >= self._report_time + context.heartbeat_interval
         if plan and is_acknowledged and is_due and context.ledger.is_last_round(update.base_round):
             self._report_time = get_time()

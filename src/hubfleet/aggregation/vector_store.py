@@ -93,6 +93,8 @@ class Entry:
     is_durable: bool = False
     is_unacknowledged: bool = False
     """The request that created this own update has timed out, and it has never had a second copy."""
+    is_loaded: bool = False
+    """This update was read from the disk, so an earlier process may have acknowledged it."""
     is_created: bool = False
     is_unreadable: bool = False
     """The latest read has failed without showing damage, or hangs."""
@@ -302,6 +304,7 @@ class VectorStore:
             set(geometry.chunks),
             is_complete=True,
             is_durable=True,
+            is_loaded=True,
             is_created=True,
             used_time=0.0,
         )
