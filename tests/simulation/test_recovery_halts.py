@@ -2,6 +2,7 @@
 
 import pytest
 
+from simulator import Violation
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
 from tests.simulation.test_recovery import open_simulation, recover_fleet, wait_for_rounds
 from tests.simulation.test_recovery_survivors import restart_survivors
@@ -77,3 +78,28 @@ def test_peer_that_halted_without_the_proof_fetches_it_and_halts_the_others():
             host.start()
 
         wait_until_halted(simulation, others)
+
+
+@pytest.mark.xfail(
+    reason="halted peers occupy each other's only channel to an unknown peer", raises=Violation
+)
+def test_several_peers_that_halted_without_the_proof_halt_the_others():
+    with open_simulation(3, 4, 3) as simulation:
+        survivors, bridges, others = simulation.hosts[:3], simulation.hosts[3:7], simulation.hosts[7:]
+        restart_survivors(simulation, survivors)
+        recover_fleet(simulation, survivors[0])
+        simulation.partition(survivors, others)
+        for host in bridges:
+            host.start()
+            wait_until_halted(simulation, [host])
+            host.peer.components.state.halt_proof = b""
+            simulation.call_peer(host, lambda peer: peer.components.state.save())
+            host.kill()
+        for host in survivors:
+            host.kill()
+        for hosts, seconds in ((bridges, 6.0), (survivors, 45.0), (others, 1.0)):
+            for host in hosts:
+                host.start()
+            simulation.run_for(seconds)
+
+        simulation.run_until(lambda: others[0].peer.components.context.is_halted, 10, "the halt")
