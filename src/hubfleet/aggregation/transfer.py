@@ -350,7 +350,8 @@ class Transfers:
         entries = self._vector_store.entries.values()
         if sum(item.kind != VectorKind.SHARD and not item.is_complete for item in entries) > 2 * FAN_IN:
             with suppress(TimeoutError):
-                await asyncio.wait_for(self.wait_for_download(), self._context.settings.failure_timeout)
+                async with asyncio.timeout(self._context.settings.failure_timeout):
+                    await self.wait_for_download()
 
     async def _serve_blocks(self, sender: int, request: WriteBlocks, payload: Buffer) -> Reply:
         if request.kind != VectorKind.SHARD and self._context.is_in_site(sender):

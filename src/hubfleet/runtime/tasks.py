@@ -53,8 +53,16 @@ class TaskOwner:
 async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:
     """Return all results in order. The first exception cancels the others and is raised as it is."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    caller = asyncio.current_task()
+    assert caller is not None
+    cancel_count = caller.cancelling()
     try:
         return await asyncio.gather(*tasks)
+    except Exception:
+        # gather drops a cancellation that arrives just after a task has failed, and the caller might retry.
+        if caller.cancelling() > cancel_count:
+            raise asyncio.CancelledError from None
+        raise
     finally:
         for task in tasks:
             task.cancel()
