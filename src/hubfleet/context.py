@@ -1,7 +1,7 @@
 """What every component of one peer shares: its identity, its runtime and the latest ledger that it knows."""
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -22,6 +22,13 @@ from hubfleet.transport.transfer_engine import TransferEngine
 
 NO_TIMELINE_ID = b"none"
 """No timeline has this id, so a peer that awaits it never adopts another round."""
+
+
+def encode_proof(changes: Sequence[SignedChange]) -> bytes:
+    """Return a Denied.proof with the last of changes that fit in MAX_PROOF_BYTES, or b"" if there is none."""
+    while len(proof := msgspec.msgpack.encode(changes)) > MAX_PROOF_BYTES:
+        changes = changes[1:]
+    return proof if changes else b""
 
 
 class PeerContext:
@@ -157,9 +164,7 @@ class PeerContext:
         """
         removal_round, entries = self.roster.find_removal_round(peer_id), self.ledger.recoveries.values()
         changes = [entry.signed for entry in entries if removal_round is None or entry.round <= removal_round]
-        while len(proof := msgspec.msgpack.encode(changes)) > MAX_PROOF_BYTES:
-            del changes[0]
-        return proof if changes else b""
+        return encode_proof(changes)
 
     def get_address(self, peer_id: int) -> str | None:
         member = self.roster.by_id.get(peer_id)

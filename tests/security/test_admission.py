@@ -161,6 +161,25 @@ async def test_unknown_peer_is_served_nothing_but_can_be_asked(fleet):
 
 
 @run_on_uvloop
+async def test_silent_unknown_peer_does_not_block_the_request_to_another(fleet):
+    stale, _, _, silent, newcomer = await start_nodes(fleet, (0, 0, 0, 0, 0))
+    asked_ids = []
+
+    async def ask_peer(channel):
+        asked_ids.append(channel.peer_id)
+        if channel.peer_id == 3:
+            await asyncio.Event().wait()
+
+    stale.admission.on_unknown_peer = ask_peer
+    await silent.messenger.open_channel(0)
+    await wait_until(lambda: asked_ids)
+    for node in (silent, newcomer):
+        with pytest.raises(ConnectionError):
+            await node.call(0)
+    assert asked_ids == [3, 4]
+
+
+@run_on_uvloop
 async def test_forwarding_names_the_true_origin_until_it_is_locked_out(fleet):
     origin, _, target = await start_nodes(fleet)
     cut_direct_path(origin, 2, next_hop=1)

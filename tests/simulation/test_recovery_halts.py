@@ -2,7 +2,8 @@
 
 import pytest
 
-from simulator import Violation
+from hubfleet.ledger.change import sign_change
+from simulator.keyring import sign_as_admin
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
 from tests.simulation.test_recovery import open_simulation, recover_fleet, wait_for_rounds
 from tests.simulation.test_recovery_survivors import restart_survivors
@@ -80,9 +81,6 @@ def test_peer_that_halted_without_the_proof_fetches_it_and_halts_the_others():
         wait_until_halted(simulation, others)
 
 
-@pytest.mark.xfail(
-    reason="halted peers occupy each other's only channel to an unknown peer", raises=Violation
-)
 def test_several_peers_that_halted_without_the_proof_halt_the_others():
     with open_simulation(3, 4, 3) as simulation:
         survivors, bridges, others = simulation.hosts[:3], simulation.hosts[3:7], simulation.hosts[7:]
@@ -103,3 +101,66 @@ def test_several_peers_that_halted_without_the_proof_halt_the_others():
             simulation.run_for(seconds)
 
         simulation.run_until(lambda: others[0].peer.components.context.is_halted, 10, "the halt")
+
+
+def stop_without_proof(simulation, host):
+    """Leave the store of a halted host as store versions 1 to 3 have it."""
+    host.peer.components.state.halt_proof = b""
+    simulation.call_peer(host, lambda peer: peer.components.state.save())
+    assert not host.peer.components.state.saved.halt_proof
+    host.kill()
+
+
+def test_proof_passes_between_halted_peers():
+    with open_simulation(*[1] * 11) as simulation:
+        survivors, (first, second, *others) = simulation.hosts[:3], simulation.hosts[3:]
+        restart_survivors(simulation, survivors)
+        recover_fleet(simulation, survivors[0])
+        first.start()
+        second.start()
+        wait_until_halted(simulation, [first, second])
+        stop_without_proof(simulation, second)
+        simulation.partition(survivors, [second, *others])
+        simulation.partition([first], others)
+        second.start()
+        simulation.run_for(30.0)
+
+        for host in others:
+            host.start()
+
+        wait_until_halted(simulation, others)
+
+
+@pytest.mark.parametrize(("is_id_reused", "has_proof"), [(False, False), (True, False), (True, True)])
+def test_lost_majority_halts_through_a_peer_that_only_it_has_enrolled(is_id_reused, has_proof):
+    """With is_id_reused, the survivors accept the certificate of bridge, and so send it no denial."""
+    with run_fleet(*[1] * 8, spares=(0,), is_audited=False) as simulation:
+        simulation.monitor.checkers.clear()
+        survivors, lost = simulation.hosts[:3], simulation.hosts[3:]
+        (bridge,) = simulation.operator.list_spares()
+        for host in survivors:
+            host.kill()
+        run_rounds(simulation, 3)
+        commit_change(simulation, lost[0], added_count=1)
+        run_rounds(simulation, 1)
+        simulation.start_callbacks.remove(simulation.operator._watch_roster)
+        restart_survivors(simulation, survivors)
+        draft = recover_fleet(simulation, survivors[0])
+        wait_for_rounds(simulation, survivors, draft.parent.round + 2)
+        if is_id_reused:
+            ledger = survivors[0].ledger
+            signed = sign_change(ledger.roster, ledger.round, sign_as_admin, members=(bridge.member,))
+            assert simulation.call_peer(survivors[0], lambda peer: peer.changes.submit(signed, 60.0)).round
+        simulation.partition(survivors, lost)
+        bridge.start()
+        wait_until_halted(simulation, [bridge])
+        if not has_proof:
+            stop_without_proof(simulation, bridge)
+            bridge.start()
+            simulation.run_for(30.0)
+        simulation.partition(survivors, [bridge])
+
+        for host in lost:
+            host.start()
+
+        wait_until_halted(simulation, lost)

@@ -38,6 +38,7 @@ class Divergence:
     is_other_frozen: bool
     first_unproven_round: int
     """own_branch.first_round, or the first of the rounds directly before it that could not be compared."""
+    other_recoveries: tuple[SignedChange, ...]
 
 
 class BranchComparison:
@@ -108,7 +109,12 @@ class BranchComparison:
         changes = map(context.decode_change, other.recoveries)
         timeline_ids = [change.timeline.id for change in changes if change.timeline]
         return Divergence(
-            own.branch, other.branch, timeline_ids, other.is_frozen, min(equal_round + 1, first_round)
+            own.branch,
+            other.branch,
+            timeline_ids,
+            other.is_frozen,
+            min(equal_round + 1, first_round),
+            other.recoveries,
         )
 
     async def _find_known_round(self, round_number: int) -> int:

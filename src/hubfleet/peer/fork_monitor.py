@@ -101,13 +101,13 @@ class ForkMonitor:
     async def _handle_divergence(self, divergence: Divergence) -> None:
         ledger, awaited_id = self._context.ledger, self._context.awaited_timeline_id
         own_ids, other_ids = [b"", *ledger.recoveries], [b"", *divergence.other_timeline_ids]
-        first_round = divergence.first_unproven_round
+        first_round, recoveries = divergence.first_unproven_round, divergence.other_recoveries
         if awaited_id is not None:
             # A frozen peer's ledger can end in a record that only its recovery adopts, so it shows no fork.
             if awaited_id in other_ids:
-                await self._recovery_participant.abandon_rounds(first_round, awaited_id)
+                await self._recovery_participant.abandon_rounds(first_round, awaited_id, recoveries)
         elif own_ids[-1] in other_ids[:-1]:
-            await self._recovery_participant.abandon_rounds(first_round, other_ids[-1])
+            await self._recovery_participant.abandon_rounds(first_round, other_ids[-1], recoveries)
         elif other_ids[-1] not in own_ids[:-1] and not divergence.is_other_frozen:
             self._add_branches((divergence.own_branch, divergence.other_branch))
             if divergence.other_branch.round > ledger.round and not self._components.catch_up.has_read_quorum:

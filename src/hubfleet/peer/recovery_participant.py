@@ -8,13 +8,13 @@ whose rounds the recovery has abandoned moves them aside, and catches up.
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 import msgspec
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
-from hubfleet.context import NO_TIMELINE_ID
+from hubfleet.context import NO_TIMELINE_ID, encode_proof
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.change import Change, SignedChange
@@ -22,13 +22,13 @@ from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber, parse_update_key
 from hubfleet.ledger.roster import Timeline
-from hubfleet.peer.branch_comparison import BranchComparison
+from hubfleet.peer.branch_comparison import BranchComparison, BranchReport, GetBranch
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_plan import FreezeOrder, StoreReport, build_recovered_ledger
 from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.admission import Denied
-from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
 logger = logging.getLogger(__name__)
@@ -98,6 +98,7 @@ class RecoveryParticipant:
         context.messenger.admission.lacks_halt_proof = lambda: (
             context.is_halted and not self._state.halt_proof
         )
+        context.messenger.admission.fetch_halt_proof = self._fetch_halt_proof
 
     def _may_adopt(self, ledger: Ledger) -> bool:
         current, timeline = self._context.ledger, ledger.roster.timeline
@@ -114,16 +115,20 @@ class RecoveryParticipant:
             self._context.awaited_timeline_id = timeline_id
             self._components.catch_up.set_fence(reason)
 
-    async def abandon_rounds(self, first_round: int, timeline_id: bytes) -> None:
+    async def abandon_rounds(
+        self, first_round: int, timeline_id: bytes, recoveries: Sequence[SignedChange]
+    ) -> None:
         """Leave the branch from first_round on for the signed recovery timeline_id. Raises RestartRequiredError.
 
         A peer that this recovery did not freeze gets an ordinary fence: it may have voted in the new timeline
-        before it lost its disk and followed the old one.
+        before it lost its disk and followed the old one. A peer without an earlier ledger halts instead, with
+        recoveries as its proof.
         """
         state, context = self._state, self._context
         if self._provisioned_round >= first_round:
             self._halt(
-                f"this peer was enrolled after round {first_round - 1}, in a history that a recovery abandoned"
+                f"this peer was enrolled after round {first_round - 1}, in a history that a recovery abandoned",
+                encode_proof(recoveries),
             )
             return
         logger.warning("a recovery has abandoned this peer's rounds from %d on", first_round)
@@ -133,7 +138,9 @@ class RecoveryParticipant:
         await state.save()
         raise RestartRequiredError(f"the ledger of round {context.ledger.round} is abandoned")
 
-    def _halt(self, cause: str) -> None:
+    def _halt(self, cause: str, proof: bytes) -> None:
+        self._state.halt_proof = proof
+        self._state.request_save()
         self._freeze(NO_TIMELINE_ID, f"{cause}; enrol the box again with `hubfleet members add`")
         self._context.messenger.admission.close_unauthorized()
 
@@ -280,25 +287,28 @@ class RecoveryParticipant:
             return context.member not in recovery.members
         return context.peer_id in recovery.removed
 
+    async def _fetch_halt_proof(self, channel: Channel) -> None:
+        """A member sends no Denied if its roster has reused this peer's id, and accepts this certificate."""
+        report, _ = await channel.call(GetBranch(0), BranchReport, self._context.settings.request_timeout)
+        self._apply_proof(encode_proof(report.recoveries))
+
     def _on_denied(self, denied: Denied) -> None:
+        self._apply_proof(denied.proof)
+
+    def _apply_proof(self, proof: bytes) -> None:
         context = self._context
-        if not denied.proof or (context.is_halted and self._state.halt_proof):
+        if not proof or (context.is_halted and self._state.halt_proof):
             return
         try:
-            changes = list(
-                map(context.decode_change, msgspec.msgpack.decode(denied.proof, type=list[SignedChange]))
-            )
+            changes = list(map(context.decode_change, msgspec.msgpack.decode(proof, type=list[SignedChange])))
         except ValueError as error:
             logger.debug("ignoring an invalid proof of removal: %s", error)
             return
         for change in changes:
             # A later recovery may have started from a side that an earlier, abandoned one had removed.
             is_later = _get_first_round(change.timeline) > _get_first_round(context.roster.timeline)
-            if change.timeline and is_later and self._is_excluded(change):
-                self._state.halt_proof = denied.proof
-                if context.is_halted:
-                    self._state.request_save()
+            if change.timeline and is_later and (context.is_halted or self._is_excluded(change)):
                 self._halt(
-                    f"the fleet was recovered without this peer in round {change.timeline.first_round}"
+                    f"the fleet was recovered without this peer in round {change.timeline.first_round}", proof
                 )
                 return

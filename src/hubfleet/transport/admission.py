@@ -69,11 +69,13 @@ class Admission:
     def __init__(self, tasks: TaskOwner, directory: MemberDirectory) -> None:
         self.denial_callbacks: list[Callable[[Denied], None]] = []
         self.on_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
-        """May send requests on the channel of an UNKNOWN peer, one at a time. The channel closes afterwards."""
+        """May send requests on one channel of each UNKNOWN peer. The channel closes afterwards."""
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
         self.get_halt_proof: Callable[[], bytes] = lambda: b""
-        self.lacks_halt_proof: Callable[[], bool] = lambda: False
         """Returns the Denied.proof that has halted this peer, which passes it on."""
+        self.lacks_halt_proof: Callable[[], bool] = lambda: False
+        self.fetch_halt_proof: Callable[[Channel], Awaitable[None]] | None = None
+        """Replaces on_unknown_peer while lacks_halt_proof returns True, since a halted peer adopts no ledger."""
         self.key_generation = 0
         """The key generation of this peer's current certificate."""
         self.handshake_times: dict[int, float] = {}
@@ -84,7 +86,7 @@ class Admission:
         self._directory = directory
         self._channels: dict[int, list[Channel]] = {}
         self._rate_limiter = RateLimiter(MESSAGES_PER_SECOND, MESSAGE_BURST_SIZE)
-        self._unknown_channel: Channel | None = None
+        self._unknown_channels: dict[int, Channel] = {}
         self._unknown_peer_times: dict[int, float] = {}
         self._proof_receivers: set[int] = set()
         self._denial: tuple[str, float] = "", -math.inf
@@ -130,12 +132,15 @@ class Admission:
         access = self._directory.get_access(channel.peer_id, key_generation)
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open
+        ask = self.fetch_halt_proof if self.lacks_halt_proof() else self.on_unknown_peer
         if access is Access.DENIED:
             self._deny_channel(channel, key_generation)
-        elif self._unknown_channel is None and self.on_unknown_peer:
-            self._unknown_channel = channel
-            self._tasks.spawn(self._ask_unknown_peer(channel, self.on_unknown_peer))
-        elif channel is not self._unknown_channel:
+        elif ask is None or self.get_halt_proof():
+            self._close_unknown_channel(channel)
+        elif channel.peer_id not in self._unknown_channels:
+            self._unknown_channels[channel.peer_id] = channel
+            self._tasks.spawn(self._ask_unknown_peer(channel, ask))
+        elif channel is not self._unknown_channels[channel.peer_id]:
             self._close_unknown_channel(channel)
         return False
 
@@ -208,5 +213,5 @@ class Admission:
         except OSError as error:
             logger.debug("peer %d, which is not in the roster, did not answer: %s", channel.peer_id, error)
         finally:
-            self._unknown_channel = None
+            del self._unknown_channels[channel.peer_id]
         self._close_unknown_channel(channel)

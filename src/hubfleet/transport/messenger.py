@@ -167,6 +167,9 @@ class Messenger:
                 and envelope.kind in (Kind.NOTIFICATION, Kind.REQUEST)
                 and not self.admission.is_awaited_denial(envelope.type_name)
             ):
+                if envelope.kind == Kind.REQUEST and self.admission.lacks_halt_proof():
+                    # A timeout of this request would close the channel before the sender's Denied.
+                    channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
                 return
             if envelope.kind == Kind.NOTIFICATION:
                 decoder, handler = self._subscriptions[envelope.type_name]
