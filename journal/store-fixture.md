@@ -12,3 +12,12 @@ Later versions must open the stores of earlier ones, and only bytes that a relea
 | Git keeps no modes or empty directories | An archive file hides the content from review | The test sets the modes, and a peer creates its directories |
 
 The second choice works while a roster names a key's generation and not the key itself.
+
+## The fixture of version 4 was older than the release
+
+A comparison of the stored types showed that `store-v4` predates six fields that commit `5ce3872` writes with the same version: `State.claim_id` and `halt_proof`,
+`Registry.claim_ids` and `displaced`, `Change.extends_window` and `Roster.extended_rounds`. No fixture had a recovery, or the files `incarnation`, `expired` and `ancestry`.
+
+`5ce3872` wrote `store-v4-recovered`, which has all of them. `claim_id`, `claim_ids` and `displaced` are empty in it, as in a fleet whose registrations have ended without a conflict.
+`test_fixture_of_the_current_store_version_has_every_field` encodes its files again and compares the bytes, so a further field in the state file fails a test.
+It cannot see a field that is omitted at its default, or one inside a signed change or a record's body.

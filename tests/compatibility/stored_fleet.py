@@ -21,7 +21,6 @@ from hubfleet import Client
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 SITE_BY_PEER = {"a": "north", "b": "north", "c": "south", "d": "west"}
-HOST_BY_PEER = {name: f"127.86.1.{index + 1}" for index, name in enumerate(SITE_BY_PEER)}
 PEER_PORT, API_PORT = 7461, 7462
 """Below the range of hubfleet.cluster.ports, so no other test is given them."""
 TIMEOUT_SECONDS = 60.0
@@ -51,7 +50,8 @@ class StoredFleet:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self.clients = {name: Client.from_peer_directory(directory / "peers" / name) for name in SITE_BY_PEER}
+        paths = sorted((directory / "peers").iterdir())
+        self.clients = {path.name: Client.from_peer_directory(path) for path in paths}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def start(self, *names: str) -> None:
@@ -75,9 +75,10 @@ class StoredFleet:
             timeout=TIMEOUT_SECONDS,
         )
 
-    def wait_for_round(self, round_number: int) -> None:
-        for client in self.clients.values():
-            client.wait_for_round(round_number, TIMEOUT_SECONDS)
+    def wait_for_round(self, round_number: int, *names: str) -> None:
+        """Wait on names, or by default on every peer."""
+        for name in names or self.clients:
+            self.clients[name].wait_for_round(round_number, TIMEOUT_SECONDS)
 
 
 @contextmanager

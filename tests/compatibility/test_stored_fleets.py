@@ -10,7 +10,13 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from hubfleet.api.admin_client import AdminClient
+from hubfleet.consensus.state import State
+from hubfleet.distribution.round_store import StoredCommit
 from hubfleet.errors import PrunedError
+from hubfleet.ledger.change import CommittedChange
+from hubfleet.peer.expiry_log import Expiry
+from hubfleet.storage.durable import STORE_VERSION, decode_with_checksum, encode_with_checksum
 from tests.cluster.workload import wait_until
 from tests.compatibility.stored_fleet import (
     FIXTURE_DIRECTORY,
@@ -33,6 +39,15 @@ FIXTURE_NAMES = [
     "store-v3",
     "store-v4",
 ]
+RECOVERED_FIXTURE_NAMES = ["store-v4-recovered"]
+VALUE_TYPE_BY_PATTERN = {
+    "state": State,
+    "changes": tuple[CommittedChange, ...],
+    "ancestry": bytes,
+    "expired": list[Expiry],
+    "incarnation": tuple[int, int],
+    "*/*.record": StoredCommit,
+}
 
 
 def verify_stored_rounds(fleet: StoredFleet, expected_rounds: list[dict]) -> None:
@@ -69,8 +84,25 @@ def verify_weights(fleet: StoredFleet, pruned_rounds: list[dict], last_round: in
             np.testing.assert_allclose(values, expected[name], atol=1e-5)
 
 
+def run_audit(directory: Path) -> None:
+    command = build_command("audit", "--fleet-directory", directory, "--all")
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result
+
+
 def test_every_fixture_is_tested() -> None:
-    assert sorted(path.name for path in FIXTURE_DIRECTORY.glob("store-*")) == FIXTURE_NAMES
+    names = {path.name for path in FIXTURE_DIRECTORY.glob("store-*")}
+    assert names == {*FIXTURE_NAMES, *RECOVERED_FIXTURE_NAMES}
+
+
+@pytest.mark.parametrize("pattern", VALUE_TYPE_BY_PATTERN)
+def test_fixture_of_the_current_store_version_has_every_field(pattern: str) -> None:
+    """Fails if a stored field is added, removed or reordered without a new STORE_VERSION and fixture."""
+    paths = list(FIXTURE_DIRECTORY.glob(f"store-v{STORE_VERSION}-recovered/peers/*/data/{pattern}"))
+    assert paths
+    for path in paths:
+        content = path.read_bytes()
+        assert encode_with_checksum(decode_with_checksum(content, VALUE_TYPE_BY_PATTERN[pattern])) == content
 
 
 @pytest.mark.parametrize("fixture_name", FIXTURE_NAMES)
@@ -105,6 +137,35 @@ def test_stored_fleet_keeps_its_history_and_continues(tmp_path: Path, fixture_na
         assert [state.state for state in states] == ["committed"] * 4
         verify_stored_rounds(fleet, stored_rounds)
         verify_weights(fleet, pruned_rounds, stored_round + 3)
-        command = build_command("audit", "--fleet-directory", directory, "--all")
-        result = subprocess.run(command, capture_output=True, text=True)
-        assert result.returncode == 0, result
+        run_audit(directory)
+
+
+@pytest.mark.parametrize("fixture_name", RECOVERED_FIXTURE_NAMES)
+def test_recovered_fleet_keeps_its_expiry_window_and_halt(tmp_path: Path, fixture_name: str) -> None:
+    directory = tmp_path / "fleet"
+    copy_fixture(FIXTURE_DIRECTORY / fixture_name, directory)
+    expected = json.loads((directory / "expected.json").read_text())
+    stored_round, halted_peer = expected["rounds"][-1]["round"], expected["halted_peer"]
+
+    with open_fleet(directory) as fleet:
+        fleet.start(halted_peer)
+        halted_client = fleet.clients.pop(halted_peer)
+        reason = wait_until(lambda: halted_client.get_status().fence_reason, "the halted store is open")
+        assert "recovered without this peer" in reason
+        fleet.stop(halted_peer)
+
+        fleet.start(*fleet.clients)
+        clients = fleet.clients.values()
+        wait_until(lambda: all(client.get_status().is_voter for client in clients), "every survivor votes")
+        fleet.wait_for_round(stored_round)
+        assert {client.get_status().round for client in clients} == {stored_round}
+        verify_stored_rounds(fleet, expected["rounds"])
+        expiries = AdminClient.from_peer_directory(directory / "peers" / "a").list_expired_updates()
+        assert [expiry.update_id for expiry in expiries] == [expected["expired_update_id"]]
+
+        update_ids = [fleet.submit_update(name, stored_round) for name in fleet.clients]
+        fleet.wait_for_round(stored_round + 1)
+        for update_id in (expected["unsettled_update_id"], *update_ids):
+            state = fleet.clients["c"].get_update_status(update_id)
+            assert (state.state, state.round) == ("committed", stored_round + 1)
+        run_audit(directory)

@@ -22,7 +22,6 @@ import safetensors.numpy
 
 from tests.compatibility.stored_fleet import (
     API_PORT,
-    HOST_BY_PEER,
     PEER_PORT,
     SITE_BY_PEER,
     StoredFleet,
@@ -39,10 +38,10 @@ SETTLE_SECONDS = 3.0
 OMITTED_NAMES = ("*.key", "api.token", "scratch", "*.tmp")
 
 
-def provision_fleet(directory: Path) -> Path:
+def provision_fleet(directory: Path, site_by_peer: dict[str, str]) -> Path:
     rows = [
-        f"{name},{SITE_BY_PEER[name]},{host}:{PEER_PORT},{host}:{API_PORT}"
-        for name, host in HOST_BY_PEER.items()
+        f"{name},{site},127.86.1.{number}:{PEER_PORT},127.86.1.{number}:{API_PORT}"
+        for number, (name, site) in enumerate(site_by_peer.items(), 1)
     ]
     (directory / "peers.csv").write_text("\n".join(["name,site,address,api_address", *rows]))
     safetensors.numpy.save_file(create_tensors(0), directory / "initial.safetensors")
@@ -87,15 +86,19 @@ def record_history(fleet: StoredFleet, oldest_round: int, last_program: Path | N
     }
 
 
+def export_fleet(fleet_directory: Path, output_directory: Path, expected: dict[str, object]) -> None:
+    for name in SITE_BY_PEER:
+        subprocess.run(build_command("prepare-move", fleet_directory / "peers" / name), check=True)
+    shutil.copytree(fleet_directory, output_directory, ignore=shutil.ignore_patterns(*OMITTED_NAMES))
+    (output_directory / "expected.json").write_text(json.dumps(expected, indent=1) + "\n")
+
+
 def write_fixture(output_directory: Path, oldest_round: int, last_program: Path | None) -> None:
     with tempfile.TemporaryDirectory() as temporary_directory:
-        fleet_directory = provision_fleet(Path(temporary_directory))
+        fleet_directory = provision_fleet(Path(temporary_directory), SITE_BY_PEER)
         with open_fleet(fleet_directory) as fleet:
             expected = record_history(fleet, oldest_round, last_program)
-        for name in SITE_BY_PEER:
-            subprocess.run(build_command("prepare-move", fleet_directory / "peers" / name), check=True)
-        shutil.copytree(fleet_directory, output_directory, ignore=shutil.ignore_patterns(*OMITTED_NAMES))
-    (output_directory / "expected.json").write_text(json.dumps(expected, indent=1) + "\n")
+        export_fleet(fleet_directory, output_directory, expected)
 
 
 if __name__ == "__main__":
