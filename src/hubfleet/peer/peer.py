@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 from collections.abc import Callable
 from typing import Literal
@@ -129,8 +130,8 @@ class Peer:
         await catch_up.changed.wait_until(lambda: not components.state.is_unclaimed)
         while await catch_up.changed.wait_until(
             lambda: catch_up.has_read_quorum, 2 * context.settings.failure_timeout
-        ):
-            await catch_up.changed.wait_until(lambda: not catch_up.has_read_quorum)
+        ) and (catch_up.is_caught_up or self._is_quorum_heard()):
+            await catch_up.changed.wait(math.inf if catch_up.is_caught_up else context.heartbeat_interval / 4)
         self._has_quorum_read_timed_out = True
         self._changed.notify()
 
@@ -147,13 +148,16 @@ class Peer:
         return self._get_reported() if state.fence or state.is_unclaimed else held
 
     def _has_quorum_contact(self) -> bool:
-        catch_up = self.components.catch_up
         return (
             self._context.is_enrolled
             and not self._context.is_stopped_by_fork
-            and catch_up.has_read_quorum
-            and (self.components.follower.has_voter_contact() or catch_up.is_quorum_read_recent())
+            and self.components.catch_up.has_read_quorum
+            and self._is_quorum_heard()
         )
+
+    def _is_quorum_heard(self) -> bool:
+        components = self.components
+        return components.follower.has_voter_contact() or components.catch_up.is_quorum_read_recent()
 
     def _is_contributing(self) -> bool:
         components, open_time = self.components, self.components.follower.open_time
