@@ -15,5 +15,14 @@
 
 **Tests.** These rows in `test_scenario_table.py` and `test_scenario_seeds.py`.
 
-**Still open.** `only-fast-source-timed-out` failed on 1 of 40 seeds before, on 4 after these fixes, and on seeds 24 and 26 after later changes, with up to 32.6 s for a limit of 32 s. In the traced seeds, the fast source's replies
-take up to 1 s, which keeps the window at its minimum. The peer's own upload on that connection is the suspected cause.
+## Requests behind the peer's own upload
+
+`only-fast-source-timed-out` failed on 1 of 40 seeds before, on 4 after these fixes, and on seeds 24 and 26 after later changes, with up to 32.6 s for a limit of 32 s. In the traced seeds, the fast source's replies
+take up to 1 s, which keeps the window at its minimum. In each slow trace, the peer was uploading to that source. A request waited behind the blocks on their connection, and the downlink was idle meanwhile.
+
+**Fix.** For a committed round, a source that receives an upload gets a third request. By then no seed from 0 to 31 failed, but the worst took 31.4 s.
+Six slow seeds fell from 25.3 to 31.2 s to 21.3 to 28.2 s, each by at least 2.4 s.
+
+**Cost.** The upload's replies can wait behind one more chunk.
+
+**Test.** `test_committed_round_gets_a_third_request_behind_an_upload`.

@@ -1,9 +1,13 @@
 """The peers of a slow site share one link, so they must share their imports (promise P4)."""
 
+from collections import Counter
+
+import msgspec
 import pytest
 
 from hubfleet.ledger.roster import Settings
-from simulator import FleetConfig, Simulation, Site, Violation, connection
+from hubfleet.transport.channel import Envelope
+from simulator import FleetConfig, Simulation, Site, connection
 
 MODEL_BYTES = 10**6
 
@@ -46,9 +50,6 @@ def test_site_follows_rounds_that_are_shorter_than_a_download(peer_count, model_
         assert measure_max_lag(simulation, simulation.hosts[-peer_count:], 150) <= 60
 
 
-@pytest.mark.xfail(
-    raises=(AssertionError, Violation), strict=False, reason="listed in the README's known issues"
-)
 @pytest.mark.parametrize("seed", range(3))
 def test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up(monkeypatch, seed):
     monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)  # Small frames take bandwidth too.
@@ -56,8 +57,18 @@ def test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up(mon
     with Simulation(config, seed) as simulation:
         simulation.start_all()
         simulation.wait_for_round(1)
+        site_ids, wan_counts = {host.id for host in simulation.hosts[-12:]}, Counter()
+
+        def count_frame(source_id, destination_id, header, payload):
+            if (source_id in site_ids) != (destination_id in site_ids):
+                wan_counts[msgspec.msgpack.decode(header, type=Envelope).type_name] += 1
+
+        simulation.network.taps.append(count_frame)
 
         assert measure_max_lag(simulation, simulation.hosts[-12:], 150) <= 60
+        round_count = simulation.history.latest_round
+        assert 0 < wan_counts["GetLedger"] < 3 * round_count  # Fewer than half of the 6 gateways.
+        assert 0 < wan_counts["KeepRounds"] < 2 * 5 * 12 * round_count  # Twice from 5 holders to each peer.
 
 
 def test_deltas_in_memory_do_not_grow_with_the_lagging_sites():

@@ -37,6 +37,8 @@ from hubfleet.transport.messenger import Reply
 RECENT_ROUND_COUNT = 2  # Kept on every peer, for neighbours that are slightly behind.
 NEW_ROUND_WINDOW = 64
 REPAIR_HEARTBEATS = 4
+DECLINED_REPAIR_HEARTBEATS = 60
+"""The interval of the checks of a round that more peers decline than hold. It is near that of the default period."""
 RELEASE_ROUND_COUNT = 16
 """Surplus copies that one peer has the holders verify at a time."""
 MAX_SCRUB_CYCLE_SECONDS = 7 * 86400.0
@@ -72,6 +74,9 @@ class Archive:
         self._drain: ArchiveDrain | None = None
         self._surplus_rounds: list[int] = []
         self._surplus_changed = Signal()
+        self._declined_rounds: dict[int, list[int]] = {}
+        """The confirmed holders of each round that is not checked again before _declined_check_time."""
+        self._declined_check_time = -math.inf
         context.messenger.serve(ListRounds, self._serve_round_list)
         context.roster_changed.subscribe(self._discard_confirmations)
 
@@ -121,6 +126,7 @@ class Archive:
     def _discard_confirmations(self) -> None:
         """They may come from holders that the new roster has removed."""
         self.confirmed_rounds = {}
+        self._declined_check_time = -math.inf
 
     def _select_present_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
         """Every present peer has a new round, so a substitute for an absent holder costs no transfer."""
@@ -226,12 +232,28 @@ class Archive:
                 if underreplicated_rounds := await self._check_holders():
                     await self._repair_underreplicated_rounds(underreplicated_rounds)
 
+    def _list_due_rounds(self) -> list[int]:
+        """Each check asks every peer of a lagging site in turn, over the link that its catch-up needs (promise P4)."""
+        context, failing_peers = self._context, self._holders.failing_since
+        if get_time() >= self._declined_check_time:
+            self._declined_check_time = get_time() + DECLINED_REPAIR_HEARTBEATS * context.heartbeat_interval
+            self._declined_rounds = {}
+        live_peers = context.ledger.record.live_peers
+        self._declined_rounds = {
+            number: holders
+            for number, holders in self._declined_rounds.items()
+            if self._copies.has_trusted_files(number)
+            and all(has_bit(live_peers, item) and item not in failing_peers for item in holders)
+        }
+        return [number for number in self._list_own_rounds() if number not in self._declined_rounds]
+
     async def _check_holders(self) -> list[int]:
         """Have the holders fetch what they lack. Return the rounds with fewer than MIN_COPY_COUNT reachable copies."""
         underreplicated_rounds, surplus_rounds = [], []
-        for rounds in split_rounds(self._list_own_rounds()):
+        for rounds in split_rounds(self._list_due_rounds()):
+            decliner_counts: dict[int, int] = {}
             results = await self._holders.request_copies(
-                rounds, self._select_lasting_holders, skips_failing=True
+                rounds, self._select_lasting_holders, skips_failing=True, decliner_counts=decliner_counts
             )
             for number, states in results.items():
                 own_copies = [self._context.peer_id] if self._copies.has_trusted_files(number) else []
@@ -239,6 +261,12 @@ class Archive:
                     underreplicated_rounds.append(number)
                 elif self._is_surplus(number, states):
                     surplus_rounds.append(number)
+                elif (
+                    decliner_counts[number]
+                    > len(list_confirmed_holders(states))
+                    == self._placement.copy_count
+                ):
+                    self._declined_rounds[number] = list(states)
         self._surplus_rounds = surplus_rounds
         self._surplus_changed.notify()
         return underreplicated_rounds

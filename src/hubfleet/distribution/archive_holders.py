@@ -119,11 +119,13 @@ class ArchiveHolders:
         is_repair: bool = False,
         sources: Mapping[int, int] | None = None,
         skips_failing: bool = False,
+        decliner_counts: dict[int, int] | None = None,
     ) -> dict[int, dict[int, CopyState]]:
         """Ask the holders of at most MAX_ROUNDS_PER_REQUEST rounds, and return the state of each holder's copy.
 
         A holder that declines or refuses is replaced by the next one. One that declines is asked again if too
         few accept. With skips_failing, the peers in failing_since count as unreachable without a request.
+        decliner_counts receives the number of peers that have declined each round.
         """
         states: dict[int, dict[int, CopyState]] = {number: {} for number in rounds}
         decliners: dict[int, set[int]] = {number: set() for number in rounds}
@@ -161,6 +163,8 @@ class ArchiveHolders:
                     if peer_id not in states[number]:
                         requests.setdefault((peer_id, peer_id in decliners[number]), []).append(number)
             await run_concurrently(ask_peer(*key, numbers) for key, numbers in requests.items())
+        if decliner_counts is not None:
+            decliner_counts.update({number: len(peer_ids) for number, peer_ids in decliners.items()})
         enrolled = self._context.roster.by_id  # A holder may have been removed since it answered.
         return {
             number: {

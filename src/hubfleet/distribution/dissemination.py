@@ -2,6 +2,7 @@
 
 A peer that has the parent model fetches the round's delta, starting while it is only a draft, and computes the
 model itself. Any other peer fetches the whole model of the latest commit, which is the catch-up.
+If its site already imports the delta, it copies the parent over the LAN instead, and joins that import.
 """
 
 import asyncio
@@ -9,7 +10,7 @@ import dataclasses
 import hashlib
 import logging
 import math
-from collections.abc import Callable, Hashable
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 from functools import partial
 
 from hubfleet.context import PeerContext
@@ -22,6 +23,7 @@ from hubfleet.distribution.rebuild import WrongModelError, find_wrong_chunks, is
 from hubfleet.distribution.remote_source import RemoteSourceSearch
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.distribution.target import Target
+from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.integrity.checksum import Projector
 from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.record import Commit, EncodedRecord, ModelManifest
@@ -34,6 +36,7 @@ from hubfleet.transport.channel import Channel
 logger = logging.getLogger(__name__)
 
 LAGGING_COMMIT_COUNT = 4
+PARENT_CHUNK_TIMEOUT_SECONDS = 3.0  # A neighbour with a hung disk still advertises its models.
 WRONG_MODEL_REASON = "it computes another model than a quorum, from the same delta"
 
 
@@ -57,9 +60,11 @@ class ModelDisseminator:
         projector: Projector,
         report_error: Callable[[OSError], None],
         get_excluded_sources: Callable[[], set[int]],
+        fetch_record: Callable[[int, Sequence[int]], Awaitable[Commit]],
     ) -> None:
         """report_error is told when a model cannot be written. get_excluded_sources returns the neighbours that
         report a slow link or a fault. From another site, they serve only after a stall.
+        fetch_record is History.fetch_record.
         """
         self.held: Commit | None = None
         """The latest committed round whose record and model are durable here."""
@@ -72,6 +77,7 @@ class ModelDisseminator:
         self._projector = projector
         self._report_error = report_error
         self._get_excluded_sources = get_excluded_sources
+        self._fetch_record = fetch_record
         self._changed = Signal(context.ledger_changed, store.changed)
         self._draft: _DraftState | None = None
         self._candidate: EncodedRecord | None = None
@@ -82,6 +88,13 @@ class ModelDisseminator:
         """The latest delta from which this peer has computed another model than that of its record."""
         self._abandoned_chunks: dict[ModelKey, int] = {}
         """Two peers must not keep returning to each other's parts of a model that no source has any longer."""
+        self._parent_record: EncodedRecord | None = None
+        """The latest skipped round whose model is needed for the site's delta. It is never imported for itself."""
+        self._parent_record_task: asyncio.Task[None] | None = None
+        self._awaited_model: Target | None = None
+        """The model whose parent is being copied over the LAN."""
+        self._failed_parent_round: int | None = None
+        """The latest round whose copy over the LAN has timed out."""
         self._next_check_time = self._save_time = -math.inf
         self._unheld_commit_count = 0
         """How often the ledger has advanced since this peer last held its latest round."""
@@ -167,10 +180,12 @@ class ModelDisseminator:
                 self._cached = None
         return await self._store.read_model(round_number, manifest)
 
-    async def wait_for_download(self) -> None:
-        """Return once the download in progress, if any, has ended or no longer receives chunks."""
+    async def wait_for_download(self, allowed_seconds: float = 0.0) -> None:
+        """Return once any download in progress has ended, is starved, or will take less than allowed_seconds."""
         download = self._download
         while download and download is self._download and not download.policy.is_starved(get_time()):
+            if download.estimate_total_seconds() < allowed_seconds:
+                return
             await self._changed.wait(self._context.heartbeat_interval / 4)
 
     async def run(self) -> None:
@@ -221,7 +236,8 @@ class ModelDisseminator:
 
     def _list_record_targets(self, record: EncodedRecord) -> list[Target]:
         """With narrow dtypes the delta is larger than the model, so it is used only if the site has enough of it."""
-        if self._store.has_model(record.round, record.body.model.sha256):
+        is_skipped = self._parent_record is not None and self._parent_record.round == record.round
+        if is_skipped or self._store.has_model(record.round, record.body.model.sha256):
             return []
         parent = (
             self._find_parent(record.round) if is_valid_delta(self._projector, record.body.delta) else None
@@ -230,17 +246,69 @@ class ModelDisseminator:
         is_smaller = delta.count_missing_bytes(self._get_site_chunks(delta)) <= model.manifest.size
         return [delta, model] if parent and is_smaller and delta.key != self._failed_delta else [model]
 
-    def _find_parent(self, round_number: int) -> ModelManifest | None:
+    def _find_parent_record(self, round_number: int) -> EncodedRecord | None:
+        if self._parent_record and self._parent_record.round == round_number - 1:
+            return self._parent_record
         ledger = self._context.ledger
         commit = (
             ledger.commit
             if ledger.round == round_number - 1
             else self._store.find_cached_commit(round_number - 1)
         )
-        is_stored = commit and self._store.has_model(commit.round, commit.record.body.model.sha256)
-        return commit.record.body.model if commit and is_stored else None
+        return commit.record if commit else None
+
+    def _find_parent(self, round_number: int) -> ModelManifest | None:
+        record = self._find_parent_record(round_number)
+        is_stored = record and self._store.has_model(record.round, record.body.model.sha256)
+        return record.body.model if record and is_stored else None
 
     def _choose_target(self) -> Target | None:
+        download = self._download
+        if self._awaited_model and download and download.get_idle_seconds() > PARENT_CHUNK_TIMEOUT_SECONDS:
+            self._failed_parent_round = download.target.round
+        if self._awaited_model and (parent := self._find_parent_in_site(self._awaited_model)):
+            return parent
+        target = self._choose_import()
+        parent = self._find_parent_in_site(target) if target else None
+        self._awaited_model = target if parent else None
+        return parent or target
+
+    def _find_parent_in_site(self, model: Target) -> Target | None:
+        """Return the parent of a committed model, if the site has all of it, and imports the delta of model.
+
+        With the parent, this peer takes each chunk of the delta at once, so the import survives its importer.
+        """
+        is_needed = self.held_round < model.round <= self._context.ledger.round
+        if not (is_needed and self._get_awaited_delta_chunks(model)) or self._find_parent(model.round):
+            return None
+        has_failed = self._failed_parent_round == model.round - 1
+        if has_failed or not model.count_missing_bytes(self._get_site_chunks(model)):
+            return None
+        if (record := self._find_parent_record(model.round)) is None:
+            if self._parent_record_task is None or self._parent_record_task.done():
+                self._parent_record_task = self._context.tasks.spawn(self._fetch_parent_record(model))
+            return None
+        parent = Target.from_record(record)
+        if parent.count_missing_bytes(self._get_site_chunks(parent)):
+            return None
+        self._parent_record = record
+        return parent
+
+    async def _fetch_parent_record(self, model: Target) -> None:
+        assert model.record is not None and model.record.body.delta is not None
+        context = self._context
+        sources = self._adverts.list_sources(model.round, model.record.body.delta.sha256)
+        try:
+            commit = await self._fetch_record(model.round - 1, list(filter(context.is_in_site, sources)))
+        except (PrunedError, UnavailableError):
+            commit = None
+        if commit and commit.record.hash == model.record.body.parent_hash:
+            self._parent_record = commit.record
+            self._changed.notify()
+        else:
+            await asyncio.sleep(context.settings.failure_timeout)
+
+    def _choose_import(self) -> Target | None:
         """Finish the download in progress, so that a slow peer gets anywhere at all; else take the newest."""
         if shared := self._find_site_target():
             return shared
@@ -344,6 +412,14 @@ class ModelDisseminator:
             (item for item in rounds if store.has_model(item, target.manifest.sha256)), self.held_round
         )
 
+    def _merge_live_peers(self, target: Target) -> int:
+        """A lagging site answers some liveness checks too late, which must not give it a second importer."""
+        live_peers = target.live_peers
+        for round_number in range(target.round - LAGGING_COMMIT_COUNT, target.round):
+            if commit := self._store.find_cached_commit(round_number):
+                live_peers |= commit.record.live_peers
+        return live_peers
+
     async def _start_download(self, target: Target) -> Download:
         context, abandoned_policy = self._context, self._download.policy if self._download else None
         abandoned = {self._download.target.key: self._download.buffer.chunks} if self._download else {}
@@ -364,9 +440,13 @@ class ModelDisseminator:
         self.server.buffers[target.key] = buffer
         is_behind = self.held_round < target.round - 1 and target.parent is None
         is_catch_up = is_behind and target.round <= context.ledger.round
+        if self.is_lagging:
+            target = dataclasses.replace(target, live_peers=self._merge_live_peers(target))
         download = Download(
             context, target, buffer, is_behind, is_catch_up, self._changed, self.server.schedule_advert
         )
+        if self.is_lagging:
+            download.policy.skip_first_delay()
         if abandoned_policy and is_catch_up:
             download.policy.continue_delays(abandoned_policy)
         if not buffer.is_complete and download.policy.is_importer and not is_catch_up:
@@ -382,7 +462,9 @@ class ModelDisseminator:
         if policy.lacks_fast_source:
             avoided = set()
         sources, missing = self._adverts.list_sources(*target.key), buffer.all_chunks & ~buffer.chunks
-        if target.round <= context.ledger.round:
+        if self._awaited_model:
+            sources = {peer_id: chunks for peer_id, chunks in sources.items() if context.is_in_site(peer_id)}
+        elif target.round <= context.ledger.round:
             download.probe_predecessors(self._links.get_peer_ids(), now)
             excluded = avoided | download.failing_sources
             if (peer_id := policy.find_new_source(sources, missing, excluded, now, context.rng)) is not None:

@@ -78,8 +78,19 @@ class Download:
 
     def is_receiving(self, neighbours: Collection[int]) -> bool:
         """Return whether one of neighbours is sending a chunk. On a slow link, that can take several rounds."""
-        is_recent = get_time() - self._progress_time < MAX_CHUNK_SECONDS
+        is_recent = self.get_idle_seconds() < MAX_CHUNK_SECONDS
         return is_recent and any(self._request_counts[peer_id] for peer_id in neighbours)
+
+    def estimate_total_seconds(self) -> float:
+        """Return the duration of the whole download at its mean rate, if the next chunk arrived now."""
+        buffer = self.buffer
+        return (
+            (get_time() - self._start_time) * buffer.all_chunks.bit_count() / (buffer.chunks.bit_count() + 1)
+        )
+
+    def get_idle_seconds(self) -> float:
+        """Return the time since the latest chunk, or since the start."""
+        return get_time() - self._progress_time
 
     def has_stalled(self, now: float) -> bool:
         """Return whether no chunk has arrived for a failure timeout, now or at any earlier call."""
@@ -119,7 +130,10 @@ class Download:
             for item, chunks in sources.items()
         }
         self._avoid_upload_targets(sources)
-        while pacer.has_room(self._priority):
+        extra_count = any(
+            self._get_request_limit(item) > MAX_REQUESTS_PER_SOURCE for item in sources if sources[item]
+        )
+        while pacer.has_room(self._priority, extra_count):
             for source in sources if self._overdue_count else ():
                 sources[source] &= ~self._duplicates.get_excluded_chunks(source, now)
             # A chunk that the site already has does not wait for another site, whose connection may be in backoff.
@@ -156,9 +170,16 @@ class Download:
             self._start_request(source, unexported or rare[source] or sources[source] & needed, pacer)
 
     def _get_request_limit(self, source: int) -> int:
-        """A new pacer allows two requests. A source that may be congested must not take both."""
+        """A new pacer allows two requests. A source that may be congested must not take both.
+
+        An upload to source holds one request back behind its blocks, so a full downlink needs one more.
+        """
         is_unmeasured = self._is_committed and not self._duplicates.is_measured(source)
-        return 1 if is_unmeasured or source in self._slow_sources else MAX_REQUESTS_PER_SOURCE
+        if is_unmeasured or source in self._slow_sources:
+            return 1
+        return MAX_REQUESTS_PER_SOURCE + (
+            self._is_committed and self._context.messenger.is_sending_to(source)
+        )
 
     def _get_plentiful_chunks(self, sources: dict[int, int], slow_source: int) -> int:
         """Sources with a lower stated rate do not count, since an outage also makes a request time out."""

@@ -15,6 +15,7 @@ from hubfleet.context import PeerContext
 from hubfleet.distribution.chunk_server import UPLOAD_SLOT_COUNT
 from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.download import BUSY_RETRY_DELAY, MAX_CHUNK_SECONDS, VerifyRound
+from hubfleet.distribution.import_policy import FAST_SOURCE_SECONDS
 from hubfleet.distribution.model_buffer import ModelBuffer, ReadModel
 from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
 from hubfleet.distribution.repair_proxy import RepairProxy
@@ -181,6 +182,7 @@ class History:
         """Return the verified model of commit. Raises PrunedError or UnavailableError.
 
         With is_repair, the transfer yields to the download of a new round and to other traffic on its links.
+        Otherwise, one from another site yields only if that download would exceed FAST_SOURCE_SECONDS (promise P4).
         """
         self.check_retained(commit.round)
         manifest = commit.record.body.model
@@ -244,6 +246,8 @@ class History:
                 await self._disseminator.wait_for_download()
                 seconds, data = await self._repair_proxy.read_chunk(holder, request)
             else:
+                if not context.is_in_site(holder):
+                    await self._disseminator.wait_for_download(FAST_SOURCE_SECONDS)
                 seconds, data = 0.0, await self._read_from_holder(holder, request)
             if not buffer.write(request, data):
                 await self.call(holder, VerifyRound(round_number), bool)

@@ -168,6 +168,10 @@ class ImportPolicy:
             self._local_progress_time = self._progress_time = self._supplied_time = now
         self._site_delta_chunks = chunks
 
+    def skip_first_delay(self) -> None:
+        """Call this if the peer has run for some rounds, so that the links inside its site are up."""
+        self._first_delay = 0.0
+
     def continue_delays(self, abandoned: "ImportPolicy") -> None:
         """Count the delays from an abandoned download, since rounds may be shorter than they are (promise P4)."""
         self._offer_time = abandoned._offer_time

@@ -57,6 +57,7 @@ class RecordExchange:
         self.conflict_callbacks: list[Callable[[Channel], None]] = []
         """Called with the link to a neighbour that may be on another branch. One subscriber must retire it."""
         self._context = context
+        self._links = links
         self._store = store
         self._is_fenced = is_fenced
         self._candidates: dict[bytes, Ledger] = {}  # The ledger that each record would result in.
@@ -117,9 +118,11 @@ class RecordExchange:
             try:
                 if sources := self._list_later_sources():
                     # A lag of one round is transient. With a larger lag, the whole site may need the same ledger.
+                    # A site that lags with its models has no bandwidth for one copy of each record per peer either.
                     is_far = max(self._latest_rounds.values()) > context.ledger.round + 1
+                    is_shared = is_far or self._links.throttle.is_lagging()
                     key = context.ledger.record.hash
-                    has_waited = is_far and await self._wait_for_site_source(
+                    has_waited = is_shared and await self._wait_for_site_source(
                         key, self._list_later_sources, CATCH_UP_HEARTBEATS
                     )
                     if not has_waited:

@@ -60,11 +60,11 @@ class Pacer:
     def has_queue(self) -> bool:
         return any(self._queues.values())
 
-    def has_room(self, priority: Priority) -> bool:
-        """Two requests are always allowed, so that one slow peer cannot stop the others."""
+    def has_room(self, priority: Priority, extra_count: int = 0) -> bool:
+        """Two requests and extra_count more are always allowed, so that one slow peer cannot stop the others."""
         if any(self._in_flight_counts[item] or self._queues[item] for item in Priority if item < priority):
             return False
-        return self._in_flight_counts[priority] < 2 or self._in_flight_bytes < self.window_bytes
+        return self._in_flight_counts[priority] < 2 + extra_count or self._in_flight_bytes < self.window_bytes
 
     def get_extra_timeout(self) -> float:
         """Return a generous estimate of the time that the bytes in flight need."""
