@@ -135,9 +135,26 @@ class RoundStore:
                 self._index_file(round_number, bytes.fromhex(match[2]) if match[2] else None)
 
     def remove_partial_files(self) -> None:
-        """Create the directories and remove what an interrupted write left. Blocks."""
+        """Create the directories, and remove what an interrupted write left or a restored file replaces. Blocks."""
         for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
             clean_directory(self._disk, directory)
+        archived_names = set(self._disk.list_directory(ARCHIVE_DIRECTORY))
+        for name in sorted(archived_names.intersection(self._disk.list_directory(RECENT_DIRECTORY))):
+            # _read prefers the file in rounds/, and move_to_archive would replace the other with it.
+            if not self._is_intact(RECENT_DIRECTORY, name) and self._is_intact(ARCHIVE_DIRECTORY, name):
+                self._disk.remove(f"{RECENT_DIRECTORY}/{name}")
+
+    def _is_intact(self, directory: str, name: str) -> bool:
+        if (match := _NAME_PATTERN.fullmatch(name)) is None:
+            return False
+        try:
+            content = self._disk.read(f"{directory}/{name}")
+            if match[2]:
+                return hashlib.sha256(content).hexdigest() == match[2]
+            self._decode_commit(int(match[1]), content)
+        except (OSError, ValueError):
+            return False
+        return True
 
     def sync_directories(self) -> None:
         """A killed process may have left names that are visible but not yet durable. Blocks."""
