@@ -68,6 +68,65 @@ def test_update_of_an_older_store_version_is_included_after_a_restart_on_a_read_
         wait_for_inclusion(simulation, update_id)
 
 
+def prevent_rewrite(monkeypatch, host, update_id, cause, code):
+    """Make host rewrite the file of update_id because of cause, and fail each write to it with the errno code."""
+    path, write = store.get_update_path(update_id), host.disk.write
+
+    def write_other_files(target, *arguments):
+        if target == path:
+            raise make_os_error(code, path)
+        write(target, *arguments)
+
+    monkeypatch.setattr(host.disk, "write", write_other_files)
+    if cause == "trailer":
+        data, size = host.disk.files.read_durable(path), host.peer.layout.vector_size
+        host.corrupt_file(path, data[:size] + bytes(len(data) - size))
+    else:
+        monkeypatch.setattr("hubfleet.aggregation.vector_store.FIRST_SYNCING_STORE_VERSION", 255)
+        host.kill()
+        host.start()
+
+
+@pytest.mark.parametrize("code", [errno.EIO, errno.ENOSPC, errno.EROFS], ids=errno.errorcode.get)
+@pytest.mark.parametrize("cause", ["version", "trailer"])
+@pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "holder"])
+def test_last_copy_of_an_update_is_included_although_its_rewrite_fails(monkeypatch, is_owner, cause, code):
+    with test_update_durability.run_fleet() as simulation:
+        update_id, owner, holder = find_copies(simulation)
+        failing, lost = (owner, holder) if is_owner else (holder, owner)
+        cut_id = simulation.partition([failing], simulation.list_other_hosts([failing]))
+        lost.lose_power()
+        prevent_rewrite(monkeypatch, failing, update_id, cause, code)
+        simulation.run_for(20.0)
+
+        simulation.heal_partition(cut_id)
+
+        wait_for_inclusion(simulation, update_id)
+
+
+@pytest.mark.parametrize("cause", ["version", "trailer"])
+@pytest.mark.parametrize("is_owner", [True, False], ids=["owner", "holder"])
+def test_update_file_counts_as_no_copy_until_its_rewrite_succeeds(monkeypatch, is_owner, cause):
+    with test_update_durability.run_fleet() as simulation:
+        update_id, owner, holder = find_copies(simulation)
+        failing = owner if is_owner else holder
+
+        async def is_stored(peer):
+            vector_store = peer.components.vector_store
+            return await vector_store.is_stored(vector_store.find_update(update_id))
+
+        prevent_rewrite(monkeypatch, failing, update_id, cause, errno.EROFS)
+        simulation.run_for(60.0)
+
+        assert not simulation.call_peer(failing, is_stored)
+        assert (
+            len(test_update_durability.list_holders(simulation.list_other_hosts([failing]), update_id)) == 2
+        )
+        monkeypatch.undo()
+        simulation.run_for(10.0)
+        assert simulation.call_peer(failing, is_stored)
+
+
 def test_repeated_write_of_an_update_fails_while_its_directory_cannot_be_synced(monkeypatch):
     with test_update_durability.run_fleet() as simulation:
         update_id, owner, _ = find_copies(simulation)

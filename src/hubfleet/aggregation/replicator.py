@@ -116,6 +116,8 @@ class UpdateReplicator:
                 await asyncio.sleep(
                     context.heartbeat_interval / 100 if holders else context.heartbeat_interval / 4
                 )
+            elif entry.pending_rewrite:  # ReplicaRepair makes a further copy once the offers have stopped.
+                await asyncio.sleep(context.settings.failure_timeout + context.heartbeat_interval)
 
     def _list_other_hubs(self) -> list[int]:
         plan = self._current_plan.plan
@@ -165,7 +167,9 @@ class UpdateReplicator:
 
         async def wait_until_unreadable() -> None:
             """An offer tells the holder that this peer has the other copy, so that it makes no further one."""
-            await self._vector_store.changed.wait_until(lambda: entry.is_unreadable)
+            await self._vector_store.changed.wait_until(
+                lambda: entry.is_unreadable or (entry.pending_rewrite and entry in self._confirmed_times)
+            )
 
         await run_until_first(repeat_offer(), wait_until_unreadable())
         return self._confirmed_times.pop(entry, None) is not None

@@ -9,6 +9,7 @@ one. After a failed fsync Linux marks the pages clean, so a second fsync succeed
 
 import asyncio
 import enum
+import errno
 import itertools
 import logging
 import math
@@ -98,6 +99,9 @@ class Entry:
     is_created: bool = False
     is_unreadable: bool = False
     """The latest read has failed without showing damage, or hangs."""
+    pending_rewrite: Callable[["Entry"], None] | None = None
+    """The blocking write without which a restart may not find this update intact. Until it succeeds, the update is
+    sent on, but counts as no copy."""
     other_holder: int | None = None
     """The peer that last offered this vector, or confirmed a copy of it."""
     used_time: float = field(default_factory=get_time)
@@ -292,11 +296,7 @@ class VectorStore:
         manifest = self._measure_update(manifest, vector)
         if path != _name_update(manifest):
             raise CorruptionError("a power loss undid the renaming of a reused file")
-        if trailer[4 + DIGEST_SIZE] < FIRST_SYNCING_STORE_VERSION:
-            with suppress_read_only():  # This may be the last copy.
-                disk.write(path, 0, [vector, trailer])  # In place, since the disk may be full.
-                disk.sync_file(path)
-        return Entry(
+        entry = Entry(
             manifest,
             VectorKind.UPDATE,
             path,
@@ -308,6 +308,26 @@ class VectorStore:
             is_created=True,
             used_time=0.0,
         )
+        if trailer[4 + DIGEST_SIZE] < FIRST_SYNCING_STORE_VERSION:
+            entry.pending_rewrite = partial(self._rewrite_file, trailer)
+            self._try_rewrite(entry)
+        return entry
+
+    def _rewrite_file(self, trailer: bytes, entry: Entry) -> None:
+        """Write the same bytes in place, since the disk may be full."""
+        disk, geometry = self._context.disk, self.geometry
+        disk.write(entry.path, geometry.vector_size, [trailer])
+        disk.write(entry.path, 0, [self._read_blocks(entry, geometry.blocks)])
+
+    def _try_rewrite(self, entry: Entry) -> None:
+        """Blocks. A failure keeps entry, since its vector is intact and may be the last copy."""
+        if entry.pending_rewrite:
+            try:
+                entry.pending_rewrite(entry)
+                self._context.disk.sync_file(entry.path)
+                entry.pending_rewrite = None
+            except OSError as error:
+                logger.debug("cannot rewrite the update file %s: %s", entry.path, error)
 
     def _measure_update(self, manifest: Manifest, vector: Buffer) -> Manifest:
         """Store versions 1 and 2 have no checksums, and other norms or none."""
@@ -377,6 +397,8 @@ class VectorStore:
         async with entry.lock:
             if not self.contains(entry):
                 return FileNotFoundError("the vector is no longer needed here")
+            if entry.pending_rewrite:
+                return OSError(errno.EIO, "the file of the update cannot be rewritten", entry.path)
             if entry.is_complete:
                 try:
                     if not self._are_loaded_names_synced:  # The caller may acknowledge entry.
@@ -486,7 +508,8 @@ class VectorStore:
         if entry.is_complete and not entry.is_durable:
             async with entry.lock:
                 pass
-        return entry.is_complete and entry.is_durable and not entry.is_unreadable and self.contains(entry)
+        is_intact = not entry.is_unreadable and entry.pending_rewrite is None
+        return entry.is_complete and entry.is_durable and is_intact and self.contains(entry)
 
     async def _check_updates(self) -> None:
         """Read a block and the trailer of each update from the device. Nothing else reads a waiting update."""
@@ -501,6 +524,8 @@ class VectorStore:
                     self._handle_read_error(entry, error)
                 else:
                     entry.is_unreadable = False
+                    if entry.pending_rewrite:
+                        self.changed.notify()
 
     def _read_device_block(self, entry: Entry, index: int) -> None:
         self._context.disk.evict_cache(entry.path)
@@ -508,8 +533,8 @@ class VectorStore:
         try:
             _decode_trailer(self._context.disk.read(entry.path, self.geometry.vector_size))
         except CorruptionError:  # The manifest is in memory, and this may be the last copy of the vector.
-            self._write_trailer(entry)
-            self._context.disk.sync_file(entry.path)
+            entry.pending_rewrite = entry.pending_rewrite or self._write_trailer
+        self._try_rewrite(entry)
 
     def _write_trailer(self, entry: Entry) -> None:
         trailer = encode_with_checksum(entry.manifest)
