@@ -49,6 +49,30 @@ def test_deletion_before_the_commit_of_a_prune_is_a_violation_on_a_disk_with_spa
         run_prune()
 
 
+def order_prune_while_syncs_fail(code):
+    """Return the holders of round 1 after every fsync has failed with the errno code during a prune of it."""
+    with run_fleet(3, 3, settings=SETTINGS, is_audited=False) as simulation:
+        simulation.wait_for_round(6, simulation.hosts)
+        for host in simulation.hosts:
+            host.fail_syncs(code)
+        via = simulation.hosts[0]
+        request = simulation.operator.submit(via, simulation.operator.sign_change(via, pruned_round_count=4))
+        simulation.run_for(30.0)
+        assert request.round is None and len(simulation.list_round_holders(4)) >= 5
+        return simulation.list_round_holders(1)
+
+
+@pytest.mark.parametrize(("code", "holder_count"), [(errno.ENOSPC, 0), (errno.EDQUOT, 0), (errno.EIO, 5)])
+def test_pending_prune_deletes_only_if_an_fsync_reports_a_lack_of_space(code, holder_count):
+    assert len(order_prune_while_syncs_fail(code)) == holder_count
+
+
+def test_deletion_before_the_commit_of_a_prune_is_a_violation_after_another_fsync_error(monkeypatch):
+    monkeypatch.setattr("hubfleet.consensus.state.is_out_of_space", lambda error: True)
+    with pytest.raises(Violation, match=r"P2.*removes"):
+        order_prune_while_syncs_fail(errno.EIO)
+
+
 def test_retained_round_that_is_reported_as_pruned_is_a_violation(monkeypatch):
     monkeypatch.setattr(
         History, "is_pruned", lambda history, number: 0 < number == history._context.roster.pruned_round_count
