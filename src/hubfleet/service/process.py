@@ -4,7 +4,8 @@ import logging
 import os
 import random
 import socket
-from collections.abc import Iterator, Mapping
+import threading
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import AsyncExitStack, contextmanager
 from pathlib import Path
 from typing import Any, Protocol
@@ -37,6 +38,8 @@ from hubfleet.transport.tls import TlsNetwork
 
 logger = logging.getLogger(__name__)
 
+SHUTDOWN_TIMEOUT_SECONDS = 20.0  # Below TimeoutStopSec in deploy/hubfleet.service.
+
 
 class PeerObserver(Protocol):
     """Takes measurements inside a peer's process."""
@@ -68,14 +71,38 @@ def run_peer(
     if trainer_spec is not None:
         validate_trainer_spec(trainer_spec)
     settings = {**directory.config.trainer_settings, **(trainer_settings or {})}
-    with directory.lock():
+    with directory.lock(), _create_shutdown_timer() as start_timer:
         while True:
             try:
-                uvloop.run(run_until_signal(_serve_peer(directory, trainer_spec, settings, observer)))
+                uvloop.run(
+                    run_until_signal(_serve_peer(directory, trainer_spec, settings, observer), start_timer)
+                )
                 break
             except RestartRequiredError as error:
                 logger.warning("restarting: %s", error)
     logger.info("stopped")
+
+
+@contextmanager
+def _create_shutdown_timer() -> Iterator[Callable[[], None]]:
+    """Yield a function after whose call the block must end within SHUTDOWN_TIMEOUT_SECONDS, or the process exits.
+
+    No signal interrupts a thread in a hung disk operation. The exit is as safe as a crash, and the kernel holds the
+    lock of the peer directory until that thread has ended.
+    """
+    is_finished = threading.Event()
+
+    def exit_after_timeout() -> None:
+        if not is_finished.wait(SHUTDOWN_TIMEOUT_SECONDS):
+            logger.error(
+                "exiting: the peer has not stopped in %g s, so its disk may hang", SHUTDOWN_TIMEOUT_SECONDS
+            )
+            os._exit(1)
+
+    try:
+        yield lambda: threading.Thread(target=exit_after_timeout, daemon=True).start()
+    finally:
+        is_finished.set()
 
 
 async def _serve_peer(

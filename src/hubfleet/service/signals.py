@@ -2,13 +2,15 @@
 
 import asyncio
 import signal
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 
-async def run_until_signal(coroutine: Coroutine[Any, Any, None]) -> bool:
+async def run_until_signal(
+    coroutine: Coroutine[Any, Any, None], on_stop: Callable[[], None] = lambda: None
+) -> bool:
     """Run coroutine, and return whether a stop signal cancelled it. Repeated signals are ignored."""
     task = asyncio.create_task(coroutine)
     is_stopping = False
@@ -18,6 +20,7 @@ async def run_until_signal(coroutine: Coroutine[Any, Any, None]) -> bool:
         if not is_stopping:
             is_stopping = True
             task.cancel()
+            on_stop()
 
     for signal_number in STOP_SIGNALS:
         asyncio.get_running_loop().add_signal_handler(signal_number, request_stop)
