@@ -205,3 +205,42 @@ def test_records_of_a_pruned_staleness_window_are_repaired_like_any_copy():
         assert simulation.call_peer(via, lambda peer: peer.get_update(update.update_id)).round == 1
         with pytest.raises(PrunedError):
             simulation.call_peer(via, lambda peer: peer.get_round(1))
+
+
+@pytest.mark.parametrize("peer_count", [5, 8])
+def test_searches_for_many_rounds_wait_only_once_for_a_paused_holder(peer_count):
+    with run_fleet(*[1] * peer_count, round_count=20) as simulation:
+        paused = simulation.list_round_holders(1)[0]
+        via = simulation.list_other_hosts([paused])[0]
+        history = via.peer.components.history
+        paused.pause()
+        start_time = simulation.now
+
+        for number in range(1, 21):
+            simulation.call_peer(via, lambda peer, number=number: peer.get_model(number))
+            assert len(simulation.call_peer(via, lambda _, number=number: history.find_holders(number))) >= 4
+
+        assert simulation.now - start_time < 6 * SETTINGS.request_timeout
+        paused.resume()
+        simulation.run_for(SETTINGS.heartbeat_interval)
+        assert paused.id in simulation.call_peer(via, lambda _: history.find_holders(1))
+
+
+def test_search_for_holders_reports_a_prune_that_commits_meanwhile():
+    with run_fleet(*[1] * 5) as simulation:
+        via = simulation.hosts[0]
+        history, signed = (
+            via.peer.components.history,
+            simulation.operator.sign_change(via, pruned_round_count=3),
+        )
+        search_holders = history._search_holders
+
+        async def search_after_prune(*arguments):
+            history._search_holders = search_holders
+            await via.peer.changes.submit(signed, 60.0)
+            return await search_holders(*arguments)
+
+        history._search_holders = search_after_prune
+
+        with pytest.raises(PrunedError):
+            simulation.call_peer(via, lambda _: history.find_holders(1))

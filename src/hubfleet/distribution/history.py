@@ -79,6 +79,8 @@ class History:
         self._cache = LruCache[int, Commit](CACHE_BYTES, lambda commit: len(commit.record.data))
         """Clients query the updates of a round one by one, and each query reads the same record."""
         self._verification_lock = asyncio.Lock()
+        self._unresponsive_peers: dict[int, float] = {}
+        """The peers that have delayed a search and answered no probe since, and when a search last asked each."""
         # The stated rates may be wrong, and each retry of a repair would use the link that new rounds need.
         read_for_repair = partial(self._read_from_holder, min_timeout=MAX_CHUNK_SECONDS)
         self._repair_proxy = RepairProxy(context, read_for_repair, disseminator.wait_for_download)
@@ -270,9 +272,11 @@ class History:
             )
             return peer_id if is_verified else None
 
-        return await self._search_holders(
+        holders = await self._search_holders(
             round_number, (), ask_to_verify, self._placement.copy_count, extra_timeout
         )
+        self.check_retained(round_number)  # It may have been pruned during the search.
+        return holders
 
     def is_verified(self, round_number: int, verified_since: float) -> bool:
         """Return whether a verification that began at or after verified_since has found the round intact."""
@@ -333,13 +337,19 @@ class History:
 
         Keepalives hold a request to a hung disk open, so a group is overdue after request_timeout plus extra_timeout.
         An overdue request may just be slow. It is awaited at the end, unless there are MIN_COPY_COUNT results.
+        A request to one of _unresponsive_peers is overdue from its start.
         """
 
         async def ask_safely(peer_id: int) -> ResultT | None:
+            start_time, result = get_time(), None
             try:
-                return await ask(peer_id)
-            except (OSError, ValueError):
-                return None
+                with contextlib.suppress(OSError, ValueError):
+                    result = await ask(peer_id)
+                return result
+            finally:
+                is_late = get_time() - start_time > self._context.heartbeat_interval
+                if result is None and (is_late or peer_id in self._unresponsive_peers):
+                    self._mark_unresponsive(peer_id)
 
         def list_results() -> list[ResultT]:
             return [result for task in tasks if task.done() and (result := task.result()) is not None]
@@ -350,10 +360,13 @@ class History:
         tasks: list[asyncio.Task[ResultT | None]] = []
         try:
             while len(list_results()) < result_count and get_time() < deadline:
-                if not (group := [asyncio.create_task(ask_safely(item)) for item in islice(peers, width)]):
+                group = {item: asyncio.create_task(ask_safely(item)) for item in islice(peers, width)}
+                if not group:
                     break
-                tasks = [task for task in tasks if not task.done() or task.result() is not None] + group
-                await asyncio.wait(group, timeout=request_timeout + extra_timeout)
+                tasks = [task for task in tasks if not task.done() or task.result() is not None]
+                tasks += group.values()
+                if awaited := [task for item, task in group.items() if item not in self._unresponsive_peers]:
+                    await asyncio.wait(awaited, timeout=request_timeout + extra_timeout)
                 width = SEARCH_WIDTH
             while len(list_results()) < min(result_count, MIN_COPY_COUNT):
                 if not (overdue := [task for task in tasks if not task.done()]):
@@ -363,6 +376,26 @@ class History:
         finally:
             for task in tasks:
                 task.cancel()
+
+    def _mark_unresponsive(self, peer_id: int) -> None:
+        """At most SEARCH_WIDTH peers are probed, since a peer that is cut off would probe the whole fleet."""
+        is_new = peer_id not in self._unresponsive_peers
+        if is_new and len(self._unresponsive_peers) >= SEARCH_WIDTH:
+            return
+        self._unresponsive_peers[peer_id] = get_time()
+        if is_new:
+            self._context.tasks.spawn(self._probe_until_responsive(peer_id))
+
+    async def _probe_until_responsive(self, peer_id: int) -> None:
+        """Also end once the searches stop. The probe names the open round, so it needs no read."""
+        context = self._context
+        max_age = SEARCH_TIMEOUT_FACTOR * context.settings.request_timeout
+        while get_time() - self._unresponsive_peers[peer_id] < max_age:
+            with contextlib.suppress(OSError):
+                await self.call(peer_id, ConfirmRound(self.get_branch(context.ledger.round + 1)), bool)
+                break
+            await asyncio.sleep(context.heartbeat_interval / 2)
+        del self._unresponsive_peers[peer_id]
 
     async def _serve_commit(self, sender: int, request: GetCommit, payload: Buffer) -> Reply:
         self.check_branch(request.branch)
