@@ -362,3 +362,26 @@ def test_record_ahead_of_an_intact_state_file_does_not_block_an_earlier_round():
 
         assert returning.get_status().fence_reason is None
         assert returning.ledger.round == lagging.ledger.round
+
+
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["kept", "deleted by an earlier release"])
+def test_removal_hands_over_the_records_of_pruned_migrated_rounds(end_old_release, is_deleted):  # noqa: F811
+    with open_simulation(*[1] * 11) as simulation:
+        hosts = list(simulation.hosts)
+        run_rounds(simulation, hosts, 4)
+        end_old_release()
+        run_rounds(simulation, hosts, 8)
+        commit_change(simulation, hosts[0], pruned_round_count=hosts[0].ledger.round - 1)
+        run_rounds(simulation, hosts, 2)
+        leaving = [host for host in hosts if store.has_durable_record(host.disk.files, 2)]
+        staying = [host for host in hosts if host not in leaving]
+        if is_deleted:
+            stop_hosts(leaving)
+            remove_records(leaving, [2])
+            start_hosts(leaving)
+            run_rounds(simulation, hosts, 2)
+
+        commit_change(simulation, staying[0], removed=tuple(host.id for host in leaving))
+
+        for number in set(staying[0].ledger.ancestry.migrated_rounds) - ({2} if is_deleted else set()):
+            assert sum(store.has_durable_record(host.disk.files, number) for host in staying) >= 3

@@ -23,7 +23,7 @@ from hubfleet.distribution.archive_holders import (
 )
 from hubfleet.distribution.archive_progress import is_archived
 from hubfleet.distribution.archive_pruning import Pruner
-from hubfleet.distribution.archive_space import ArchiveSpace, get_min_holder_count
+from hubfleet.distribution.archive_space import CHECK_HEARTBEATS, ArchiveSpace, get_min_holder_count
 from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import History
 from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
@@ -94,6 +94,11 @@ class Archive:
             ]
         )
 
+    def compute_cleanup_seconds(self) -> float:
+        """Return the time from a commit until the copies that it made obsolete are deleted, and space shows that."""
+        check_seconds = (REPAIR_HEARTBEATS + CHECK_HEARTBEATS) * self._context.heartbeat_interval
+        return self._disseminator.server.retention_seconds + check_seconds
+
     def start_drain(self, skipped: frozenset[int] = frozenset()) -> ArchiveDrain:
         """Begin to secure the rounds of peers that a change removes. The peers in skipped count as unreachable."""
         self._drain = ArchiveDrain(
@@ -107,10 +112,14 @@ class Archive:
         )
         return self._drain
 
+    def cancel_removal(self, sender: int) -> None:
+        """Call only if no open round has the removal of this peer that sender has prepared."""
+        self._copies.resume_confirming(sender)
+
     async def _serve_round_list(self, sender: int, request: ListRounds, payload: Buffer) -> Reply:
         self._history.check_branch(request.branch)
         if request.is_leaving:
-            self._copies.stop_confirming()
+            self._copies.stop_confirming(sender)
         self._store.check_responsive()
         # A staying peer's list counts as copies. A leaving peer's list names the rounds to secure.
         has_round = self._copies.has_files if request.is_leaving else self._copies.has_trusted_files

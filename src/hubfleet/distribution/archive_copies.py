@@ -14,7 +14,7 @@ from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import History
 from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY, RoundStore
 from hubfleet.errors import PrunedError, UnavailableError
-from hubfleet.ledger.change import count_valid_rounds
+from hubfleet.ledger.change import LEASE_TIMEOUT_FACTOR, count_valid_rounds
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.storage.durable import CorruptionError
@@ -24,8 +24,6 @@ logger = logging.getLogger(__name__)
 
 MAX_RETRY_HEARTBEATS = 150
 WRITE_RETRY_TIMEOUT_FACTOR = 4  # In failure timeouts.
-DRAIN_ROUND_COUNT = 4
-"""A hand-over that is not repeated counts as abandoned after the time of this many rounds."""
 
 
 def _secures_min_copies(request: KeepRounds) -> bool:
@@ -59,12 +57,16 @@ class ArchiveCopies:
         self._released: set[int] = set()
         self._pinned: dict[int, int] = {}
         """For each copy that a hand-over relies on, the last round in which its change can commit."""
-        self._drain_end_time = -math.inf
+        self._inherited_rounds: set[int] = set()
+        """The copies that an earlier process may have pinned for a change that can still commit."""
+        self._leases: dict[int, asyncio.Task[None]] = {}
+        """For each peer that prepares this peer's removal, a task that runs while that removal can commit."""
         self._write_failure_time = -math.inf
         context.messenger.serve(KeepRounds, self._serve_keep_rounds)
         context.roster_changed.subscribe(self._on_roster_changed)
 
     async def run(self) -> None:
+        self._inherited_rounds = set(self._store.archived_rounds)
         await run_concurrently(
             [
                 self._checks.run(self._changed),
@@ -72,8 +74,23 @@ class ArchiveCopies:
                 self._verify_suspect_rounds(),
                 self._retry_failed_operations(),
                 self._report_hung_operations(),
+                self._expire_inherited_pins(),
             ]
         )
+
+    async def _expire_inherited_pins(self) -> None:
+        """A hand-over check after the start pins its rounds again."""
+        await self._wait_for_lease_expiry()
+        self._inherited_rounds.clear()
+
+    async def _wait_for_lease_expiry(self) -> None:
+        """Return once no change can commit whose latest hand-over check precedes this call."""
+        context = self._context
+        while not self._has_quorum_contact():  # The ledger needs that time to reach the open round.
+            await asyncio.sleep(context.heartbeat_interval)
+        await asyncio.sleep(LEASE_TIMEOUT_FACTOR * context.settings.failure_timeout)
+        open_round = context.ledger.round + 1
+        await context.ledger_changed.wait_until(lambda: context.ledger.round >= open_round)
 
     async def _report_hung_operations(self) -> None:
         """The state file may still be writable, so its timeout does not show a read that hangs."""
@@ -108,15 +125,19 @@ class ArchiveCopies:
                 await asyncio.sleep(min(PAUSE_FACTOR * (get_time() - start_time), interval))
 
     def _on_roster_changed(self) -> None:
-        self._drain_end_time = -math.inf
+        for sender in list(self._leases):
+            self.resume_confirming(sender)
         self._pinned.clear()
         self._released.clear()  # The confirmations may come from holders that are removed now.
 
-    def stop_confirming(self) -> None:
-        """Take no further copy and confirm no verification, since this peer is about to leave the roster."""
-        settings = self._context.settings
-        round_seconds = settings.round_period + settings.collect_timeout + settings.failure_timeout
-        self._drain_end_time = get_time() + DRAIN_ROUND_COUNT * round_seconds
+    def stop_confirming(self, sender: int) -> None:
+        """Take no further copy and confirm no verification, since sender prepares this peer's removal."""
+        self.resume_confirming(sender)
+        self._leases[sender] = self._context.tasks.spawn(self._wait_for_lease_expiry())
+
+    def resume_confirming(self, sender: int) -> None:
+        if lease := self._leases.pop(sender, None):
+            lease.cancel()
 
     def is_pinned(self, round_number: int) -> bool:
         return round_number in self._pinned
@@ -146,7 +167,7 @@ class ArchiveCopies:
         """
         latest_round = self._context.ledger.round
         self._pinned = {number: limit for number, limit in self._pinned.items() if limit > latest_round}
-        self._released = set(rounds).difference(self._pinned)
+        self._released = set(rounds).difference(self._pinned, self._inherited_rounds)
         for round_number in await collect_confirmations():
             await self._pruner.remove_round(round_number, lambda number: number in self._released)
 
@@ -194,7 +215,7 @@ class ArchiveCopies:
         now, limit = get_time(), self._space.state.round_limit
         is_new = round_number not in self._store.archived_rounds
         # A pinned request is for a change that keeps this peer. If that commits, this peer's removal does not.
-        is_leaving = now <= self._drain_end_time and not request.is_pinned
+        is_leaving = not request.is_pinned and any(not lease.done() for lease in self._leases.values())
         # Such a round only moves from rounds/ to archive/, so a full disk does not prevent a removal.
         is_stored_for_change = request.is_pinned and self.has_files(round_number)
         needs_space = is_new and not is_stored_for_change

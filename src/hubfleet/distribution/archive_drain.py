@@ -98,6 +98,10 @@ class ArchiveDrain:
     def has_pending_rounds(self) -> bool:
         return bool(self._pending)
 
+    def get_drained_peers(self) -> set[int]:
+        """Return the leaving peers that have answered, and so confirm no further copy."""
+        return self._leaving - self._unreachable
+
     def is_complete(self, change_round: int) -> bool:
         """Return whether the latest report covers every round that a change in change_round could lose."""
         return not self._pending and self._last_round >= change_round - STAGED_ROUND_COUNT
@@ -105,10 +109,10 @@ class ArchiveDrain:
     async def list_again(self) -> None:
         """Make the rounds pending whose result is outdated, since a peer has stopped, returned or restarted."""
         unreachable, self._unreachable, self._stored_by = self._unreachable, set(self._skipped), {}
-        await self._add_rounds_at_risk(self._context.roster.oldest_record_round)
+        await self._add_rounds_at_risk(self._get_first_round())
         pinned_by: dict[int, list[int]] = {}
         holder_ids = sorted(set().union(*self._confirmed_holders.values()) - self._unreachable)
-        await self._list_rounds(holder_ids, self._context.roster.oldest_record_round, pinned_by)
+        await self._list_rounds(holder_ids, self._get_first_round(), pinned_by)
         outdated = [
             number
             for number, holders in self._confirmed_holders.items()
@@ -128,8 +132,8 @@ class ArchiveDrain:
             self._leaving = roster.by_id.keys() - next_roster.by_id.keys()
             self._next_placement = Placement(next_roster)
         if self._pending:
-            await self._list_rounds(sorted(self._leaving - self._unreachable), roster.oldest_record_round)
-        first_round = max(self._last_round + 1, roster.oldest_record_round)
+            await self._list_rounds(sorted(self._leaving - self._unreachable), self._get_first_round())
+        first_round = max(self._last_round + 1, self._get_first_round())
         # The record and the model of the latest round may not have reached the disks yet.
         self._last_round = max(0, self._disseminator.held_round, self._context.ledger.round - 1)
         if first_round <= self._last_round:
@@ -144,8 +148,19 @@ class ArchiveDrain:
         self._advance_time = get_time()
         return DrainReport(len(self._pending), sorted(self._unavailable), sorted(self._unplaced))
 
+    def _get_first_round(self) -> int:
+        ledger = self._context.ledger
+        return min([ledger.roster.oldest_record_round, *ledger.ancestry.migrated_rounds[:1]])
+
+    def _is_retained(self, round_number: int) -> bool:
+        """A pruned migrated round counts only if a peer lists it, since earlier releases deleted such records."""
+        ledger = self._context.ledger
+        return round_number >= ledger.roster.oldest_record_round or (
+            round_number in ledger.ancestry.migrated_rounds and round_number in self._stored_by
+        )
+
     def _add_rounds(self, rounds: Iterable[int]) -> None:
-        for number in rounds:
+        for number in filter(self._is_retained, rounds):
             if number not in self._affected:
                 self._affected.add(number)
                 self._pending[number] = None

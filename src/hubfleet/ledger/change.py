@@ -19,6 +19,9 @@ from hubfleet.ledger.roster import (
 
 SIGNATURE_PURPOSE = "roster-change"
 MAX_CHANGE_BYTES = 2 * 2**20
+OFFER_TIMEOUT_FACTOR = 2
+"""A change is offered only within this many failure timeouts of its latest hand-over check."""
+LEASE_TIMEOUT_FACTOR = 2 * OFFER_TIMEOUT_FACTOR
 VALID_SECONDS = 600.0
 MIN_VALID_ROUND_COUNT = 12
 MIN_ROUND_SECONDS = 0.05

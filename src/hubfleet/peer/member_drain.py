@@ -10,17 +10,17 @@ No answer outlives OFFER_TIMEOUT_FACTOR failure timeouts: a change that has not 
 import enum
 import math
 from collections.abc import Collection
+from contextlib import suppress
 
 from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.ledger.bitmap import make_bitmap
-from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.change import OFFER_TIMEOUT_FACTOR, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.ledger.roster import PeerId, Roster
 from hubfleet.peer.absent_holders import CopyLossTracker, list_other_lost_holders
 from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_rounds
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.update_drain import OFFER_TIMEOUT_FACTOR
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import collect_responses, get_time, run_concurrently
 from hubfleet.transport.channel import BusyError, Message, RefusedError
@@ -58,6 +58,9 @@ async def serve_preparation(
     context, drain, lease_id = components.context, components.drain, (sender, request.change)
     if request.step == Step.CANCEL:
         drain.end_lease(lease_id)
+        with suppress(ValueError):
+            if context.peer_id in request.change.decode().removed and not drain.is_leaving:
+                components.archive.cancel_removal(sender)
         return PreparationState(0), b""
     try:
         change = context.decode_change(request.change)
@@ -140,9 +143,9 @@ class MemberDrain:
         return remaining
 
     async def cancel(self) -> None:
-        """Let the drained peers acknowledge updates again. No open round may have the change."""
+        """Let the drained peers acknowledge updates and archive rounds again. No open round may have the change."""
         drained, self._drained, self._finish_time = self._drained, set(), -math.inf
-        await self._request_step(sorted(drained), Step.CANCEL)
+        await self._request_step(sorted(drained | self._rounds.get_drained_peers()), Step.CANCEL)
 
     async def _copy_rounds(self, roster: Roster) -> str | None:
         if self._change.removed:

@@ -17,6 +17,7 @@ from hubfleet.aggregation.replica_repair import ReplicaRepair
 from hubfleet.aggregation.vector_store import Entry, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import History
+from hubfleet.ledger.change import LEASE_TIMEOUT_FACTOR
 from hubfleet.ledger.roster import PeerId
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.buffers import Buffer
@@ -28,8 +29,6 @@ from hubfleet.transport.messenger import Reply
 MARKER_PATH = "draining"
 STAYING_MARKER = b"staying"
 """The marker's content if no lease removes this peer."""
-OFFER_TIMEOUT_FACTOR = 2
-LEASE_TIMEOUT_FACTOR = 2 * OFFER_TIMEOUT_FACTOR
 RETRY_HEARTBEATS = 0.5
 
 
