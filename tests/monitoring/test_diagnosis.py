@@ -7,6 +7,7 @@ import pytest
 
 from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
 from hubfleet.api.monitoring.monitor import FleetMonitor
+from hubfleet.distribution.archive_space import compute_round_bytes
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
 from tests.simulation.test_membership import commit_change
@@ -342,3 +343,18 @@ def test_site_that_is_in_the_latest_round_has_no_lag_without_a_staleness_window(
     with run_fleet(2, 2, 1, max_staleness=0) as fleet:
         sites = fleet.fetch_overview(fleet.hosts[0]).sites
         assert [(site.state, site.lag) for site in sites] == [("healthy", 0)] * 3
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_full_archive_is_no_stall_while_a_cleanup_can_end_it(seed):
+    with run_fleet(3, 3, 2, seed=seed, round_period=0.0) as fleet:
+        simulation, via = fleet.simulation, fleet.hosts[0]
+        for host in fleet.hosts:
+            host.set_disk_capacity(32 * compute_round_bytes(host.ledger.record))
+        deadline = simulation.now + 3600
+        while (health := fleet.fetch_health(via)).level != "stalled" and simulation.now < deadline:
+            simulation.run_for(0.2)
+
+        simulation.run_for(300.0)
+
+        assert (health.phase, health.round) == ("archive_full", via.ledger.round)

@@ -81,6 +81,8 @@ class Observation:
     """The peer has just started or resumed, so silence says nothing about the fleet yet."""
     are_promises_overdue: bool = False
     """The peer hears a quorum of voters, but none has promised for 2 failure timeouts."""
+    is_cleanup_pending: bool = False
+    """The disks' reported space may still exclude files that the latest commit has made obsolete."""
 
     @property
     def is_isolated(self) -> bool:
@@ -202,6 +204,8 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         writers = observation.live_peers - observation.peers_by_condition[Condition.STORAGE_ERROR]
         full_peers = writers & observation.peers_by_condition[Condition.FULL_DISK]
         if is_archive_full(roster, len(writers), len(full_peers)):
+            if observation.is_cleanup_pending:
+                return "roll_call", f"{name} waits for full disks to delete obsolete files"
             return (
                 "archive_full",
                 f"the archive is full, so {name} waits for `hubfleet prune` or more disk space",

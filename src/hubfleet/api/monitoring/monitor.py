@@ -72,13 +72,19 @@ class FleetMonitor:
         )
         if is_connecting and fleet_status and fleet_status.is_quorum_read:
             fleet_status = None  # It lists only the peers that have answered so far.
+        idle_seconds = self._round_log.get_idle_seconds()
+        # A peer's notice reaches this peer within failure_timeout.
+        cleanup_seconds = (
+            components.archive.compute_cleanup_seconds() + self._context.settings.failure_timeout
+        )
         return Observation(
             status=status,
             ledger=components.context.ledger,
             fleet_status=fleet_status,
             heartbeat=components.follower.live_heartbeat,
             heartbeat_age=get_time() - components.follower.heartbeat_time,
-            idle_seconds=self._round_log.get_idle_seconds(),
+            idle_seconds=idle_seconds,
+            is_cleanup_pending=idle_seconds < cleanup_seconds,
             is_connecting=is_connecting,
             are_promises_overdue=components.follower.has_voter_contact()
             and not (components.follower.has_quorum_contact() or components.catch_up.is_quorum_read_recent()),
