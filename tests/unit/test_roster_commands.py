@@ -9,6 +9,7 @@ import pytest
 from hubfleet.cli import members
 from hubfleet.cli.changes import commit_change
 from hubfleet.errors import ConfigurationError, UnavailableError
+from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.views import ChangeView
 from hubfleet.provisioning.admin import AdminDirectory
@@ -95,3 +96,23 @@ def test_replacement_into_another_output_directory_keeps_the_api_address(tmp_pat
         (config,) = Enrolment(admin, SimpleNamespace(roster=ROSTER), new_rows, tmp_path / "other")._configs
 
     assert config.api_address == "0.0.0.0:9999"
+
+
+def test_directories_with_the_same_name_and_id_are_all_retired(tmp_path):
+    """A recovery that abandons an enrolment issues its id again."""
+    rows = [InventoryRow(f"p{index}", "a", f"host{index}:7000") for index in range(5)]
+    create_fleet(rows, MODEL, Settings(), tmp_path / "fleet")
+    admin, output_directory = AdminDirectory(tmp_path / "fleet" / "admin"), tmp_path / "fleet" / "peers"
+    ledger, certificates = Ledger.from_genesis(admin.read_genesis()), set()
+    edit = RosterEdit(ledger.roster)
+    edit.remove_member("p0")
+    edit.add_member(rows[0])
+
+    for _ in range(4):
+        certificates.add((output_directory / "p0" / "peer.crt").read_bytes())
+        enrolment = Enrolment(admin, ledger, edit.added, output_directory)
+        enrolment.write_directories(edit.build_members())
+        enrolment.publish_directories()
+
+    assert {path.read_bytes() for path in output_directory.glob(".retired/*/peer.crt")} == certificates
+    assert len(certificates) == 4

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import itertools
 import os
 import shutil
 import tempfile
@@ -22,6 +23,12 @@ from hubfleet.provisioning.validation import InventoryRow
 from hubfleet.transport.address import parse_address
 
 RETIRED_DIRECTORY = ".retired"
+
+
+def _find_unused_path(path: Path) -> Path:
+    """Return path, or if it exists, path with the lowest unused suffix from ".2" on."""
+    numbered_paths = (path.with_name(f"{path.name}.{number}") for number in itertools.count(2))
+    return next(item for item in itertools.chain([path], numbered_paths) if not os.path.lexists(item))
 
 
 class Enrolment:
@@ -121,7 +128,8 @@ class Enrolment:
             if former := self._former_configs.get(path.name):
                 retired_directory = self._output_directory / RETIRED_DIRECTORY
                 retired_directory.mkdir(mode=0o700, exist_ok=True)
-                path.rename(retired_directory / f"{path.name}-{former.peer_id}")
+                # A recovery that abandons an enrolment issues its id again.
+                path.rename(_find_unused_path(retired_directory / f"{path.name}-{former.peer_id}"))
             (self.pending_directory / path.name).rename(path)
         self.pending_directory.rmdir()
         return paths
