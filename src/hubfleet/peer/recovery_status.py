@@ -175,7 +175,7 @@ def _check_stored_records(reports: list[StoreReport], parent: Ledger) -> None:
                 f"after round {parent.round} would fork the history; start a peer whose state file has that "
                 f"round, or abandon it: save its model with `hubfleet export --round {number}` through {name}, "
                 f"stop {name}, and move its state file and its files of the rounds after "
-                f"{min(parent.round, number - 1)} out of data/, with the updates that are based on them"
+                f"{min(parent.round, number - 1)} into data/abandoned/, with the updates that are based on them"
             )
     for report in reports:
         if report.latest_base_round > parent.round:
@@ -183,7 +183,7 @@ def _check_stored_records(reports: list[StoreReport], parent: Ledger) -> None:
             raise ConflictError(
                 f"peer {name} holds an update for round {report.latest_base_round}, whose number a recovery would "
                 f"use for another model; stop {name}, and move its files data/updates/PEER-ROUND-* with a ROUND "
-                f"after {parent.round} out of data/"
+                f"after {parent.round} into data/abandoned/"
             )
 
 
