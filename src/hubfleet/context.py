@@ -124,6 +124,10 @@ class PeerContext:
         self.verify_change(change)
         return change.decode()
 
+    def decode_proof(self, proof: bytes) -> list[Change]:
+        """Return the changes in a Denied.proof. Raises ValueError if it is malformed, or a signature is invalid."""
+        return list(map(self.decode_change, msgspec.msgpack.decode(proof, type=list[SignedChange])))
+
     def adopt(self, ledger: Ledger) -> None:
         """Move to a later round of this branch. Any other ledger is ignored (promise P4 and rule S11)."""
         current = self.ledger
@@ -157,13 +161,17 @@ class PeerContext:
     def get_name(self, peer_id: int) -> str:
         return self.roster.get_name(peer_id)
 
-    def get_removal_proof(self, peer_id: int) -> bytes:
+    def get_removal_proof(self, peer_id: int, includes_removal: bool) -> bytes:
         """Return the encoded list of the signed recoveries that may exclude peer_id, or b"" if there is none.
 
         Besides removing peer_id, a recovery may have abandoned a history that enrolled a peer with that id.
+        With includes_removal, the list also has an ordinary change that has removed peer_id.
         """
         removal_round, entries = self.roster.find_removal_round(peer_id), self.ledger.recoveries.values()
         changes = [entry.signed for entry in entries if removal_round is None or entry.round <= removal_round]
+        if includes_removal:
+            removals = [entry.signed for entry in self.ledger.changes if entry.round == removal_round]
+            changes = [signed for signed in removals if signed not in changes] + changes
         return encode_proof(changes)
 
     def get_address(self, peer_id: int) -> str | None:

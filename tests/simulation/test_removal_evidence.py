@@ -6,7 +6,7 @@ from hubfleet.distribution import placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.absent_holders import INCARNATION_PATH
-from simulator import Violation, store
+from simulator import store
 from simulator.history import Submission
 from tests.simulation import test_removal_checks
 from tests.simulation.test_absent_holders import submit_update
@@ -60,10 +60,7 @@ def test_rounds_that_commit_during_an_outage_of_the_removal_are_handed_over():
         assert_rounds_are_kept(simulation, request)
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [0, pytest.param(1, marks=pytest.mark.xfail(raises=Violation, reason="the command gets no outcome"))],
-)
+@pytest.mark.parametrize("seed", [0, 1, 10, 11, 12])
 def test_rounds_are_handed_over_again_if_their_new_holder_is_wiped_before_the_commit(seed):
     settings = Settings(round_period=20.0, collect_timeout=15.0)
     with run_fleet(6, 3, settings=settings, seed=seed) as simulation:
@@ -79,6 +76,16 @@ def test_rounds_are_handed_over_again_if_their_new_holder_is_wiped_before_the_co
         simulation.heal_partition(cut_ids[0])
 
         assert_rounds_are_kept(simulation, request)
+
+
+def test_removal_through_a_box_that_misses_the_commit_reports_its_round():
+    with run_idle_fleet(3, 3) as simulation:
+        via = next(host for host in simulation.hosts if not host.get_status().roles)
+        via.peer.components.context.may_adopt = lambda ledger: via.id in ledger.roster.by_id
+
+        round_number = commit_change(simulation, via, removed=[via])
+
+        assert round_number == simulation.hosts[0].ledger.changes[-1].round > via.ledger.round
 
 
 @pytest.mark.parametrize("seed", range(2))

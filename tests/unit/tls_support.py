@@ -52,7 +52,7 @@ class PermissiveDirectory:
     def get_name(self, peer_id):
         return str(peer_id)
 
-    def get_removal_proof(self, peer_id):
+    def get_removal_proof(self, peer_id, includes_removal):
         return b""
 
     def is_in_site(self, peer_id):

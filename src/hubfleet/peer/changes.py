@@ -1,7 +1,8 @@
 """Submits an operator's signed change to the coordinator, and reports its outcome.
 
-A peer offers a change only while a client keeps polling for it. The outcome follows from the ledger alone, so
-the client can repeat the request through any peer.
+A peer offers a change only while a client keeps polling for it. The outcome follows from the ledger, so
+the client can repeat the request through any peer. A removed peer cannot fetch the ledger, so it learns of its own
+removal from a member's denial.
 """
 
 import asyncio
@@ -9,6 +10,8 @@ import math
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+
+import msgspec
 
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
@@ -19,6 +22,7 @@ from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Roster
 from hubfleet.peer.absent_holders import CopyLossTracker
 from hubfleet.peer.components import PeerComponents
+from hubfleet.peer.fork_monitor import KnownBranches
 from hubfleet.peer.member_drain import (
     DRAIN_STEP,
     MAX_CONCURRENT_REQUESTS,
@@ -31,6 +35,7 @@ from hubfleet.peer.member_drain import (
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.peer.views import ChangeView
 from hubfleet.runtime.tasks import Signal, collect_responses, get_time
+from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import RefusedError
 
 RETRY_HEARTBEATS = 0.5
@@ -68,6 +73,18 @@ class Changes:
         self._changed = Signal(context.ledger_changed, components.follower.heartbeat_received)
         self._ended = Signal(context.ledger_changed)
         context.roster_changed.subscribe(self._attempts.clear)
+        self._removal: Change | None = None
+        """The change that has removed this peer in _removal_round, according to a member."""
+        self._removal_round = 0
+        context.messenger.admission.denial_callbacks.append(self._on_denied)
+
+    def _on_denied(self, denied: Denied) -> None:
+        with suppress(ValueError, msgspec.DecodeError):  # Either field may be empty.
+            (branch,) = msgspec.msgpack.decode(denied.branch, type=KnownBranches).branches
+            for change in self._context.decode_proof(denied.proof):
+                if self._context.peer_id in change.removed:
+                    self._removal, self._removal_round = change, branch.first_round
+                    self._ended.notify()
 
     async def refresh_ledger(self) -> None:
         """Return once the ledger has every change that was committed before this call. Raises UnavailableError."""
@@ -114,10 +131,13 @@ class Changes:
 
     def _is_decided(self, change: Change) -> bool:
         ledger = self._context.ledger
-        return ledger.roster.version > change.base_version or ledger.round >= change.last_round
+        is_in_ledger = ledger.roster.version > change.base_version or ledger.round >= change.last_round
+        return is_in_ledger or change == self._removal
 
     def _find_round(self, signed: SignedChange, change: Change) -> int:
         """Return the round that committed a decided change. Raises ChangeRefusedError if none did."""
+        if change == self._removal:
+            return self._removal_round
         changes = self._context.ledger.changes
         if len(changes) <= change.base_version:
             raise ChangeRefusedError(f"the change expired with round {change.last_round}, uncommitted")
@@ -136,7 +156,8 @@ class Changes:
         except ChangeRefusedError as error:
             refusal = error
         ledger = self._context.ledger
-        if attempt.offered_round <= ledger.round and ledger.roster.version == change.base_version:
+        is_uncommitted = ledger.roster.version == change.base_version and change != self._removal
+        if attempt.offered_round <= ledger.round and is_uncommitted:
             await drain.cancel()
         attempt.refusal, attempt.is_running = refusal, False
         self._ended.notify()

@@ -11,8 +11,6 @@ import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-import msgspec
-
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.context import NO_TIMELINE_ID, encode_proof
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
@@ -300,7 +298,7 @@ class RecoveryParticipant:
         if not proof or (context.is_halted and self._state.halt_proof):
             return
         try:
-            changes = list(map(context.decode_change, msgspec.msgpack.decode(proof, type=list[SignedChange])))
+            changes = context.decode_proof(proof)
         except ValueError as error:
             logger.debug("ignoring an invalid proof of removal: %s", error)
             return

@@ -59,7 +59,7 @@ class MemberDirectory(Protocol):
 
     def get_name(self, peer_id: int) -> str: ...
 
-    def get_removal_proof(self, peer_id: int) -> bytes:
+    def get_removal_proof(self, peer_id: int, includes_removal: bool) -> bytes:
         """Return the value for Denied.proof."""
 
     def is_in_site(self, peer_id: int) -> bool: ...
@@ -114,7 +114,7 @@ class Admission:
         channels = self._channels.setdefault(channel.peer_id, [])
         open_channels = [item for item in channels if item.is_open]
         channels.append(channel)
-        if not self.check_channel(channel):
+        if not self.check_channel(channel, is_new=True):
             self.record_unknown_peer(channel.peer_id)
             return
         self.handshake_times[channel.peer_id] = get_time()
@@ -126,15 +126,18 @@ class Admission:
         if not self._channels[channel.peer_id]:
             del self._channels[channel.peer_id]
 
-    def check_channel(self, channel: Channel) -> bool:
-        """Return whether the other end is a member. Otherwise the channel closes, at once if it is DENIED."""
+    def check_channel(self, channel: Channel, is_new: bool = False) -> bool:
+        """Return whether the other end is a member. Otherwise the channel closes, at once if it is DENIED.
+
+        A denial has the signed removal only with is_new, since a proof delays the close and so keeps queued data.
+        """
         key_generation = channel.connection.key_generation
         access = self._directory.get_access(channel.peer_id, key_generation)
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open
         ask = self.fetch_halt_proof if self.lacks_halt_proof() else self.on_unknown_peer
         if access is Access.DENIED:
-            self._deny_channel(channel, key_generation)
+            self._deny_channel(channel, key_generation, includes_removal=is_new)
         elif ask is None or self.get_halt_proof():
             self._close_unknown_channel(channel)
         elif channel.peer_id not in self._unknown_channels:
@@ -144,14 +147,15 @@ class Admission:
             self._close_unknown_channel(channel)
         return False
 
-    def _deny_channel(self, channel: Channel, key_generation: int) -> None:
+    def _deny_channel(self, channel: Channel, key_generation: int, includes_removal: bool) -> None:
         self.denied_connection_count += 1
         peer_id = channel.peer_id
         if self._directory.get_address(peer_id) is not None:
             reason = "this peer's certificate was superseded by a later one"
         else:
             reason = "this peer was removed from the roster"
-        denied = Denied(reason, key_generation, self._get_proof(peer_id), self.get_removal_branch(peer_id))
+        proof = self._get_proof(peer_id, includes_removal)
+        denied = Denied(reason, key_generation, proof, self.get_removal_branch(peer_id))
         self._send_denial(channel, denied)
 
     def _close_unknown_channel(self, channel: Channel) -> None:
@@ -162,10 +166,10 @@ class Admission:
         else:
             channel.close()
 
-    def _get_proof(self, peer_id: int) -> bytes:
+    def _get_proof(self, peer_id: int, includes_removal: bool = False) -> bytes:
         if peer_id in self._proof_receivers:
             return b""
-        return self.get_halt_proof() or self._directory.get_removal_proof(peer_id)
+        return self.get_halt_proof() or self._directory.get_removal_proof(peer_id, includes_removal)
 
     def _send_denial(self, channel: Channel, denied: Denied) -> None:
         channel.send(denied)
