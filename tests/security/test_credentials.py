@@ -19,6 +19,7 @@ from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import encode_weights
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.credentials import CertificateAuthority
+from hubfleet.provisioning.files import write_file
 from hubfleet.provisioning.fleet import create_fleet
 from hubfleet.provisioning.key_store import open_keyring, replace_credentials
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -127,7 +128,7 @@ def test_interrupted_replacement_leaves_a_matching_key_and_certificate(peers, tm
             except StopIteration:
                 pass
         outcomes.append(open_keyring(peers[0]).credentials.certificate == credentials.certificate)
-    assert outcomes == [False] * 5 + [True] * 5
+    assert outcomes == [False] * 7 + [True] * 5
     assert {path.name for path in peers[0].path.iterdir()} == {path.name for path in peers[1].path.iterdir()}
     assert stat.S_IMODE(peers[0].key_path.stat().st_mode) == 0o600
 
@@ -217,6 +218,33 @@ def test_failed_replacement_of_a_bind_mount_leaves_the_peer_able_to_start(
         replace_credentials(directory, peers[1].read_keyring().credentials)
 
     assert open_keyring(directory).credentials.certificate == certificate
+
+
+@pytest.mark.parametrize("write_count", range(5))
+def test_replacement_that_fills_the_disk_leaves_the_peer_able_to_start(
+    peers, tmp_path, monkeypatch, write_count
+):
+    credentials, writes = (
+        AdminDirectory(tmp_path / "admin").authority.issue_credentials(0, 1),
+        itertools.count(),
+    )
+
+    def write_unless_full(path, data, mode):
+        if next(writes) >= write_count:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_file(path, data, mode)
+
+    monkeypatch.setattr("hubfleet.provisioning.key_store.write_file", write_unless_full)
+    with pytest.raises(OSError, match="No space"):
+        replace_credentials(peers[0], credentials)
+
+    assert open_keyring(peers[0]).credentials.certificate != credentials.certificate
+
+
+def test_start_finishes_a_replacement_of_which_only_the_pending_file_exists(peers, tmp_path):
+    credentials = AdminDirectory(tmp_path / "admin").authority.issue_credentials(0, 1)
+    (peers[0].path / "peer.pending").write_bytes(credentials.encode_certificate() + credentials.encode_key())
+    assert open_keyring(peers[0]).credentials.certificate == credentials.certificate
 
 
 def test_client_restricts_the_mode_of_the_token(peers):

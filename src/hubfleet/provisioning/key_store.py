@@ -34,24 +34,44 @@ def open_keyring(directory: PeerDirectory) -> CertificateKeyring:
 def replace_credentials(directory: PeerDirectory, credentials: Credentials) -> None:
     """Blocks until the new files are durable. Raises OSError."""
     # Once PENDING_NAME exists, every start must replace both files. So a file that cannot be replaced, such as
-    # a bind mount, has to fail before that.
-    for path, mode in ((directory.key_path, SECRET_MODE), (directory.certificate_path, PUBLIC_MODE)):
+    # a bind mount, and a lack of space have to fail before that.
+    for path, data, mode in _list_files(directory, credentials):
         _replace_file(path, path.read_bytes(), mode)
+        _stage_file(path, data, mode)
     content = credentials.encode_certificate() + credentials.encode_key()
     _replace_file(directory.path / PENDING_NAME, content, SECRET_MODE)
     _publish_credentials(directory, credentials)
 
 
+def _list_files(directory: PeerDirectory, credentials: Credentials) -> list[tuple[Path, bytes, int]]:
+    return [
+        (directory.key_path, credentials.encode_key(), SECRET_MODE),
+        (directory.certificate_path, credentials.encode_certificate(), PUBLIC_MODE),
+    ]
+
+
 def _publish_credentials(directory: PeerDirectory, credentials: Credentials) -> None:
-    _replace_file(directory.key_path, credentials.encode_key(), SECRET_MODE)
-    _replace_file(directory.certificate_path, credentials.encode_certificate(), PUBLIC_MODE)
+    for path, data, mode in _list_files(directory, credentials):
+        if not _has_content(path, data):
+            _stage_file(path, data, mode).rename(path)
+    sync_path(directory.path)
     (directory.path / PENDING_NAME).unlink()
 
 
 def _replace_file(path: Path, data: bytes, mode: int) -> None:
-    temporary_path = path.with_name(f"{path.name}.tmp")
-    temporary_path.unlink(missing_ok=True)
-    write_file(temporary_path, data, mode)
-    sync_path(temporary_path)
-    temporary_path.rename(path)
+    _stage_file(path, data, mode).rename(path)
     sync_path(path.parent)
+
+
+def _stage_file(path: Path, data: bytes, mode: int) -> Path:
+    """Return a durable temporary file with data. It needs no space if an earlier call has written it."""
+    temporary_path = path.with_name(f"{path.name}.tmp")
+    if not _has_content(temporary_path, data):
+        temporary_path.unlink(missing_ok=True)
+        write_file(temporary_path, data, mode)
+    sync_path(temporary_path)
+    return temporary_path
+
+
+def _has_content(path: Path, data: bytes) -> bool:
+    return path.exists() and path.read_bytes() == data
