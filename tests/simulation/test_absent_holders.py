@@ -41,7 +41,8 @@ def test_drained_peer_is_no_second_holder_for_an_owner_that_the_drain_missed(is_
             submit_update(simulation, owner)
 
 
-def test_removed_peers_acknowledge_nothing_once_they_are_locked_out():
+@pytest.mark.parametrize("is_cut_off_later", [False, True])
+def test_removed_peers_acknowledge_nothing_once_they_are_locked_out(is_cut_off_later):
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
         pair, via = simulation.hosts[:2], simulation.hosts[-1]
         for host in pair:
@@ -54,3 +55,10 @@ def test_removed_peers_acknowledge_nothing_once_they_are_locked_out():
         simulation.run_for(20)
         with pytest.raises(UnavailableError, match="locked out"):
             submit_update(simulation, pair[0])
+        if is_cut_off_later:
+            simulation.partition(pair, simulation.list_other_hosts(pair))
+        for _ in range(300):
+            simulation.run_for(0.25)
+            assert is_cut_off_later or pair[0].get_status().denial_reason
+            with pytest.raises(UnavailableError, match="locked out"):
+                submit_update(simulation, pair[0])

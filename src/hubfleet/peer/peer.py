@@ -89,6 +89,13 @@ class Peer:
         )
         components.voter.is_contributing = self._is_contributing
         components.site_wait.is_contributing = self._is_contributing_to
+        self._denials: dict[int, str] = {}
+        """The reason of the latest denial, by the ledger's round. Silence does not disprove it, but a later round does."""
+        context.messenger.admission.denial_callbacks.append(lambda _: self._record_denial())
+
+    def _record_denial(self) -> None:
+        if reason := self._context.messenger.admission.denial_reason:
+            self._denials = {self._context.ledger.round: reason}
 
     async def run(self) -> None:
         """Run until cancelled, or raise RestartRequiredError. The other methods may be called before this one."""
@@ -371,7 +378,7 @@ class Peer:
         await self._wait_for_ledger()
         self._check_ownership(base_round)
         context = self._context
-        if reason := context.messenger.admission.denial_reason:
+        if reason := context.messenger.admission.denial_reason or self._denials.get(context.ledger.round):
             raise UnavailableError(f"this peer is locked out: {reason}")
         if not self.components.catch_up.has_joined:
             raise UnavailableError("this peer has not joined the fleet yet")

@@ -22,7 +22,7 @@ MAX_PROOF_BYTES = 3 * 2**20
 MAX_BRANCH_BYTES = 2**14
 PROOF_TIMEOUT_SECONDS = 10.0
 DENIAL_SECONDS = 60.0
-"""How long denial_reason stays set, and the minimum interval between two log entries about a denial."""
+"""How long denial_reason stays set after the latest denial, and the minimum interval between two log entries."""
 NO_KEY_GENERATION = -1
 """In a Denied that only carries a proof, and so sets no denial_reason."""
 
@@ -90,6 +90,7 @@ class Admission:
         self._unknown_peer_times: dict[int, float] = {}
         self._proof_receivers: set[int] = set()
         self._denial: tuple[str, float] = "", -math.inf
+        self._denial_log_time = -math.inf
 
     @property
     def denial_reason(self) -> str | None:
@@ -204,8 +205,10 @@ class Admission:
 
     def on_denied(self, channel: Channel, message: Denied) -> None:
         """Ignore the denial of an earlier key_generation, which does not apply to the renewed certificate."""
-        if self.denial_reason is None and message.key_generation >= self.key_generation:
-            logger.error("locked out by peer %d: %r", channel.peer_id, message.reason)
+        if message.key_generation >= self.key_generation:
+            if get_time() - self._denial_log_time >= DENIAL_SECONDS:
+                logger.error("locked out by peer %d: %r", channel.peer_id, message.reason)
+                self._denial_log_time = get_time()
             self._denial = message.reason, get_time()
         channel.close()
         for callback in self.denial_callbacks:

@@ -1,0 +1,17 @@
+# Removed boxes acknowledged updates after they were locked out
+
+**Found by** an independent test of access control.
+
+**How it shows.** A site is removed while it is off, and starts again. Within a minute its boxes acknowledge an update, which no round can include.
+
+**Cause.** A denial was recorded only if none was in effect, so the lock-out lapsed for a moment every 60 s, and a client's retries found that moment.
+It also lapsed for good if the site was then cut off.
+
+**Fix.** Every denial renews it, and only the log entry is limited to one per minute. `status` and the survey of `recover` read the same value.
+A denied peer acknowledges nothing until it has adopted a later round.
+
+**Cost.** A member that a peer on another branch keeps denying refuses updates throughout, instead of for most of the time.
+
+**Limit.** A restart forgets the denial. Removed boxes that then reach no member are like those that never heard one, whose updates `--accept-update-loss` abandons.
+
+**Test.** `test_removed_peers_acknowledge_nothing_once_they_are_locked_out`
