@@ -6,6 +6,6 @@
 
 **Fix.** The renewal writes both new files before `peer.pending`, so a start only renames them.
 
-**Cost.** One more block and two more fsyncs per renewal. The test of interruptions covers those too.
+**Cost.** One more block and one more fsync per renewal. The test of interruptions covers it too.
 
 **Test.** `test_replacement_that_fills_the_disk_leaves_the_peer_able_to_start` in `tests/security/test_credentials.py`.

@@ -128,7 +128,7 @@ def test_interrupted_replacement_leaves_a_matching_key_and_certificate(peers, tm
             except StopIteration:
                 pass
         outcomes.append(open_keyring(peers[0]).credentials.certificate == credentials.certificate)
-    assert outcomes == [False] * 7 + [True] * 5
+    assert outcomes == [False] * 7 + [True] * 4
     assert {path.name for path in peers[0].path.iterdir()} == {path.name for path in peers[1].path.iterdir()}
     assert stat.S_IMODE(peers[0].key_path.stat().st_mode) == 0o600
 

@@ -90,7 +90,7 @@ class Peer:
         components.voter.is_contributing = self._is_contributing
         components.site_wait.is_contributing = self._is_contributing_to
         self._denials: dict[int, str] = {}
-        """The reason of the latest denial, by the ledger's round. Silence does not disprove it, but a later round does."""
+        """The reason of the latest denial, by the ledger's round. Only a later round disproves it."""
         context.messenger.admission.denial_callbacks.append(lambda _: self._record_denial())
 
     def _record_denial(self) -> None:
