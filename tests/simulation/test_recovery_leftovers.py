@@ -220,3 +220,19 @@ def test_update_in_its_last_round_survives_a_recovery(max_staleness):
 
         wait_for_rounds(simulation, survivors, draft.parent.round + 3)
         assert simulation.call_peer(via, lambda peer: peer.get_update(update_id)).state == "committed"
+
+
+def test_pruned_round_is_listed_as_missing_if_its_kept_record_is_lost():
+    with open_simulation(*[1] * 5) as simulation:
+        via, _ = survivors = simulation.hosts[:2]
+        commit_without(simulation, [], 8)
+        request = simulation.operator.submit(via, simulation.operator.sign_change(via, pruned_round_count=6))
+        simulation.run_until(lambda: request.round, 600, "the prune")
+        commit_without(simulation, [], 2)
+        for host in simulation.hosts:
+            host.kill()
+            host.disk.files.remove(store.get_record_paths(2)[1])
+            host.flip_bit(store.get_record_paths(4)[1])
+        restart_survivors(simulation, survivors)
+
+        assert collect_status(simulation, via).plan.missing_rounds == [2, 4]

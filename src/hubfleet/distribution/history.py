@@ -410,4 +410,5 @@ class History:
         return await self.verify_round(request.branch.round) is not None, b""
 
     async def _serve_verification(self, sender: int, request: VerifyRound, payload: Buffer) -> Reply:
-        return await self.verify_round(request.round) is not None, b""
+        needs_model = not self.is_pruned(request.round) or bool(self._store.list_models(request.round))
+        return await self.verify_round(request.round, needs_model=needs_model) is not None, b""

@@ -177,6 +177,13 @@ class RecoveryParticipant:
         has_voted_model = voted_record is not None and await self._verify_model(voted_record)
         latest, held = await self._find_newest_records(ledger)
         stored_rounds = [number for number in store.list_complete_rounds() if held and number <= held.round]
+        is_on_other_branch = own_hash not in (None, request.record_hash)
+        if not is_on_other_branch:  # Another branch may have pruned rounds that the continuing one keeps.
+            stored_rounds += [
+                number
+                for number in range(ledger.roster.oldest_record_round, ledger.roster.pruned_round_count)
+                if store.has_record(number) and not store.list_models(number)
+            ]
         report = StoreReport(
             peer_id=context.peer_id,
             round=ledger.round,
@@ -185,7 +192,7 @@ class RecoveryParticipant:
             timeline=ledger.roster.timeline,
             is_intact=state.fence is None and state.storage_error is None and not state.is_unclaimed,
             awaited_timeline_id=context.awaited_timeline_id,
-            is_on_other_branch=own_hash not in (None, request.record_hash),
+            is_on_other_branch=is_on_other_branch,
             latest_base_round=max((key[1] for key in map(parse_update_key, update_names) if key), default=0),
             has_storage_error=state.storage_error is not None,
             vote=vote,

@@ -63,6 +63,7 @@ class StoreReport(msgspec.Struct, frozen=True):
     neighbours: tuple[PeerId, ...]
     """The peers to which it has an overlay link."""
     stored_rounds: tuple[RoundNumber, ...] = ()
+    """The rounds with a record and, unless they are pruned, a model."""
     recent_rounds: tuple[RoundNumber, ...] = ()
     """Those of stored_rounds that are not archive copies."""
     is_on_other_branch: bool = False
@@ -101,7 +102,7 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     model_round: RoundNumber | None
     """The newest round whose model a survivor holds."""
     missing_rounds: list[RoundNumber]
-    """The saved rounds that no survivor holds."""
+    """The saved rounds that no survivor holds, and the pruned ones whose record is still needed and lost."""
     unarchived_rounds: list[RoundNumber]
     """The saved rounds with a copy outside the archive. It must stay, since no archive copy was verified."""
     fork: ForkPlan | None = None
@@ -193,7 +194,7 @@ def create_plan(
         for report in staying
         for number in _select_continuing_rounds(report.recent_rounds, report.peer_id, fork)
     }
-    retained_rounds = range(roster.pruned_round_count, parent_round + 1)
+    retained_rounds = range(roster.oldest_record_round, parent_round + 1)
     return RecoveryPlan(
         survivors=sorted(report.peer_id for report in all_reports),
         intact=[report.peer_id for report in reports if report.is_intact],
