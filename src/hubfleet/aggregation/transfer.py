@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary
@@ -14,7 +14,7 @@ from hubfleet.aggregation.eight_bit import EightBitEncoder
 from hubfleet.aggregation.manifest import Manifest
 from hubfleet.aggregation.progress import RelayProgress
 from hubfleet.aggregation.site_tree import FAN_IN
-from hubfleet.aggregation.uplink_probe import UplinkProbe
+from hubfleet.aggregation.uplink_probe import UplinkProbe, compute_slow_upload_seconds
 from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
@@ -123,9 +123,27 @@ class Transfers:
         """Return the time for one vector on the uplink. The stated rate may be missing or too high."""
         return max(self.get_stated_seconds(), self.measured_wan_seconds or 0.0)
 
+    def _get_slow_upload_seconds(self) -> float:
+        context = self._context
+        return compute_slow_upload_seconds(context.settings, context.member, self.geometry.vector_size)
+
+    def record_uplink_seconds(self, seconds: float, holders: Collection[int]) -> None:
+        """Record the seconds per vector of a transfer to holders. One remote site may itself have the slow link."""
+        context = self._context
+
+        async def record_if_confirmed() -> None:
+            if await self.uplink_probe.confirm_rate(self.geometry.vector_size / seconds, holders):
+                self.measured_uplink_seconds = seconds
+
+        sites = {context.roster.all_by_id[holder].site for holder in holders} - {context.member.site}
+        if len(sites) > 1 or seconds < self.measured_uplink_seconds:
+            self.measured_uplink_seconds = seconds
+        elif seconds > self._get_slow_upload_seconds() >= self.measured_uplink_seconds:
+            context.tasks.spawn(record_if_confirmed())
+
     def has_slow_uplink(self) -> bool:
-        """Return whether the uplink is far below its stated rate, and too slow for one upload per round."""
-        limit_seconds = max(self._context.settings.collect_timeout, 4 * self.get_stated_seconds())
+        """Return whether the uplink is too slow for a hub."""
+        limit_seconds = self._get_slow_upload_seconds()
         is_slow_now = self.uplink_probe.get_saturated_rate() * limit_seconds < self.geometry.vector_size
         return is_slow_now or self.measured_uplink_seconds > limit_seconds
 
@@ -149,11 +167,15 @@ class Transfers:
             reply = await self._send_offer(vector, target, kind, may_forward)
             if reply.is_complete or reply.conflicts:
                 break
-            missing_count, start_time = len(missing), get_time()
+            missing_count, start_time, start_bytes = len(missing), get_time(), self.sent_bytes.total_bytes
             try:
                 if await self._send_chunks(
                     vector, target, kind, [*self.geometry.chunks], confirm_chunks, reply, pacer, may_forward
                 ):
+                    # Other vectors of this peer have shared the uplink.
+                    vector_count = (self.sent_bytes.total_bytes - start_bytes) / self.geometry.vector_size
+                    if vector_count >= 1 and not self._context.is_in_site(target):
+                        self.record_uplink_seconds((get_time() - start_time) / vector_count, [target])
                     break
                 raise RefusedError(f"peer {target} lost blocks that it had received")
             except TimeoutError:

@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.roster import Member, Settings
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.black_holes import Probe
 from hubfleet.transport.pacer import MAX_REQUEST_BYTES, MIN_SMALL_MODEL_WINDOW_BYTES, TARGET_DELAY
@@ -17,6 +18,21 @@ from hubfleet.transport.progress import RateMeter
 
 SPARE_RATE_FACTOR = 4  # The probe must be this many times as fast as all of this peer's uploads together.
 MAX_LINK_SHARE = 0.05  # Of the uplink's time, for probes.
+
+
+def compute_slow_upload_seconds(settings: Settings, member: Member, vector_size: int) -> float:
+    """Return the time per vector above which the uplink of member is too slow for a hub.
+
+    Such an uplink is far below its stated rate, and too slow for one upload per round.
+    """
+    return max(settings.collect_timeout, 4 * vector_size / member.uplink_bytes_per_second)
+
+
+def _compute_probe_size(bytes_per_second: float) -> int:
+    """Return the bytes that need TARGET_DELAY at bytes_per_second, within the size limits of a request."""
+    return math.ceil(
+        min(MAX_REQUEST_BYTES, max(MIN_SMALL_MODEL_WINDOW_BYTES / 2, bytes_per_second * TARGET_DELAY))
+    )
 
 
 class UplinkProbe:
@@ -40,6 +56,20 @@ class UplinkProbe:
         now = get_time()
         is_overdue = now - self._request_time < self._context.settings.progress_window
         return self._sent_bytes.get_rate(now) if is_overdue and self._has_failed else math.inf
+
+    async def confirm_rate(self, bytes_per_second: float, holders: Collection[int]) -> bool:
+        """Return whether a probe to a third site is less than twice as fast as a finished upload to holders."""
+        context, target = self._context, self._choose_target(holders)
+        members = context.roster.all_by_id
+        sites = {context.member.site, *(members[holder].site for holder in holders)}
+        if target is None or members[target].site in sites:
+            return False
+        size, start_time = _compute_probe_size(SPARE_RATE_FACTOR * bytes_per_second), math.inf
+        with suppress(OSError):
+            await context.messenger.call(target, Probe(b""), bytes)  # Opens the connection.
+            start_time = get_time()
+            await context.messenger.call(target, Probe(b""), bytes, bytes(size))
+        return size < 2 * bytes_per_second * (get_time() - start_time)
 
     def _choose_target(self, holders: Collection[int]) -> int | None:
         context, roster = self._context, self._context.roster
@@ -65,9 +95,7 @@ class UplinkProbe:
             await context.messenger.call(target, Probe(b""), bytes)  # Opens the connection.
             start_time = get_time()
             rate = SPARE_RATE_FACTOR * self._sent_bytes.get_rate(start_time)
-            size = math.ceil(
-                min(MAX_REQUEST_BYTES, max(MIN_SMALL_MODEL_WINDOW_BYTES / 2, rate * TARGET_DELAY))
-            )
+            size = _compute_probe_size(rate)
             try:
                 await context.messenger.call(target, Probe(b""), bytes, bytes(size))
             finally:

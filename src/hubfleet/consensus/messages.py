@@ -127,7 +127,10 @@ class HeartbeatResponse(Message, frozen=True):
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
     notices: tuple[Notice, ...] = ()
     slow_holders: tuple[tuple[PeerId, PeerId], ...] = ()
-    """Each uploading peer, with a holder that needs a backup by the progress rule."""
+    """Each uploading peer, with a holder that needs a backup by the progress rule.
+
+    A peer that names itself has measured that its site's uplink is too slow for a hub.
+    """
     faulty_peers: tuple[PeerId, ...] = ()
     """Peers that a responding peer has recently found to compute or read wrongly."""
     draft_progress: DraftProgress | None = None

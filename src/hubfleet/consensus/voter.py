@@ -42,6 +42,7 @@ class Voter:
         list_pending_rounds: Callable[[], list[int]],
         is_uploading: Callable[[], bool],
         slow_holders: Mapping[int, tuple[int, int]],
+        has_slow_uplink: Callable[[], bool],
         list_owners: Callable[[int], tuple[int, ...]],
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
@@ -59,6 +60,7 @@ class Voter:
         self._list_pending_rounds = list_pending_rounds
         self._is_uploading = is_uploading
         self._slow_holders = slow_holders
+        self._has_slow_uplink = has_slow_uplink
         self._list_owners = list_owners
         self._durable_acceptor = Acceptor(0)
         """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
@@ -215,16 +217,23 @@ class Voter:
             expiring_owners=self._list_expiring_owners(heartbeat),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
-            slow_holders=tuple(
-                (self._context.peer_id, holder)
-                for holder, plan in self._slow_holders.items()
-                if plan == (heartbeat.round, heartbeat.coordinator)
-            ),
+            slow_holders=self._list_slow_holders(heartbeat),
             faulty_peers=self._context.faults.list_faulty_peers(),
             draft_progress=self._disseminator.get_draft_progress() if heartbeat.draft else None,
             has_pending_fence=self._has_pending_fence(heartbeat),
             extended_keys=self._list_extended_keys(heartbeat),
         )
+
+    def _list_slow_holders(self, heartbeat: Heartbeat) -> tuple[tuple[int, int], ...]:
+        own_id = self._context.peer_id
+        holders = [
+            holder
+            for holder, plan in self._slow_holders.items()
+            if holder != own_id and plan == (heartbeat.round, heartbeat.coordinator)
+        ]
+        if self._has_slow_uplink():
+            holders.append(own_id)
+        return tuple((own_id, holder) for holder in holders)
 
     def _has_pending_fence(self, heartbeat: Heartbeat) -> bool:
         fence = self._state.fence

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import cached_property
 from typing import TypeAlias
 
+from hubfleet.aggregation.uplink_probe import compute_slow_upload_seconds
 from hubfleet.consensus.liveness import LivenessTracker
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit, make_bitmap
@@ -41,6 +42,8 @@ class HubAssignment:
         self._replaced_hubs = 0
         """They do not return in this ballot, since each replacement postpones the close."""
         self._reporting_sites: defaultdict[int, set[str]] = defaultdict(set)
+        self._slow_uplink_peers = 0
+        """The peers of the sites that have reported their own uplink as too slow for a hub."""
         self._intake_rates: dict[int, float] = {}
         """In bytes per second, of the hubs in _reporting_sites."""
         self._roster = timing.ledger.roster
@@ -77,7 +80,12 @@ class HubAssignment:
         self.slow_peers |= self.get_site_peers(peer_id)
 
     def add_slow_report(self, sender: int, holder: int) -> None:
-        if holder in self.hubs and sender in self._roster.by_id:
+        if sender not in self._roster.by_id:
+            return
+        if sender == holder:
+            if not has_bit(self._slow_uplink_peers, sender):
+                self._slow_uplink_peers |= make_bitmap(self._roster.by_site[self._roster.by_id[sender].site])
+        elif holder in self.hubs:
             self._reporting_sites[holder].add(self._roster.by_id[sender].site)
 
     def list_reported_hubs(self) -> list[int]:
@@ -108,6 +116,27 @@ class HubAssignment:
                     "hub %s needs a backup, since it receives too slowly", self._roster.get_name(hub)
                 )
                 self.mark_slow(hub)
+
+    def mark_slow_uplink(self, timing: RoundTiming, now: float) -> None:
+        """Mark a hub whose site reports a slow uplink, before the close makes the round depend on its export.
+
+        The other sites must be a quorum, and the last dissemination must have been much faster than that uplink.
+        Every uplink may have slowed down since, so this can only be the first backup of a round.
+        """
+        slow_hubs = [hub for hub in self.hubs if has_bit(self._slow_uplink_peers, hub)]
+        if not slow_hubs or self.slow_peers:
+            return
+        upload_seconds = compute_slow_upload_seconds(
+            self._settings, self._roster.by_id[slow_hubs[0]], timing.vector_size
+        )
+        has_fast_quorum = self._roster.is_quorum(self.get_candidates(now) & ~self._slow_uplink_peers)
+        if not has_fast_quorum or not (hubs := self.replace_hubs(self._slow_uplink_peers, now)):
+            return
+        if 2 * timing.estimate_dissemination_seconds(hubs) < upload_seconds:
+            logger.warning(
+                "hub %s needs a backup, since its uplink is too slow", self._roster.get_name(slow_hubs[0])
+            )
+            self.mark_slow(slow_hubs[0])
 
     def is_liveness_check_over(self, now: float) -> bool:
         """Return whether the live peers of the last record have all responded, or have had time to."""
@@ -142,7 +171,10 @@ class HubAssignment:
         kept = [hub for hub in self.hubs if not has_bit(peers, hub)]
         if len(kept) == len(self.hubs):
             return kept
-        added = self._extend_hubs(kept, self.get_candidates(now) & ~peers & ~self._replaced_hubs)[len(kept) :]
+        candidates = self.get_candidates(now) & ~peers & ~self._replaced_hubs
+        if self._roster.is_quorum(candidates & ~self._slow_uplink_peers):
+            candidates &= ~self._slow_uplink_peers
+        added = self._extend_hubs(kept, candidates)[len(kept) :]
         return [hub if hub in kept else added.pop(0) for hub in self.hubs if hub in kept or added]
 
     def exclude_peers(self, peers: int, now: float) -> None:
@@ -151,4 +183,5 @@ class HubAssignment:
         if lost := [self._roster.get_name(hub) for hub in previous if hub not in self.hubs]:
             added = [self._roster.get_name(hub) for hub in self.hubs if hub not in previous]
             logger.info("replacing hubs %s by %s", lost, added)
-        self.excluded_peers = (self.excluded_peers | peers) & ~make_bitmap(self.hubs)
+        # An upload in progress may have a former hub among slow_peers as its holder.
+        self.excluded_peers = (self.excluded_peers | peers | self.slow_peers) & ~make_bitmap(self.hubs)

@@ -52,6 +52,7 @@ logger = logging.getLogger(__name__)
 STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the coordinator steps down.
 MAX_SELECTIVE_BALLOT_NUMBER = 3  # After it, a suspect coordinator stays, since no better peer may ever stand.
 MEASUREMENT_SHARE = 0.2  # Of the time that replacing a hub takes, for measuring the rate of its export.
+REPORT_TIMEOUT_FACTOR = 3  # Failure timeouts for which one report of an expiring update keeps a plan open.
 MAX_LATE_FAILOVER_COUNT = 3  # See Heartbeat.late_failover_count. Doubled for an update in its last round.
 
 
@@ -328,6 +329,8 @@ class Round:
             self._replace_workers(now)
             if self._should_defer_batches(now):
                 self._close_without_batches(now)
+        if self.phase == Phase.COLLECT:
+            self._drop_unreported_keys(REPORT_TIMEOUT_FACTOR * self._settings.failure_timeout, now)
         if self.phase == Phase.COLLECT and self._should_separate_updates(now):
             self._separation_time = math.inf
             self._return_mixed_batches(self.admission.separate_announced_updates(), now)
@@ -388,13 +391,8 @@ class Round:
         self._plan_id = 1 + self._rng.getrandbits(31)
         self._reset_admission()
         self._placements, self._holders = {}, 0
-        # The plan renews the wait for an expiring update, unless its owner still responds but no longer reports it.
-        live_peers, oldest_time = self.liveness.get_live_peers(now), now - 2 * self._settings.failure_timeout
-        self._expiring_keys = {
-            key: time
-            for key, time in self._expiring_keys.items()
-            if time > oldest_time or not has_bit(live_peers, key[0])
-        }
+        # The plan renews the whole wait for each remaining key, so the timeout is shorter than within a plan.
+        self._drop_unreported_keys(2 * self._settings.failure_timeout, now)
         if self.phase != Phase.PREPARE:  # An early close also waits for the senders.
             self._timing.early_close_time = max(
                 self._timing.early_close_time, now + self._settings.request_timeout
@@ -412,6 +410,15 @@ class Round:
             )
         self._enter_phase(Phase.COLLECT, now)
 
+    def _drop_unreported_keys(self, timeout: float, now: float) -> None:
+        """Forget each expiring update that no peer has reported for timeout seconds, although its owner responds."""
+        responding_peers = self.liveness.get_live_peers(now, self._settings.failure_timeout)
+        self._expiring_keys = {
+            key: time
+            for key, time in self._expiring_keys.items()
+            if time > now - timeout or not has_bit(responding_peers, key[0])
+        }
+
     def _reset_admission(self) -> None:
         self.admission = BatchAdmission(self._ledger, self._projector.layout, self.admission.separated_peers)
 
@@ -428,6 +435,8 @@ class Round:
                     hub for hub, item in self._shard_progress.items() if item.remaining_count
                 )
         assignment.mark_slow_receivers(timing, now)
+        if self.phase == Phase.COLLECT:
+            assignment.mark_slow_uplink(timing, now)
         for hub in self._list_stragglers(estimated_seconds, now):
             if former_hubs := self._get_awaited_former_hubs(hub):
                 # A replacement would wait for them too. The hub is judged once it holds its whole shard.
@@ -528,7 +537,12 @@ class Round:
         ).bit_count()
         arrived_count = admission.contributors.bit_count()
         missing_ratio = missing_count / arrived_count if arrived_count else math.inf if missing_count else 0.0
-        if now >= timing.get_close_time(self.assignment.hubs, missing_ratio, is_expiring):
+        is_quorum_resending = bool(self._late_failover_count) and (
+            arrived_count < self._roster.quorum_size <= arrived_count + missing_count
+        )
+        if now >= timing.get_close_time(
+            self.assignment.hubs, missing_ratio, is_expiring, is_quorum_resending
+        ):
             return True
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
         is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)

@@ -75,13 +75,18 @@ class RoundTiming:
         return min(max(0.0, self.start_time + COMMIT_INTERVAL_SECONDS - now), COMMIT_INTERVAL_SECONDS)
 
     def get_close_time(
-        self, hubs: Sequence[int], missing_ratio: float = 0.0, is_expiring: bool = False
+        self,
+        hubs: Sequence[int],
+        missing_ratio: float = 0.0,
+        is_expiring: bool = False,
+        is_quorum_resending: bool = False,
     ) -> float:
         """Return the end of the collect timeout, or the latest of the times that closing then would waste.
 
         missing_ratio is the number of updates that are still on their way, per update that has arrived. Closing
         delays the former by a dissemination, and waiting delays the latter, so the wait ends when both cost the
-        same. is_expiring says that one of them is in its last round (promise P3).
+        same. is_expiring says that one of them is in its last round (promise P3). is_quorum_resending says that a
+        failover has left the round without the updates of a quorum, so it reserves no time for a further failover.
         """
         settings, dissemination_seconds = (
             self.settings,
@@ -89,6 +94,9 @@ class RoundTiming:
         )
         timeout_time, close_limit = self._get_limits(hubs, is_empty=missing_ratio == math.inf)
         resend_seconds = min(self.resend_seconds, max(settings.collect_timeout, 2 * settings.failure_timeout))
+        if is_quorum_resending:
+            commit_seconds = settings.failure_timeout + TRANSFER_MARGIN * dissemination_seconds
+            close_limit = max(close_limit, self.empty_close_time - commit_seconds)
         # Updates that take longer than a whole upload are stuck, and the next round's hubs may help.
         upload_seconds = self.estimate_resend_seconds(hubs, 1.0) + settings.failure_timeout
         wait_seconds = min(missing_ratio * dissemination_seconds, upload_seconds + dissemination_seconds)

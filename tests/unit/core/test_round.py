@@ -644,10 +644,20 @@ def test_coordinator_that_cannot_be_a_hub_steps_down(cause):
     assert (script.outcome, script.heartbeat.is_stepping_down) == (Outcome.STEPPED_DOWN, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new plan drops an expiring key")
 def test_last_round_ends_its_wait_for_an_update_that_was_never_acknowledged():
     script = RoundScript(create_ledger(max_staleness=0, collect_timeout=2.0))
     script.respond(expiring_owners=(6,))
     script.submit(PEERS[:6])
+    script.respond(expiring_owners=())
     script.run_for(3 * script.settings.failure_timeout)  # Peer 6 responds, and no longer reports the update.
     assert script.phase != Phase.COLLECT
+
+
+def test_last_round_waits_for_an_unreported_update_whose_owner_does_not_respond():
+    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=2.0))
+    script.respond(expiring_owners=(6,))
+    script.submit(PEERS[:6])
+    del script.flags[6]
+    script.respond(expiring_owners=())
+    expected_seconds = 2.0 + EXPIRY_TIMEOUT_FACTOR * script.settings.failure_timeout
+    assert script.run_until(lambda: script.phase != Phase.COLLECT) == pytest.approx(expected_seconds, abs=0.5)

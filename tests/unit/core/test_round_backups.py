@@ -54,3 +54,23 @@ def test_hub_that_waits_for_a_former_hub_stays():
     script.run_to_next_plan()
     assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0, 1, 2), [5])
     assert list_bits(decode_bitmap(script.heartbeat.slow_peers)) == []
+
+
+@pytest.mark.parametrize(
+    ("reporting_peers", "collect_timeout", "expected_hubs"),
+    [
+        pytest.param((1,), 180.0, (0, 3, 2), id="hub"),
+        pytest.param((1, 3), 180.0, (0, 4, 2), id="hub-and-first-candidate"),
+        pytest.param((1, 2), 180.0, (0, 3, 2), id="one-backup-per-round"),
+        pytest.param((3,), 180.0, (0, 1, 2), id="no-hub"),
+        pytest.param((1, 3, 4, 5), 180.0, (0, 1, 2), id="no-fast-quorum"),
+        pytest.param((1,), 8.0, (0, 1, 2), id="slow-last-dissemination"),
+    ],
+)
+def test_hub_that_reports_its_uplink_as_slow_is_replaced_if_others_are_faster(
+    reporting_peers, collect_timeout, expected_hubs
+):
+    script = RoundScript(create_ledger(collect_timeout=collect_timeout))
+    script.respond(slow_holders=tuple((peer_id, peer_id) for peer_id in reporting_peers))
+    script.run_for(5.0)
+    assert (script.phase, script.heartbeat.hubs) == (Phase.COLLECT, expected_hubs)

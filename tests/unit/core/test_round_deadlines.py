@@ -79,6 +79,8 @@ def test_round_waits_for_an_expiring_update_that_fresh_ones_overtake():
     script = RoundScript(commit_round(create_ledger(max_staleness=1)))
     assert script.round.on_expiring_update((6, 0), script.now)
     script.submit()
+    script.run_for(script.settings.failure_timeout)
+    script.respond(expiring_owners=(6,))  # The holders' first report is late.
     script.run_for(script.settings.collect_timeout)
     assert script.phase == Phase.COLLECT
     script.run_until(lambda: script.phase == Phase.REDUCE)
@@ -88,6 +90,7 @@ def test_round_waits_for_an_expiring_update_that_fresh_ones_overtake():
 def test_early_close_waits_for_an_expiring_update_while_it_uploads():
     script = RoundScript(create_ledger(max_staleness=0))
     script.propose_change(settings=script.settings)
+    script.respond(expiring_owners=(6,))
     for _ in range(20):
         script.round.on_expiring_update((6, 0), script.now, is_uploading=True)
         script.run_for(5.0)
