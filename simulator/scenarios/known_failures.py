@@ -4,7 +4,6 @@ KNOWN_FAILURES: frozenset[str] = frozenset(
     {
         "capacity/sweep-100-percent",
         "capacity/sweep-100-percent-client-loops",
-        "commit-gap/coordinator-loses-power-2-times",
         "failover/H2-fastest-sites-cut-others-slow",
         "failover/H3-hubs-receive-only-heartbeats",
     }

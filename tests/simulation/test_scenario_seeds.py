@@ -54,12 +54,6 @@ def test_scenario_meets_its_limits_on_a_further_seed(name, seed):
     assert not run_scenario(SCENARIOS[name], seed).failures
 
 
-def test_two_late_failovers_at_most_defer_updates():
-    """The row is a known failure only for its count of updates, so its other limits are checked here."""
-    failures = run_scenario(SCENARIOS["commit-gap/coordinator-loses-power-2-times"], 0).failures
-    assert [item for item in failures if not re.fullmatch(r"UpdateCount: [1-7] \(limit >= 8\)", item)] == []
-
-
 @pytest.mark.parametrize("pattern", SEEDS_BY_PATTERN)
 def test_pattern_matches_a_scenario(pattern):
     assert any(re.fullmatch(pattern, name) for name in SCENARIOS)

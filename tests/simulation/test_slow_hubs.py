@@ -78,5 +78,56 @@ def test_hub_with_a_slow_downlink_is_replaced_before_the_close(has_rates_in_rost
         assert list_slow_hubs(timeline) == [hub.name]
 
 
+def test_slow_uplink_of_a_hub_neither_expires_its_update_nor_misses_the_commit_interval():
+    """One upload takes 457 s, so the site has no time to export a shard as well."""
+    config = create_config(
+        (Site(2, 10.0, 10.0),) * 3,
+        settings=Settings(round_period=10.0, collect_timeout=15.0, max_staleness=0, hub_count=2),
+        training_time=3.0,
+        coordinates_per_peer=4096,
+        chunk_count=64,
+        scaled_model_bytes=16e6,
+    )
+    timeline = io.StringIO()
+    with scale_flow_control(config.byte_scale), Simulation(config, 0, timeline, True) as simulation:
+        run_to_round(simulation, 1)
+        hub, start_time = find_host_with_role(simulation, "hub"), simulation.now
+        simulation.network.site_ports[config.site_indexes[hub.id]].uplink.set_rate(0.28)
+        simulation.run_until(lambda: 2 in simulation.history.views, 1200, "round 2")
+        assert simulation.now - start_time < 600
+        assert len(simulation.history.views[2].updates) == len(simulation.hosts)
+
+
+@pytest.mark.parametrize(("site_sizes", "model_bytes"), [((3, 3, 3, 2), 1.2e6), ((3, 3, 1), 2.4e6)])
+@pytest.mark.parametrize("seed", range(2))
+def test_site_whose_link_slows_down_under_a_hub_is_not_elected_again(site_sizes, model_bytes, seed):
+    """Its transfers go to one remote site, and end before the progress rule applies."""
+    config = create_config(
+        tuple(Site(size, 1000.0, 1000.0) for size in site_sizes),
+        settings=Settings(round_period=1.0, collect_timeout=2.0),
+        training_time=0.5,
+        chunk_count=16,
+        coordinates_per_peer=int(model_bytes / 4 / sum(site_sizes)),
+        has_rates_in_roster=False,
+    )
+    with Simulation(config, seed) as simulation:
+        slow_hosts, ports = (
+            simulation.hosts[-site_sizes[-1] :],
+            simulation.network.site_ports[len(site_sizes) - 1],
+        )
+        run_to_round(simulation, 1)
+        simulation.run_until(
+            lambda: any(host in slow_hosts for host in simulation.find_hosts_with_role("hub")), 120, "a hub"
+        )
+        ports.uplink.set_rate(1.0)
+        ports.downlink.set_rate(1.0)
+        simulation.run_for(45.0)
+        first_round = max(simulation.history.views) + 2
+        simulation.run_for(60.0)
+        views = [view for number, view in simulation.history.views.items() if number >= first_round]
+        assert len(views) >= 3
+        assert {hub for view in views for hub in view.hubs} & {host.name for host in slow_hosts} == set()
+
+
 def test_seed_that_had_three_hubs_with_slow_disks_has_no_violation():
     assert run_seed(25002804).violation is None

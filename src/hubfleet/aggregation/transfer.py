@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary
@@ -95,6 +95,7 @@ class Transfers:
         self.sent_bytes = RateMeter(lambda: context.settings.progress_window)
         """The payload that other sites have confirmed."""
         self.uplink_probe = UplinkProbe(context, self.sent_bytes)
+        self._next_check_time = -math.inf
         self._intake_bytes = RateMeter(lambda: context.settings.progress_window)
         self._encoder = EightBitEncoder(context, vector_store)
         self._context = context
@@ -127,25 +128,36 @@ class Transfers:
         context = self._context
         return compute_slow_upload_seconds(context.settings, context.member, self.geometry.vector_size)
 
-    def record_uplink_seconds(self, seconds: float, holders: Collection[int]) -> None:
-        """Record the seconds per vector of a transfer to holders. One remote site may itself have the slow link."""
-        context = self._context
+    def _measure_vector_seconds(self, start_time: float, start_bytes: int) -> float:
+        """Return the time per vector of all uploads together, since sent_bytes.total_bytes was start_bytes."""
+        byte_count = max(1, self.sent_bytes.total_bytes - start_bytes)
+        return (get_time() - start_time) * self.geometry.vector_size / byte_count
+
+    def _check_uplink(self, target: int, start_time: float, start_bytes: int) -> None:
+        """Record the rate of a slow transfer in progress, if probes show that the link of target is not the cause."""
+        now, window = get_time(), self._context.settings.progress_window
+        seconds = self._measure_vector_seconds(start_time, start_bytes)
+        limit_seconds = self._get_slow_upload_seconds()
 
         async def record_if_confirmed() -> None:
-            if await self.uplink_probe.confirm_rate(self.geometry.vector_size / seconds, holders):
+            if await self.uplink_probe.confirm_bottleneck(self.geometry.vector_size / seconds, target):
                 self.measured_uplink_seconds = seconds
+            self._next_check_time = get_time() + 2 * window
 
-        sites = {context.roster.all_by_id[holder].site for holder in holders} - {context.member.site}
-        if len(sites) > 1 or seconds < self.measured_uplink_seconds:
-            self.measured_uplink_seconds = seconds
-        elif seconds > self._get_slow_upload_seconds() >= self.measured_uplink_seconds:
-            context.tasks.spawn(record_if_confirmed())
+        is_due = now >= max(self._next_check_time, start_time + min(limit_seconds, window))
+        if is_due and seconds > limit_seconds >= self.measured_uplink_seconds:
+            self._next_check_time = math.inf
+            self._context.tasks.spawn(record_if_confirmed())
+
+    def has_measured_slow_uplink(self) -> bool:
+        """Return has_slow_uplink, but only on the evidence of transfers to two other sites."""
+        return self.measured_uplink_seconds > self._get_slow_upload_seconds()
 
     def has_slow_uplink(self) -> bool:
         """Return whether the uplink is too slow for a hub."""
         limit_seconds = self._get_slow_upload_seconds()
         is_slow_now = self.uplink_probe.get_saturated_rate() * limit_seconds < self.geometry.vector_size
-        return is_slow_now or self.measured_uplink_seconds > limit_seconds
+        return is_slow_now or self.has_measured_slow_uplink()
 
     async def push_vector(
         self,
@@ -172,10 +184,12 @@ class Transfers:
                 if await self._send_chunks(
                     vector, target, kind, [*self.geometry.chunks], confirm_chunks, reply, pacer, may_forward
                 ):
-                    # Other vectors of this peer have shared the uplink.
-                    vector_count = (self.sent_bytes.total_bytes - start_bytes) / self.geometry.vector_size
-                    if vector_count >= 1 and not self._context.is_in_site(target):
-                        self.record_uplink_seconds((get_time() - start_time) / vector_count, [target])
+                    is_whole = self.sent_bytes.total_bytes - start_bytes >= self.geometry.vector_size
+                    if is_whole and not self._context.is_in_site(
+                        target
+                    ):  # The uplink has at least this rate.
+                        seconds = self._measure_vector_seconds(start_time, start_bytes)
+                        self.measured_uplink_seconds = min(self.measured_uplink_seconds, seconds)
                     break
                 raise RefusedError(f"peer {target} lost blocks that it had received")
             except TimeoutError:
@@ -235,6 +249,7 @@ class Transfers:
             present >>= 1  # The response to the last block waits until target has stored the vector.
 
         order = manifest.base_round  # The oldest vector expires first.
+        start_time, start_bytes = get_time(), self.sent_bytes.total_bytes
 
         async def send_blocks(run: range) -> bool:
             is_stored, data = False, None
@@ -254,6 +269,7 @@ class Transfers:
                 )
                 if not context.is_in_site(target):
                     self.sent_bytes.add_bytes(len(payload), get_time())
+                    self._check_uplink(target, start_time, start_bytes)
                 if kind == VectorKind.UPDATE:
                     self.copy_progress_times[vector.terms[0][1]] = get_time()
                     if not context.is_in_site(target):

@@ -11,9 +11,14 @@ from contextlib import suppress
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.roster import Member, Settings
-from hubfleet.runtime.tasks import get_time
+from hubfleet.runtime.tasks import get_time, run_concurrently
 from hubfleet.transport.black_holes import Probe
-from hubfleet.transport.pacer import MAX_REQUEST_BYTES, MIN_SMALL_MODEL_WINDOW_BYTES, TARGET_DELAY
+from hubfleet.transport.pacer import (
+    MAX_REQUEST_BYTES,
+    MIN_BYTES_PER_SECOND,
+    MIN_SMALL_MODEL_WINDOW_BYTES,
+    TARGET_DELAY,
+)
 from hubfleet.transport.progress import RateMeter
 
 SPARE_RATE_FACTOR = 4  # The probe must be this many times as fast as all of this peer's uploads together.
@@ -42,6 +47,7 @@ class UplinkProbe:
         self._sent_bytes = sent_bytes
         self._pass_time = self._next_time = self._request_time = -math.inf
         self._has_failed = False
+        self._last_target: int | None = None
 
     def has_spare_capacity(self, holders: Collection[int]) -> bool:
         """Return whether a recent probe was much faster than the uploads. Start one, around holders, if it is due."""
@@ -57,19 +63,26 @@ class UplinkProbe:
         is_overdue = now - self._request_time < self._context.settings.progress_window
         return self._sent_bytes.get_rate(now) if is_overdue and self._has_failed else math.inf
 
-    async def confirm_rate(self, bytes_per_second: float, holders: Collection[int]) -> bool:
-        """Return whether a probe to a third site is less than twice as fast as a finished upload to holders."""
-        context, target = self._context, self._choose_target(holders)
-        members = context.roster.all_by_id
-        sites = {context.member.site, *(members[holder].site for holder in holders)}
-        if target is None or members[target].site in sites:
+    async def confirm_bottleneck(self, bytes_per_second: float, holder: int) -> bool:
+        """Return whether probes to holder and to a third site are both slower than the uploads' bytes_per_second."""
+        context, third_peer = self._context, self._choose_target([holder])
+        # The probes need twice the TARGET_DELAY by which other traffic can delay them on a fast uplink.
+        members, size = context.roster.all_by_id, _compute_probe_size(2 * bytes_per_second)
+        if third_peer is None or members[third_peer].site in (context.member.site, members[holder].site):
             return False
-        size, start_time = _compute_probe_size(SPARE_RATE_FACTOR * bytes_per_second), math.inf
-        with suppress(OSError):
-            await context.messenger.call(target, Probe(b""), bytes)  # Opens the connection.
-            start_time = get_time()
-            await context.messenger.call(target, Probe(b""), bytes, bytes(size))
-        return size < 2 * bytes_per_second * (get_time() - start_time)
+
+        async def is_probe_slower(target: int) -> bool:
+            try:
+                await context.messenger.call(target, Probe(b""), bytes)  # Opens the connection.
+                start_time = get_time()
+                await context.messenger.call(
+                    target, Probe(b""), bytes, bytes(size), extra_timeout=context.settings.request_timeout
+                )
+            except OSError:
+                return False
+            return size < bytes_per_second * (get_time() - start_time)
+
+        return all(await run_concurrently([is_probe_slower(holder), is_probe_slower(third_peer)]))
 
     def _choose_target(self, holders: Collection[int]) -> int | None:
         context, roster = self._context, self._context.roster
@@ -78,6 +91,7 @@ class UplinkProbe:
             member.id: (
                 member.site == context.member.site,
                 not has_bit(context.ledger.expected_peers, member.id),
+                self._has_failed and member.id == self._last_target,
                 member.site in sites,
                 member.id not in roster.well_connected,
             )
@@ -90,7 +104,7 @@ class UplinkProbe:
 
     async def _send_probe(self, target: int) -> None:
         """A saturated uplink delays a request by TARGET_DELAY, however small the share of this peer is."""
-        context, seconds = self._context, 0.0
+        context, seconds, max_link_seconds = self._context, 0.0, math.inf
         with suppress(OSError):
             await context.messenger.call(target, Probe(b""), bytes)  # Opens the connection.
             start_time = get_time()
@@ -98,9 +112,14 @@ class UplinkProbe:
             size = _compute_probe_size(rate)
             try:
                 await context.messenger.call(target, Probe(b""), bytes, bytes(size))
+            except OSError:  # The wait for a target that drops the payload uses no time of the uplink.
+                max_link_seconds = size / max(rate / SPARE_RATE_FACTOR, MIN_BYTES_PER_SECOND)
+                raise
             finally:
                 seconds = get_time() - start_time
                 self._has_failed = seconds >= TARGET_DELAY or size <= rate * seconds
+                self._last_target = target
             if not self._has_failed:
                 self._pass_time = get_time()
-        self._next_time = get_time() + max(context.heartbeat_interval, seconds / MAX_LINK_SHARE)
+        link_seconds = min(seconds, max_link_seconds)
+        self._next_time = get_time() + max(context.heartbeat_interval, link_seconds / MAX_LINK_SHARE)

@@ -163,8 +163,7 @@ class Upload:
             sent_bytes = max(1, self._transfers.sent_bytes.total_bytes - start_bytes)
             vector_count = sent_bytes / self._transfers.geometry.vector_size
             best_seconds = min(best_seconds, (get_time() - start_time) / vector_count)
-            self._transfers.measured_wan_seconds = self._extrapolate_duration(start_time)
-            self._transfers.record_uplink_seconds(best_seconds, set(self._holders))
+            self._record_duration(self._extrapolate_duration(start_time), best_seconds)
         return plan
 
     def _extrapolate_duration(self, start_time: float) -> float:
@@ -174,6 +173,14 @@ class Upload:
             for index, holder in enumerate(self._holders)
         )
         return (get_time() - start_time) * len(self._holders) / count if count else math.inf
+
+    def _record_duration(self, seconds: float, best_seconds: float) -> None:
+        """The uplink has at least its best rate. With one remote site, the slow link may be that site's."""
+        context, transfers = self._context, self._transfers
+        sites = {context.roster.all_by_id[holder].site for holder in self._holders} - {context.member.site}
+        transfers.measured_wan_seconds = seconds
+        if len(sites) > 1 or best_seconds < transfers.measured_uplink_seconds:
+            transfers.measured_uplink_seconds = best_seconds
 
     def _move_chunks(self, plan: Plan, owners: list[int]) -> None:
         """Give all chunks of an excluded holder, and the unconfirmed ones of a slow holder, to other hubs."""

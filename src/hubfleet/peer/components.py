@@ -123,7 +123,7 @@ class PeerComponents:
             list_pending_rounds=lambda: [entry.manifest.base_round for entry in self.replicator.list_own()],
             is_uploading=lambda: transfers.upload_count > 0,
             slow_holders=transfers.slow_holders,
-            has_slow_uplink=transfers.has_slow_uplink,
+            has_slow_uplink=transfers.has_measured_slow_uplink,
             list_owners=vector_store.list_owners,
         )
 

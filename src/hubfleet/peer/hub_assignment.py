@@ -117,26 +117,29 @@ class HubAssignment:
                 )
                 self.mark_slow(hub)
 
-    def mark_slow_uplink(self, timing: RoundTiming, now: float) -> None:
-        """Mark a hub whose site reports a slow uplink, before the close makes the round depend on its export.
+    def mark_slow_uplink(self, timing: RoundTiming, now: float) -> int:
+        """Mark a hub of this or the last round whose site reports a slow uplink. Return its bit, or 0.
 
-        The other sites must be a quorum, and the last dissemination must have been much faster than that uplink.
-        Every uplink may have slowed down since, so this can only be the first backup of a round.
+        Uploads in progress fill both, and the round would depend on their export. The other sites must be a quorum,
+        and the last dissemination must have been fast. Every uplink may have slowed down since, so this can only be
+        the first backup of a round.
         """
-        slow_hubs = [hub for hub in self.hubs if has_bit(self._slow_uplink_peers, hub)]
-        if not slow_hubs or self.slow_peers:
-            return
-        upload_seconds = compute_slow_upload_seconds(
-            self._settings, self._roster.by_id[slow_hubs[0]], timing.vector_size
-        )
+        holders = (*self.hubs, *timing.ledger.record.body.hubs)
+        slow_hub = next((hub for hub in holders if has_bit(self._slow_uplink_peers, hub)), None)
+        if slow_hub is None or self.slow_peers:
+            return 0
         has_fast_quorum = self._roster.is_quorum(self.get_candidates(now) & ~self._slow_uplink_peers)
         if not has_fast_quorum or not (hubs := self.replace_hubs(self._slow_uplink_peers, now)):
-            return
-        if 2 * timing.estimate_dissemination_seconds(hubs) < upload_seconds:
-            logger.warning(
-                "hub %s needs a backup, since its uplink is too slow", self._roster.get_name(slow_hubs[0])
-            )
-            self.mark_slow(slow_hubs[0])
+            return 0
+        member = self._roster.by_id[slow_hub]
+        upload_seconds = compute_slow_upload_seconds(self._settings, member, timing.vector_size)
+        if 2 * timing.estimate_dissemination_seconds(hubs) >= max(
+            upload_seconds, self._settings.progress_window
+        ):
+            return 0
+        logger.warning("hub %s needs a backup, since its uplink is too slow", member.name)
+        self.mark_slow(slow_hub)
+        return 1 << slow_hub
 
     def is_liveness_check_over(self, now: float) -> bool:
         """Return whether the live peers of the last record have all responded, or have had time to."""

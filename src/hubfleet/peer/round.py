@@ -147,6 +147,8 @@ class Round:
         self._on_time = ledger.expected_peers
         self._expiring_keys: dict[UpdateKey, float] = {}
         """When each update in its last round was last reported."""
+        self._accepted_keys: set[UpdateKey] = set()
+        """Those of _expiring_keys that an earlier plan of this ballot has accepted."""
         self._separation_time = math.inf
         self._content: RoundContent | None = None
         """Of the latest close."""
@@ -389,6 +391,7 @@ class Round:
         """Forget all submissions. The senders repeat them once their holders have confirmed the chunks."""
         hubs = self.assignment.hubs
         self._plan_id = 1 + self._rng.getrandbits(31)
+        self._accepted_keys.update(filter(self.admission.has_key, self._expiring_keys))
         self._reset_admission()
         self._placements, self._holders = {}, 0
         # The plan renews the whole wait for each remaining key, so the timeout is shorter than within a plan.
@@ -435,8 +438,8 @@ class Round:
                     hub for hub, item in self._shard_progress.items() if item.remaining_count
                 )
         assignment.mark_slow_receivers(timing, now)
-        if self.phase == Phase.COLLECT:
-            assignment.mark_slow_uplink(timing, now)
+        if self.phase == Phase.COLLECT or (self.phase == Phase.REDUCE and self._member_ids):
+            workers |= assignment.mark_slow_uplink(timing, now)
         for hub in self._list_stragglers(estimated_seconds, now):
             if former_hubs := self._get_awaited_former_hubs(hub):
                 # A replacement would wait for them too. The hub is judged once it holds its whole shard.
@@ -524,6 +527,12 @@ class Round:
             now >= self._get_close_time() or not self.get_awaited_peers(now) & ~self.admission.announced_peers
         )
 
+    def _lacks_accepted_update(self) -> bool:
+        """Return whether a close now would expire an update that had arrived before a failover."""
+        keys = self._accepted_keys.intersection(self._expiring_keys)
+        is_in_draft = bool(self._draft and self._has_unsubmitted_expiring_update(self._draft[1]))
+        return is_in_draft or not all(map(self.admission.has_key, keys))
+
     def _should_close(self, now: float) -> bool:
         timing, admission = self._timing, self.admission
         if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
@@ -540,6 +549,12 @@ class Round:
         is_quorum_resending = bool(self._late_failover_count) and (
             arrived_count < self._roster.quorum_size <= arrived_count + missing_count
         )
+        if (
+            is_expiring
+            and now < timing.resend_expiry_time
+            and (is_quorum_resending or self._lacks_accepted_update())
+        ):
+            return False
         if now >= timing.get_close_time(
             self.assignment.hubs, missing_ratio, is_expiring, is_quorum_resending
         ):

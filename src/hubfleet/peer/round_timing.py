@@ -58,6 +58,12 @@ class RoundTiming:
         return self.start_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
 
     @property
+    def resend_expiry_time(self) -> float:
+        """Until when a failover's resend of an update in its last round takes precedence over promise P5."""
+        resend_seconds = min(self.resend_seconds, self.settings.collect_timeout)
+        return self.plan_time + resend_seconds + EXPIRY_TIMEOUT_FACTOR * self.settings.failure_timeout
+
+    @property
     def _min_close_seconds(self) -> float:
         """Peers always get as long after a commit as they do when every round lasts until its timeout."""
         return max(self.settings.round_period, self.settings.collect_timeout)

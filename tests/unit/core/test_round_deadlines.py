@@ -5,10 +5,11 @@ from unittest.mock import Mock
 import pytest
 
 from hubfleet.consensus.follower import Follower
+from hubfleet.consensus.messages import Flag
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.peer.round import Phase
 from tests.unit.core.builders import commit_round
-from tests.unit.core.round_script import PEERS, RESULT, RoundScript, create_ledger
+from tests.unit.core.round_script import PEERS, RESULT, USUAL_FLAGS, RoundScript, create_ledger
 
 
 def test_short_collect_timeout_closes_the_first_plan():
@@ -110,3 +111,34 @@ def test_advancing_draft_is_not_replaced_by_one_without_its_expiring_update():
     assert script.phase == Phase.COLLECT
     script.report_draft({RESULT: PEERS})
     assert script.list_included_peers() == [*PEERS]
+
+
+@pytest.mark.parametrize("missing_count", [1, len(PEERS)])
+def test_failover_after_the_latest_close_waits_for_the_resend_of_expiring_updates(missing_count):
+    script = RoundScript(commit_round(create_ledger(max_staleness=0, round_period=530.0)), open_time=530.0)
+    script.respond(expiring_owners=tuple(PEERS))
+    script.submit()
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    script.fail_shard(1)
+    script.submit(PEERS[missing_count:])
+    script.run_for(30.0)
+    assert script.phase == Phase.COLLECT
+    script.submit(PEERS[:missing_count])
+    script.return_shards()
+    script.report_draft({RESULT: PEERS})
+    assert script.list_included_peers() == [*PEERS]
+
+
+@pytest.mark.parametrize("is_resent", [False, True])
+def test_failover_after_the_latest_close_waits_for_the_resend_of_a_quorum_within_p5(is_resent):
+    script = RoundScript(commit_round(create_ledger(round_period=530.0)), open_time=530.0)
+    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
+    script.submit()
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    script.fail_shard(1)
+    for peer_id in PEERS[: 3 + is_resent]:
+        script.run_for(4.0)
+        script.submit([peer_id])
+    assert (script.phase == Phase.REDUCE) == is_resent
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    assert script.now < COMMIT_INTERVAL_SECONDS - 30
