@@ -722,7 +722,7 @@ In the first run, the peers ran for 1% of the time and waited for a core for 45 
 
 | | finding | outcome |
 | --- | --- | --- |
-| 35 | `slow_link_large_model` failed 1 of 7 runs, again after the slow peer had been a hub | Open. 12 simulated seeds with that trigger pass |
+| 35 | `slow_link_large_model` failed 1 of 7 runs, again after the slow peer had been a hub | [Fixed later](hub-with-a-slow-uplink.md) |
 | 36 | A slow coordinator stepped down in one traced fault, and committed an empty round after 19 s in the other | Left. No check fails |
 | 37 | It had no test | `test_owner_leaves_a_holder_that_relays_nothing_and_delays_a_repeated_offer` |
 | 38 | No run failed for it, but newer batches still overtook one whose connection carried 17 KB/s of 125. In another run, such sockets had 2 packets in flight and a window of 100, probably from the kernel's limit per socket on a local queue | Left. The pacer orders only the requests that wait |
@@ -731,5 +731,5 @@ In the first run, the peers ran for 1% of the time and waited for a core for 45 
 | 41 | Healthy peers answered 503 during their second copy | [Fixed](acknowledgement-timed-out-while-copying.md) |
 | 42 | A NaN put a traceback into the log | [Fixed](nan-logged-a-traceback.md) |
 | 43 | An accepted update got 503 in its last round | [Fixed](accepted-update-got-503.md) |
-| 44 | `black_hole_staleness`, 2 of 6 runs: a coordinator behind the black hole commits an empty round, and the next takes 47 or 58 s. In the traced run, it waited for an update that its owner could never copy | Open. Only a new plan drops such a key. Dropping it sooner contradicts the row `failover-with-unacknowledged-update`, which expects the wait. One run of 782c75e does not show whether this is a regression |
-| 45 | `slow_upload_outages`, 1 of 5 runs: the slow site had a hub in rounds 3 to 6, none got a backup, and the fast sites' updates waited for 92 s | Open, and not traced. It was the only run on 9906c29, so it may be a regression |
+| 44 | `black_hole_staleness`, 2 of 6 runs: a coordinator behind the black hole commits an empty round, and the next takes 47 or 58 s. In the traced run, it waited for an update that its owner could never copy | [Fixed later](wait-for-an-unacknowledged-update.md) |
+| 45 | `slow_upload_outages`, 1 of 5 runs: the slow site had a hub in rounds 3 to 6, none got a backup, and the fast sites' updates waited for 92 s | [Fixed later](hub-with-a-slow-uplink.md) |

@@ -23,6 +23,7 @@ SEEDS_BY_PATTERN = {
         2
     ),
     # Seeds on which a row has failed.
+    "capacity/sweep-(50|70)-percent": [7],
     "catch-up/lagging-peer-finishes-downloads": [2],
     "catch-up/only-fast-source-was-slow": [1, 2, 3, 5, 714],
     "catch-up/only-fast-source-timed-out": [2, 4, 6, 12, 16, 20, 24, 26],
@@ -31,13 +32,17 @@ SEEDS_BY_PATTERN = {
     "commit-gap/coordinator-loses-power-2-times": [9],
     "commit-gap/coordinator-uplink-slow-in-upload": [715],
     "failover/no-survivor-is-isolated": [*range(8), 22, 24],
+    "slow-links/coordinator-at-128-kbit-in-20-s-rounds": [1, 7],
     "slow-links/failover-with-unacknowledged-update": [1, 6],
     "slow-links/holder-downlink-slow-after-slow-uplink": [1, 2],
+    "slow-links/relay-port-slow-after-acknowledgement": [1, 2],
     "slow-links/slow-site-stated-rate-true": [3],
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
 FAILING_RUNS = {
-    *(("catch-up/only-fast-source-timed-out", seed) for seed in (24, 26)),
+    *((f"capacity/sweep-{percent}-percent", 7) for percent in (50, 70)),
+    *(("slow-links/coordinator-at-128-kbit-in-20-s-rounds", seed) for seed in (1, 7)),
+    *(("slow-links/relay-port-slow-after-acknowledgement", seed) for seed in (1, 2)),
 }
 IS_OPEN_BUG = pytest.mark.xfail(raises=AssertionError, reason="listed in the README's known issues")
 RUNS = [

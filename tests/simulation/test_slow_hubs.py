@@ -78,8 +78,12 @@ def test_hub_with_a_slow_downlink_is_replaced_before_the_close(has_rates_in_rost
         assert list_slow_hubs(timeline) == [hub.name]
 
 
-def test_slow_uplink_of_a_hub_neither_expires_its_update_nor_misses_the_commit_interval():
-    """One upload takes 457 s, so the site has no time to export a shard as well."""
+EXCEEDS_LATEST_CLOSE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upload takes 640 s")
+
+
+@pytest.mark.parametrize("uplink_mbit", [0.28, pytest.param(0.2, marks=EXCEEDS_LATEST_CLOSE)])
+def test_slow_uplink_of_a_hub_neither_expires_its_update_nor_misses_the_commit_interval(uplink_mbit):
+    """One upload takes at least 457 s, so the site has no time to export a shard as well."""
     config = create_config(
         (Site(2, 10.0, 10.0),) * 3,
         settings=Settings(round_period=10.0, collect_timeout=15.0, max_staleness=0, hub_count=2),
@@ -92,7 +96,7 @@ def test_slow_uplink_of_a_hub_neither_expires_its_update_nor_misses_the_commit_i
     with scale_flow_control(config.byte_scale), Simulation(config, 0, timeline, True) as simulation:
         run_to_round(simulation, 1)
         hub, start_time = find_host_with_role(simulation, "hub"), simulation.now
-        simulation.network.site_ports[config.site_indexes[hub.id]].uplink.set_rate(0.28)
+        simulation.network.site_ports[config.site_indexes[hub.id]].uplink.set_rate(uplink_mbit)
         simulation.run_until(lambda: 2 in simulation.history.views, 1200, "round 2")
         assert simulation.now - start_time < 600
         assert len(simulation.history.views[2].updates) == len(simulation.hosts)

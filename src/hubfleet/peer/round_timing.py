@@ -142,8 +142,7 @@ class RoundTiming:
         reserve_seconds = max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * dissemination_seconds)
         failover_seconds = self.estimate_resend_seconds(hubs, 1.0) + dissemination_seconds
         failover_seconds = max(failover_seconds, 2 * self.vector_size / DEGRADED_BYTES_PER_SECOND)
-        if self.commit_time > -math.inf:
-            timeout_time = min(timeout_time, max(min_time, commit_limit - reserve_seconds - failover_seconds))
+        timeout_time = min(timeout_time, max(min_time, commit_limit - reserve_seconds - failover_seconds))
         reserve_seconds = settings.failure_timeout + (
             TRANSFER_MARGIN * dissemination_seconds if is_empty else reserve_seconds
         )

@@ -62,6 +62,7 @@ class RoundScript:
         ballot=BALLOT,
         open_time=0.0,
         spare_deferral_count=0,
+        commit_time=0.0,
     ):
         self.ledger, self.now, self.ballot = ledger or create_ledger(), now, ballot
         self.settings = self.ledger.roster.settings
@@ -83,7 +84,7 @@ class RoundScript:
                 self.settings,
                 self.ledger.record.body.model.size,
                 open_time,
-                0.0,
+                commit_time,
                 DISSEMINATION_SECONDS,
                 spare_deferral_count,
             ),

@@ -1,5 +1,6 @@
 """Every round ends, and no sooner than an acknowledged update in its last round allows."""
 
+import math
 from unittest.mock import Mock
 
 import pytest
@@ -142,3 +143,21 @@ def test_failover_after_the_latest_close_waits_for_the_resend_of_a_quorum_within
     assert (script.phase == Phase.REDUCE) == is_resent
     script.run_until(lambda: script.phase == Phase.REDUCE)
     assert script.now < COMMIT_INTERVAL_SECONDS - 30
+
+
+@pytest.mark.parametrize("max_staleness", [0, 288])
+@pytest.mark.parametrize(("model_size", "collect_timeout"), [(64, 400.0), (80_000_000, 180.0)])
+def test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit(
+    model_size, collect_timeout, max_staleness
+):
+    ledger = create_ledger(
+        model_size, round_period=300.0, collect_timeout=collect_timeout, max_staleness=max_staleness
+    )
+    close_times = []
+    for commit_time in (0.0, -math.inf):
+        script = RoundScript(
+            commit_round(ledger), open_time=300.0, spare_deferral_count=2, commit_time=commit_time
+        )
+        script.submit(PEERS[:-1])
+        close_times.append(script.run_until(lambda script=script: script.phase != Phase.COLLECT))
+    assert close_times[1] == close_times[0] <= COMMIT_INTERVAL_SECONDS - 60
