@@ -44,6 +44,7 @@ class PeerContext:
         keyring: Keyring,
     ) -> None:
         self.peer_id = peer_id
+        self.genesis = genesis
         self.ledger = Ledger.from_genesis(genesis)
         """Known to be committed, though possibly not yet on this peer's disk."""
         self.settings = self.roster.settings.clamp_heartbeat_interval()

@@ -3,8 +3,10 @@
 A peer that skips rounds receives their record hashes, which prove that its own record is an ancestor (rule S11).
 """
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from itertools import chain
+
+import msgspec
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.round_store import RoundStore
@@ -58,6 +60,8 @@ async def fetch_record_hash(context: PeerContext, source: Channel, round_number:
 
 class LedgerTransfer:
     def __init__(self, context: PeerContext, store: RoundStore, is_fenced: Callable[[], bool]) -> None:
+        self.compare_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
+        """Called if an unknown peer has sent no ledger that descends from this peer's."""
         self._is_fenced = is_fenced
         self._context = context
         self._store = store
@@ -73,7 +77,7 @@ class LedgerTransfer:
 
     async def fetch_ledger(self, source: Channel, must_skip: bool = False) -> Ledger:
         """Return a descendant of this peer's ledger. Raises OSError, or ValueError if source has none."""
-        later = await self._receive_ledger(source, must_skip)
+        later = await self._receive_ledger(source, self._context.ledger, must_skip)
         # After damage to the state file, the stored records are ahead of the ledger, and show this peer's branch.
         store = self._store
         stored = await store.read_commit(later.round)
@@ -93,8 +97,13 @@ class LedgerTransfer:
             raise ValueError(f"peer {source.peer_id} has another record of round {later.round}")
         return later
 
-    async def _receive_ledger(self, source: Channel, must_skip: bool) -> Ledger:
-        context, ledger = self._context, self._context.ledger
+    async def fetch_whole_ledger(self, source: Channel) -> Ledger:
+        """Return the ledger of source, which may be of another branch. Raises OSError or ValueError."""
+        genesis = msgspec.structs.replace(self._context.genesis, checkpoint=None)
+        return await self._receive_ledger(source, Ledger.from_genesis(genesis), must_skip=True)
+
+    async def _receive_ledger(self, source: Channel, ledger: Ledger, must_skip: bool) -> Ledger:
+        context = self._context
         changes: list[CommittedChange] = []
         hashes = bytearray()
         while True:
@@ -146,6 +155,8 @@ class LedgerTransfer:
         try:
             ledger = await self.fetch_ledger(channel, must_skip=True)
         except (ValueError, RecursionError):
+            if self.compare_unknown_peer:
+                await self.compare_unknown_peer(channel)
             return
         if channel.peer_id in ledger.roster.by_id:
             self._context.adopt(ledger)

@@ -75,6 +75,10 @@ class RecordExchange:
         links.down_callbacks.append(self._on_link_down)
 
     @property
+    def transfer(self) -> LedgerTransfer:
+        return self._transfer
+
+    @property
     def is_ancestry_unproven(self) -> bool:
         return self._transfer.is_ancestry_unproven
 

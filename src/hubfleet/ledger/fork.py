@@ -2,6 +2,8 @@
 
 Each peer adds itself to the branch that its ledger is on, and the sets only grow. A branch votes once its peers
 are a quorum, so promise P5 holds for a majority. If two branches have a quorum, of different rosters, both stop.
+They must also outnumber the peers that only other branches have enrolled, or a re-imaged first roster would stop
+the fleet that has outgrown it.
 """
 
 from collections.abc import Iterable
@@ -26,7 +28,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True):
     record_hash: Digest
     """The record hash of round, which identifies the branch."""
     peers: bytes
-    """Bitmap of the peers that have added themselves to the branch."""
+    """Bitmap of the peers that have added themselves to the branch, or that only it has enrolled."""
     has_quorum: bool = False
     """Set by a peer on the branch, since another branch may have another roster."""
 
@@ -50,13 +52,19 @@ Branches: TypeAlias = tuple[Branch, ...]
 def merge_branches(branches: Iterable[Branch], ledger: Ledger, peer_id: int) -> Branches:
     """Return the union of branches, with peer_id added to those that its ledger is on."""
     merged: dict[tuple[int, bytes], Branch] = {}
+    branches, listed_peers = tuple(branches), 0
+    for branch in branches:
+        listed_peers |= decode_bitmap(branch.peers)
+    unknown_peer_count = (listed_peers >> ledger.roster.id_count).bit_count()
     for branch in branches:
         known = merged.get(key := (branch.round, branch.record_hash), branch)
         peers = decode_bitmap(known.peers) | decode_bitmap(branch.peers)
         has_quorum = known.has_quorum or branch.has_quorum
         if branch.contains(ledger):
             peers |= 1 << peer_id
-            has_quorum = has_quorum or ledger.roster.is_quorum(peers)
+            has_quorum = has_quorum or (
+                ledger.roster.is_quorum(peers) and peers.bit_count() > unknown_peer_count
+            )
         merged[key] = Branch(
             min(known.first_round, branch.first_round), *key, encode_bitmap(peers), has_quorum
         )

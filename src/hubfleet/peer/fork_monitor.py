@@ -4,13 +4,15 @@ The link is retired first, so that no quorum read, heartbeat or vote crosses it.
 difference, the peer on the abandoned branch rejoins. Otherwise both store the fork and gossip it.
 """
 
+import asyncio
+import dataclasses
 import logging
 from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
 
-from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits
 from hubfleet.ledger.fork import MAX_BRANCH_COUNT, Branch, Branches, merge_branches
 from hubfleet.peer.branch_comparison import BranchComparison, Divergence
 from hubfleet.peer.components import PeerComponents
@@ -52,6 +54,12 @@ class ForkMonitor:
         self._gossip_timer = Debouncer(lambda: components.links.broadcast(self._build_gossip()))
         self._timeline_id = context.ledger.timeline_id
         components.records.conflict_callbacks.append(self._start_comparison)
+        self._verified_channels: set[Channel] = set()
+        """The channels of unknown peers that the signed changes of another branch enrol."""
+        components.records.transfer.compare_unknown_peer = self._compare_unknown_peer
+        context.messenger.accepts_unknown_sender = lambda channel, type_name: (
+            type_name == KnownBranches.__name__ and channel in self._verified_channels
+        )
         components.links.up_callbacks.append(self._send_branches)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.subscribe(CompareBranches, lambda channel, _: self._start_comparison(channel, True))
@@ -97,6 +105,35 @@ class ForkMonitor:
             channel.close()
         if divergence:
             await self._handle_divergence(divergence)
+
+    async def _compare_unknown_peer(self, channel: Channel) -> None:
+        """Exchange the gossip with a peer that only another branch has enrolled. Raises OSError.
+
+        That peer is served nothing, so it cannot compare the records itself.
+        """
+        context = self._context
+        try:
+            if not (divergence := await self._comparison.find_divergence(channel)):
+                return
+            other = await self._components.records.transfer.fetch_whole_ledger(channel)
+        except (ValueError, RecursionError) as error:
+            logger.debug("cannot compare records with peer %d: %s", channel.peer_id, error)
+            return
+        is_enrolled = channel.peer_id in other.roster.by_id and (
+            channel.connection.key_generation >= other.roster.get_key_generation(channel.peer_id)
+        )
+        if not is_enrolled or context.ledger.timeline_id not in (b"", *other.recoveries):
+            return
+        unknown_peers = other.roster.bitmap >> context.roster.id_count << context.roster.id_count
+        branch = msgspec.structs.replace(divergence.other_branch, peers=encode_bitmap(unknown_peers))
+        await self._handle_divergence(dataclasses.replace(divergence, other_branch=branch))
+        self._verified_channels.add(channel)
+        try:
+            self._send_branches(channel)
+            channel.send(KnownBranches(context.ledger.timeline_id, ()))
+            await asyncio.sleep(context.settings.request_timeout)  # The caller then closes channel.
+        finally:
+            self._verified_channels.remove(channel)
 
     async def _handle_divergence(self, divergence: Divergence) -> None:
         ledger, awaited_id = self._context.ledger, self._context.awaited_timeline_id

@@ -89,6 +89,8 @@ class Messenger:
         self.find_next_hop: Callable[[int], int | None] = lambda target: None
         self.on_dial_ended: Callable[[int, float], None] = lambda peer_id, seconds: None
         """Receives the duration of each open_channel call that succeeds or times out."""
+        self.accepts_unknown_sender: Callable[[Channel, str], bool] = lambda channel, type_name: False
+        """Returns whether a message of type_name is handled although the roster lacks the peer of channel."""
         self.close_callbacks: list[Callable[[Channel], None]] = []
         self._peer_id = peer_id
         self._network = network
@@ -166,6 +168,7 @@ class Messenger:
                 not is_member
                 and envelope.kind in (Kind.NOTIFICATION, Kind.REQUEST)
                 and not self.admission.is_awaited_denial(envelope.type_name)
+                and not self.accepts_unknown_sender(channel, envelope.type_name)
             ):
                 if envelope.kind == Kind.REQUEST and self.admission.lacks_halt_proof():
                     # A timeout of this request would close the channel before the sender's Denied.

@@ -1,0 +1,19 @@
+# A re-imaged first roster founded the fleet again, unreported
+
+**Found by** an independent test of the operator's procedures on real processes. A fleet grew from 3 to 8 boxes. The first 3 were re-imaged with their unused `data/`, and started while cut off.
+They committed a second round 1. After the link was back, both sides went on, and no peer reported a fork.
+
+**The founding cannot be prevented** while a fleet founds itself. These boxes have the files, and receive the messages, of their first start.
+Only `hubfleet start` for every new fleet would differ, and every existing procedure that omits it would then stall. A box that is re-imaged without `data/` is fenced.
+
+**Cause of the missing report.** Records were compared only over links. The added members are beyond the first roster, so they got no link, and their conflicting ledger was dropped.
+
+**Fix.** A peer compares its records with such an unknown peer. If they differ, it verifies that signed changes enrol that peer and include its own latest recovery, and the two exchange the gossip of the fork.
+The same comparison makes it rejoin after `recover`.
+
+**Failed first version.** Each side had a quorum of its own roster, so both stopped. A branch must now also outnumber the peers that only other branches have enrolled.
+That condition only withholds votes.
+
+**Cost.** Until the recovery, each such contact transfers a whole ledger.
+
+**Tests.** tests/simulation/test_second_founding.py. `test_reimaged_first_roster_does_not_found_the_fleet_again` is expected to fail.
