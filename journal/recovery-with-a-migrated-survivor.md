@@ -9,6 +9,10 @@
 That exemption let a survivor of another branch in, as an independent test showed: its rounds then replaced saved ones, although two surviving records differed.
 The survey now compares the latest round that both sides store, and refuses (`test_recovery_refuses_a_survivor_of_another_migrated_branch`).
 
-**Cost.** If such a survivor is on another branch from before the upgrade, and no other survivor has a record that shows it, that fork is not reported, and its rounds stand in for the lost ones. It has the files of an ordinary survivor.
+That comparison passed if the other survivors had lost every record that differs, and the other branch's rounds were then served in place of the lost ones.
+Such a survivor has the files of an ordinary one, so the survey now refuses unless another survivor proves its latest round.
 
-**Test.** `test_survivor_adopts_a_recovery_although_no_record_proves_its_migrated_round`.
+**Cost.** A survivor without a fork is refused too. The operator moves its files aside, and can restore its rounds after the recovery.
+
+**Tests.** That test, `test_recovery_includes_an_unproven_survivor_once_its_rounds_are_abandoned` and `test_survivor_adopts_a_recovery_although_no_record_proves_its_migrated_round`.
+The last required the survey to accept such a survivor. It now skips that check, and keeps its assertions for a proof that is lost after the survey.

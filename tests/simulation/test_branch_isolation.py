@@ -1,5 +1,7 @@
 """Rule S11: no peer, record or update passes from one branch of a fork to the other."""
 
+from unittest import mock
+
 import pytest
 
 from hubfleet.aggregation.vector_store import VectorKind
@@ -248,23 +250,68 @@ def test_migrated_rounds_that_cannot_be_compared_are_abandoned(end_old_release):
         assert host.peer.components.state.abandoned_rounds[0] == 3
 
 
+def start_unproven_survivors(simulation, end_old_release):  # noqa: F811
+    """Return three survivors. No record of the last two proves the migrated round of the first."""
+    stale, *others = simulation.hosts
+    stale.kill()
+    stale_round = stale.ledger.round
+    run_rounds(simulation, others, 6)
+    end_old_release()
+    run_rounds(simulation, others, 2)
+    stop_hosts(others)
+    remove_records(others[:2], range(1, stale_round + 2))
+    start_hosts([stale, *others[:2]])
+    simulation.run_for(30.0)
+    return [stale, *others[:2]]
+
+
 def test_survivor_adopts_a_recovery_although_no_record_proves_its_migrated_round(end_old_release):  # noqa: F811
+    """The patch stands for a proof that is lost after the survey."""
+    with open_simulation(*[1] * 7) as simulation:
+        stale, via, _ = survivors = start_unproven_survivors(simulation, end_old_release)
+
+        with mock.patch("hubfleet.peer.recovery_status.check_migrated_survivors"):
+            recover_fleet(simulation, via)
+
+        run_rounds(simulation, survivors, 2)
+        assert stale.get_status().is_voter
+
+
+def test_recovery_includes_an_unproven_survivor_once_its_rounds_are_abandoned(end_old_release):  # noqa: F811
+    with open_simulation(*[1] * 7) as simulation:
+        stale, via, _ = survivors = start_unproven_survivors(simulation, end_old_release)
+        with pytest.raises(ConflictError, match="may be on another branch"):
+            recover_fleet(simulation, via)
+        files = stale.disk.files.copy_files()
+        stale.restore_disk({f"abandoned/{path.split('/')[-1]}": data for path, data in files.items()})
+        stale.start()
+        simulation.run_for(30.0)
+
+        recover_fleet(simulation, via)
+
+        run_rounds(simulation, survivors, 2)
+        assert stale.get_status().is_voter
+
+
+def test_recovery_includes_a_lagging_survivor_whose_migrated_round_is_pruned(end_old_release):  # noqa: F811
     with open_simulation(*[1] * 7) as simulation:
         stale, *others = simulation.hosts
         stale.kill()
-        stale_round = stale.ledger.round
         run_rounds(simulation, others, 6)
         end_old_release()
+        run_rounds(simulation, others, 4)
+        commit_change(simulation, others[0], pruned_round_count=others[0].ledger.round - 1)
         run_rounds(simulation, others, 2)
-        stop_hosts(others)
-        remove_records(others[:2], range(1, stale_round + 2))
-        start_hosts([stale, *others[:2]])
+        stop_hosts(others[2:])
+        stale.start()
+        context = stale.peer.components.context
+        may_adopt = context.may_adopt
+        context.may_adopt = lambda ledger: may_adopt(ledger) and ledger.roster.version != 1
         simulation.run_for(30.0)
 
         recover_fleet(simulation, others[0])
 
         run_rounds(simulation, [stale, *others[:2]], 2)
-        assert stale.get_status().is_voter
 
 
 def test_pruned_migrated_records_are_repaired_while_every_holder_is_wiped_in_turn(end_old_release):  # noqa: F811
@@ -287,18 +334,9 @@ def test_pruned_migrated_records_are_repaired_while_every_holder_is_wiped_in_tur
 
 
 @pytest.mark.parametrize(
-    "first_lost_round",
-    [
-        6,
-        pytest.param(
-            3,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="no two surviving records differ"
-            ),
-        ),
-    ],
+    ("first_lost_round", "reason"), [(6, "has another record of round 5"), (3, "may be on another branch")]
 )
-def test_recovery_refuses_a_survivor_of_another_migrated_branch(end_old_release, first_lost_round):  # noqa: F811
+def test_recovery_refuses_a_survivor_of_another_migrated_branch(end_old_release, first_lost_round, reason):  # noqa: F811
     """The branches differ from round 3 on."""
     with open_simulation(2, 1, 2) as simulation:
         (stale, _), majority = create_fork(simulation, (4, 10))
@@ -313,7 +351,7 @@ def test_recovery_refuses_a_survivor_of_another_migrated_branch(end_old_release,
         majority[1].start()
         simulation.run_for(30.0)
 
-        with pytest.raises(ConflictError, match=f"{stale.name} has another record of round 5"):
+        with pytest.raises(ConflictError, match=f"{stale.name} {reason}"):
             recover_fleet(simulation, majority[0])
 
 

@@ -80,11 +80,12 @@ async def restore_initial_round(components: PeerComponents, plan: RecoveryPlan) 
 async def check_migrated_survivors(
     components: PeerComponents, reports: Sequence[StoreReport], parent: Ledger
 ) -> None:
-    """Raise ConflictError if a survivor from before parent's Ancestry is on another branch.
+    """Raise ConflictError if a survivor from before parent's Ancestry may be on another branch.
 
     The latest round whose hash both it and a current survivor store also covers all earlier rounds.
     """
-    first_round = min(parent.ancestry.first_round, max(report.round for report in reports))
+    newest = max(reports, key=lambda report: report.round)
+    first_round = min(parent.ancestry.first_round, newest.round)
 
     def list_known_rounds(report: StoreReport) -> set[int]:
         return {
@@ -119,6 +120,18 @@ async def check_migrated_survivors(
             name, holder = map(parent.roster.get_name, (report.peer_id, holders[number]))
             raise ConflictError(
                 f"peer {name} has another record of round {number} than {holder}, so the history has forked; to "
-                f"abandon the branch of {name}, stop it, move state, rounds/, archive/ and updates/ out of its "
-                "data/, and start it"
+                f"abandon the branch of {name}, stop it, move state, rounds/, archive/ and updates/ into "
+                "data/abandoned/, and start it"
+            )
+        # A survivor without stored rounds cannot serve one in place of a lost round.
+        number = report.latest_round
+        if (
+            any(report.stored_rounds)
+            and await fetch_hash(newest.peer_id, number) != report.latest_record_hash
+        ):
+            name = parent.roster.get_name(report.peer_id)
+            raise ConflictError(
+                f"peer {name} may be on another branch, since no other survivor has its record of round {number}; "
+                "stop it, move state, rounds/, archive/ and updates/ into data/abandoned/, and start it. If the "
+                "history has never forked, keep updates/, and restore the missing rounds after the recovery"
             )
