@@ -4,10 +4,13 @@ The first holder of a new round collects the confirmations of all five, and repo
 the coordinator. The next record then counts it as archived, which frees every copy in rounds/. From
 there on, each holder checks on the others and repairs their losses. An archive copy is deleted only
 after five other holders have each verified their own, or once an operator has pruned the round.
+
+The holders may all be destroyed after their confirmations, so some peers ask them again before they free a copy.
 """
 
 import asyncio
 import bisect
+import itertools
 import math
 from collections.abc import Callable
 
@@ -26,7 +29,7 @@ from hubfleet.distribution.archive_pruning import Pruner
 from hubfleet.distribution.archive_space import CHECK_HEARTBEATS, ArchiveSpace, get_min_holder_count
 from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import History
-from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
+from hubfleet.distribution.placement import ARCHIVE_COPY_COUNT, MIN_COPY_COUNT, Placement
 from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.links import Links
@@ -36,6 +39,8 @@ from hubfleet.transport.messenger import Reply
 
 RECENT_ROUND_COUNT = 2  # Kept on every peer, for neighbours that are slightly behind.
 NEW_ROUND_WINDOW = 64
+CHECKING_VOTER_COUNT = 2 * ARCHIVE_COPY_COUNT
+"""The voters that keep a copy in rounds/ until the holders have answered. The holders can be among them."""
 REPAIR_HEARTBEATS = 4
 DECLINED_REPAIR_HEARTBEATS = 60
 """The interval of the checks of a round that more peers decline than hold. It is near that of the default period."""
@@ -74,6 +79,9 @@ class Archive:
         self._drain: ArchiveDrain | None = None
         self._surplus_rounds: list[int] = []
         self._surplus_changed = Signal()
+        self._unchecked_rounds: list[int] = []
+        """The obsolete rounds whose holders this peer asks before it deletes them."""
+        self._unchecked_changed = Signal()
         self._declined_rounds: dict[int, list[int]] = {}
         """The confirmed holders of each round that is not checked again before _declined_check_time."""
         self._declined_check_time = -math.inf
@@ -88,6 +96,7 @@ class Archive:
                 self._holders.run(),
                 self._copies.run(),
                 self._archive_new_rounds(),
+                self._remove_checked_rounds(),
                 self._repair_old_rounds(),
                 self._release_surplus_copies(),
                 self._scrub_copies(),
@@ -191,12 +200,58 @@ class Archive:
                     self.confirmed_rounds[number] = None
             if not self.confirmed_rounds.keys().isdisjoint(results):
                 self.confirmed_changed.notify()
-            for round_number in list(filter(self._is_obsolete, self._store.recent_rounds)):
-                await self.pruner.remove_round(round_number, self._is_obsolete)
+            obsolete_rounds = list(filter(self._is_obsolete, self._store.recent_rounds))
+            self._unchecked_rounds = unchecked_rounds = list(
+                filter(self._must_check_holders, obsolete_rounds)
+            )
+            self._unchecked_changed.notify()
+            for round_number in obsolete_rounds:
+                if round_number not in unchecked_rounds:
+                    await self.pruner.remove_round(round_number, self._is_obsolete)
             if disseminator.held_round == held_round:
                 await disseminator.held_changed.wait(
                     context.heartbeat_interval * (1 if rounds else REPAIR_HEARTBEATS)
                 )
+
+    def _must_check_holders(self, round_number: int) -> bool:
+        """Return whether fewer than CHECKING_VOTER_COUNT voters precede this peer on the ring of round_number.
+
+        Only those count that have voted in the latest round and were live in round_number, and so should have it.
+        """
+        context, commit = self._context, self._store.find_cached_commit(round_number)
+        if not self._copies.has_files(round_number) or self.pruner.is_released(round_number):
+            return False
+        voters, voter_count = context.ledger.commit.voters or context.roster.bitmap, 0
+        if commit and commit.record.live_peers:
+            voters &= commit.record.live_peers
+        for peer_id in self._placement.iterate_peers(round_number):
+            if peer_id == context.peer_id:
+                return True
+            voter_count += has_bit(voters, peer_id)
+            if voter_count == CHECKING_VOTER_COUNT:
+                break
+        return False
+
+    async def _remove_checked_rounds(self) -> None:
+        while True:
+            await self._unchecked_changed.wait_until(lambda: self._unchecked_rounds)
+            rounds, self._unchecked_rounds = self._unchecked_rounds[-NEW_ROUND_WINDOW:], []
+            rounds = list(filter(self._copies.has_files, rounds))
+            results = await run_concurrently(map(self._secure_min_copies, rounds))
+            for round_number in itertools.compress(rounds, results):
+                await self.pruner.remove_round(round_number, self._is_obsolete)
+
+    async def _secure_min_copies(self, round_number: int) -> bool:
+        """Return whether MIN_COPY_COUNT peers have an archive copy now. If needed, archive the round as a new one."""
+        holders = self._holders
+        present = self._select_present_holders(round_number, lambda _: True)
+        assigned = self._placement.select_holders(round_number, lambda _: True)
+        if await holders.has_min_copies(round_number, [item for item in assigned if item in present]):
+            return True
+        results = await holders.request_copies(
+            [round_number], self._select_present_holders, verified_since=-math.inf, is_urgent=True
+        )
+        return len(list_confirmed_holders(results[round_number])) >= MIN_COPY_COUNT
 
     def _is_left_to_holders(self, round_number: int) -> bool:
         is_recent = round_number > self._disseminator.held_round - RECENT_ROUND_COUNT

@@ -9,9 +9,10 @@ import msgspec
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.history import Branch, History
+from hubfleet.distribution.placement import MIN_COPY_COUNT
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId, Roster, Settings
-from hubfleet.runtime.tasks import get_time, run_concurrently
+from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 from hubfleet.transport.channel import Message
 
 MAX_ROUNDS_PER_REQUEST = 1024
@@ -107,6 +108,24 @@ class ArchiveHolders:
     async def probe_failing_peers(self) -> None:
         request = KeepRounds((), self._history.get_branch(0))
         await run_concurrently([self._send_request(peer_id, request) for peer_id in self.failing_since])
+
+    async def has_min_copies(self, round_number: int, peer_ids: list[int]) -> bool:
+        """Return whether MIN_COPY_COUNT of peer_ids report an archive copy within request_timeout."""
+        context, request = self._context, KeepRounds((round_number,), self._history.get_branch(round_number))
+        answers: list[bool] = []
+        answered = Signal()
+
+        async def ask_peer(peer_id: int) -> None:
+            answers.append(await self._send_request(peer_id, request) == [CopyState.KEPT])
+            answered.notify()
+
+        for peer_id in peer_ids:
+            context.tasks.spawn(ask_peer(peer_id))
+        await answered.wait_until(
+            lambda: sum(answers) >= MIN_COPY_COUNT or len(answers) == len(peer_ids),
+            context.settings.request_timeout,
+        )
+        return sum(answers) >= MIN_COPY_COUNT
 
     async def request_copies(
         self,
