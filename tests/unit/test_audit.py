@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hubfleet.api.admin_client import AdminClient
+from hubfleet.api.schema import UnauthorizedError
 from hubfleet.audit.checks import check_ledger
 from hubfleet.audit.live import run_audit
 from hubfleet.errors import ApiConnectionError, HubfleetError, PrunedError, UnavailableError
@@ -136,6 +137,19 @@ def test_good_fleet_passes_although_a_peer_is_down() -> None:
     assert list_failed_checks(FakeClient(), unreachable, FakeClient()) == set()
     with pytest.raises(UnavailableError, match="no peer reports a round"):
         list_failed_checks(unreachable)
+
+
+def test_peer_that_refuses_its_token_is_skipped() -> None:
+    def refuse_token(round_number):
+        raise UnauthorizedError("wrong token")
+
+    replaced = FakeClient()
+    replaced.get_round = refuse_token
+
+    report = audit_clients({"a": replaced, "b": FakeClient()})
+    assert (list(report.skipped_peers), report.source_peer, report.violations) == (["a"], "b", [])
+    with pytest.raises(UnavailableError, match="wrong token"):
+        audit_clients({"a": replaced})
 
 
 @pytest.mark.parametrize("field", ["model_hash", "record_hash"])

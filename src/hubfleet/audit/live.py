@@ -9,6 +9,7 @@ import msgspec
 
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client import Client
+from hubfleet.api.schema import UnauthorizedError
 from hubfleet.audit.checks import (
     LedgerChecker,
     RoundClaim,
@@ -86,6 +87,7 @@ def _ask_peers(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[st
     forks: dict[str, ForkView] = {}
 
     def ask_peer(name: str) -> None:
+        peer_claims: list[RoundClaim] = []
         try:
             status = clients[name].get_status()
             if status.peer != name:  # A later member may have the address of a removed one.
@@ -96,11 +98,17 @@ def _ask_peers(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[st
                 raise UnavailableError("it is locked out of the fleet, and reaches no holder")
             if status.round is None or status.model_hash is None:
                 raise UnavailableError(f"its state is {status.state}, and `hubfleet status` says why")
-            claims.append(RoundClaim(name, status.round, status.model_hash))
+            peer_claims.append(RoundClaim(name, status.round, status.model_hash))
             view = clients[name].get_round(status.round)
-            claims.append(RoundClaim(name, status.round, view.model_hash, view.record_hash))
+            peer_claims.append(RoundClaim(name, status.round, view.model_hash, view.record_hash))
         except (UnavailableError, NotFoundError, PrunedError) as error:
             skipped_peers[name] = str(error)
+        except (
+            UnauthorizedError
+        ) as error:  # The status is public, and may be that of another peer with this name.
+            skipped_peers[name] = f"its directory may have been replaced: {error}"
+            peer_claims.clear()
+        claims.extend(peer_claims)
 
     with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as pool:
         list(pool.map(ask_peer, clients))
