@@ -104,6 +104,7 @@ byte incarnation;                   /* of the store of peer 0 */
 bit has_copy;                       /* a copy of peer 0, taken after prepare-move */
 byte copy_vote, copy_started, copy_incarnation;
 bit is_prepared;
+bit has_activated_new_peer;         /* every origin is assumed to know it */
 
 /* The generation that writes a registry. */
 byte origin_peer, members, askers, writers, written_incarnation;
@@ -210,7 +211,8 @@ inline write_registry() {
 
 #define HAS_VOTED(peer) (peers[peer].vote != 0)
 #define HAS_SPONSOR \
-    (!SPONSORS || (COUNTED_WRITERS & (SPONSORS | SELECT_PEERS(HAS_VOTED))) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR)
+    (!SPONSORS || has_activated_new_peer \
+     || (COUNTED_WRITERS & (SPONSORS | SELECT_PEERS(HAS_VOTED))) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR)
 
 inline clear_generation() {
     origin_peer = 0;
@@ -232,6 +234,7 @@ inline end_generation() {
             :: peer_index == 0 && HAS_MOVE && incarnation == 0 && MUTATION != NO_ACTIVATION -> incarnation = ACTIVATED
             :: else -> peers[peer_index].is_registered = true
             fi;
+            has_activated_new_peer = has_activated_new_peer || SPONSORS && !CONTAINS(SPONSORS, peer_index);
             save_registry(peer_index)
         :: else
         fi

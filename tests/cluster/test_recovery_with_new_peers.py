@@ -56,8 +56,17 @@ def test_new_peers_of_a_recovery_start_with_a_moved_survivor(
     start_new_peers(create_workload, tmp_path, move_survivor)
 
 
+def test_joined_new_peers_restart_without_the_survivors_before_the_first_vote(
+    create_workload: WorkloadFactory, tmp_path: Path
+) -> None:
+    start_new_peers(create_workload, tmp_path, lambda fleet, name: None, restarts_alone=True)
+
+
 def start_new_peers(
-    create_workload: WorkloadFactory, tmp_path: Path, change_survivor: Callable[[Any, str], None]
+    create_workload: WorkloadFactory,
+    tmp_path: Path,
+    change_survivor: Callable[[Any, str], None],
+    restarts_alone: bool = False,
 ) -> None:
     workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
     fleet = workload.fleet
@@ -73,9 +82,21 @@ def start_new_peers(
         [report] = parse_lines(run_as_admin(fleet, first, "recover", *options))
         change_survivor(fleet, second)
 
-        for directory in report["directories"]:
+        def start_process(directory: str) -> subprocess.Popen[bytes]:
             process = stack.enter_context(subprocess.Popen(build_command("run", directory)))
             stack.callback(process.kill)
             fleet.clients[Path(directory).name] = Client.from_peer_directory(directory)
+            return process
 
+        processes = list(map(start_process, report["directories"]))
         workload.wait_until_voting(first, *NEW_NAMES)
+
+        if restarts_alone:
+            fleet.kill(first)
+            fleet.kill(second)
+            for process in processes:
+                process.kill()
+                process.wait()
+            for directory in report["directories"]:
+                start_process(directory)
+            workload.wait_until_voting(*NEW_NAMES)

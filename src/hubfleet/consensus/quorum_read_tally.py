@@ -210,8 +210,10 @@ class Generation:
         return (registry.bitmap | get_listed_peers(ledger)) & ~superseded
 
     def _is_write_quorum(self, ledger: Ledger, writers: int) -> bool:
+        """A sponsor must know that a new peer has started. The activation of one shows that a sponsor saved that."""
         sponsors = get_sponsors(ledger, self._highest_round)
-        return ledger.roster.is_quorum(writers) and bool(writers & sponsors or not sponsors)
+        activated = self.registry.activated_bitmap & ledger.roster.bitmap & ~sponsors
+        return ledger.roster.is_quorum(writers) and bool(writers & sponsors or activated or not sponsors)
 
     def _has_all_answers(self, ledger: Ledger) -> bool:
         """Return whether all peers that could contradict the unused or moved stores have answered, and none does."""

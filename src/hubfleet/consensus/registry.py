@@ -170,8 +170,8 @@ def is_unfounded(ledger: Ledger, started: int, highest_round: int) -> bool:
 def get_sponsors(ledger: Ledger, highest_round: int) -> int:
     """Return the survivors of a recovery if they are no quorum and no vote has followed it, or else 0.
 
-    Until that vote, one of them is in each quorum that registers a peer, so together they know every new peer
-    that has started.
+    Until that vote, one of them is in the first quorum that registers a new peer, so together they know whether
+    any has started.
     """
     roster = ledger.roster
     if roster.timeline is None or max(ledger.round, highest_round) != roster.timeline.first_round:

@@ -1,0 +1,7 @@
+# Joined new peers of a recovery waited for a survivor after a restart
+
+- **Found by** an independent test of `recover --inventory` on real processes. The new peers had joined, and restarted before the first vote, with the only survivor lost. Four of five peers were intact, none voted, and `recover` refused.
+- **Cause.** Until that vote, every quorum read needed a survivor. The survivors need only know that some new peer has started, since they then vouch for none.
+- **Fix.** A quorum read needs no survivor once its registry has the activation of a new peer, which follows a registration with one.
+- **Cost.** None.
+- **Tests.** `test_joined_new_peers_restart_without_the_survivors_before_the_first_vote`, and the configurations `recovery` and `two_survivors` of spec/founding.pml.
