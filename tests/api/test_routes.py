@@ -134,3 +134,8 @@ def test_metrics_count_traffic_and_each_update_once(fleet):
     assert samples[count_key] == 1 and samples["hubfleet_update_latency_seconds_sum",] > 0
     assert samples["hubfleet_round",] > base_round and samples["hubfleet_sent_bytes_total",] > 0
     assert (samples["hubfleet_state", "active"], samples["hubfleet_state", "isolated"]) == (1, 0)
+
+
+def test_large_renewal_request_has_the_documented_error_code(fleet):
+    response = send_request(fleet.paths[0], "POST", "/v1/certificates", bytes(2**20 + 1))
+    assert (response.status, response.get_error_code()) == (413, "body_too_large")

@@ -358,3 +358,17 @@ def test_full_archive_is_no_stall_while_a_cleanup_can_end_it(seed):
         simulation.run_for(300.0)
 
         assert (health.phase, health.round) == ("archive_full", via.ledger.round)
+
+
+def test_problem_of_a_peer_that_falls_silent_is_named_until_it_is_unreachable():
+    with run_fleet(3, 2, 2, round_period=60.0) as fleet:
+        hubs = fleet.hosts[0].get_status().hubs
+        failing_host = next(host for host in fleet.hosts[::-1] if host.name != hubs[0])
+        fleet.trainer_errors[failing_host] = "camera offline"
+        fleet.simulation.run_for(20)
+
+        failing_host.pause()
+
+        for _ in range(24):
+            fleet.simulation.run_for(0.5)
+            assert failing_host.name in fleet.fetch_health(fleet.hosts[0]).summary

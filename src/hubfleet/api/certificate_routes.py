@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 
 from hubfleet.api.bodies import create_json_response
-from hubfleet.api.schema import BadRequestError
+from hubfleet.api.schema import BadRequestError, BodyTooLargeError
 from hubfleet.context import PeerContext
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.bitmap import has_bit
@@ -29,7 +29,11 @@ class CertificateRoutes:
 
     async def relay_requests(self, request: web.Request) -> web.Response:
         try:
-            requests = _decoder.decode(await request.read())  # aiohttp refuses more than 1 MiB.
+            requests = _decoder.decode(await request.read())
+        except web.HTTPRequestEntityTooLarge:
+            raise BodyTooLargeError(
+                f"the body must have fewer than {request.client_max_size} bytes"
+            ) from None
         except (msgspec.DecodeError, UnicodeError) as error:
             raise BadRequestError(f"the body is not a list of renewal requests: {error}") from None
         if not self._context.messenger.is_started:

@@ -81,3 +81,10 @@ def test_named_parameter_that_is_tied_to_a_named_statistic_has_its_kind():
 def test_zero_parameter_that_is_tied_to_a_named_statistic_has_its_kind(shape):
     zeros = np.zeros(shape, np.float32)
     assert classify_tensors({"head.bias": zeros, "prior.mean": zeros}) == {"head.bias", "prior.mean"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dither depends on the flat index")
+def test_transposed_copy_of_a_16_bit_tensor_stays_equal():
+    ones, change = np.ones((4, 8), np.float16), np.full((4, 8), 2.0**-11, np.float16)
+    result = apply_mean({"encoder": ones, "decoder": ones.T}, {"encoder": change, "decoder": change.T})
+    assert result["encoder"].tolist() == result["decoder"].T.tolist()

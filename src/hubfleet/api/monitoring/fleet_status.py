@@ -12,7 +12,7 @@ from contextlib import suppress
 
 from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.consensus.messages import Condition, Notice
-from hubfleet.ledger.bitmap import encode_bitmap, list_bits, make_bitmap
+from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.peer.coordinator import Coordinator
 from hubfleet.peer.peer import Peer
@@ -170,8 +170,14 @@ class FleetStatusExchange:
                 raise RefusedError("the liveness check is in progress")
         elif live_peers.bit_count() < max(1, follower.heard_peer_count):
             raise RefusedError("the liveness check is in progress")
-        oldest_time = now - 1.5 * context.heartbeat_interval
-        notices = tuple(notice for notice, time in coordinator.notice_times.items() if time > oldest_time)
+        max_age = 1.5 * context.heartbeat_interval
+        # Only a later response withdraws a notice, so that of a silent peer lasts while the peer counts as heard.
+        overdue = live_peers & ~liveness.get_live_peers(now, max_age)
+        notices = tuple(
+            notice
+            for notice, time in coordinator.notice_times.items()
+            if now - time <= (context.settings.failure_timeout if has_bit(overdue, notice[0]) else max_age)
+        )
         fenced = make_bitmap(peer_id for peer_id, condition, _ in notices if condition == Condition.FENCED)
         return FleetStatus(
             context.ledger.round + 1,
