@@ -12,6 +12,9 @@ Naming one survivor as the only witness would help only while that one runs, and
 In spec/founding.pml with 2 survivors and 2 new peers, the current rule is safe, and the mutation `ONE_SPONSOR_SUFFICES` forks.
 
 A survivor that is moved before that first vote stops the new peers too, although it runs. An old copy of its prepared directory and re-imaged new peers would have the same files.
+With a second, unmoved survivor a fix may exist: every survivor would save each new peer before its claim. That needs a write without a quorum, and was not built.
+A model check of a moved survivor was inconclusive. With 4 peers it did not finish in 400 s. With 3, the current rule fails too, by a trace in which a store
+counts as a writer before the generation has its incarnation. `Generation._get_entries` excludes such a store, and the model does not.
 
 `status` names the absent peers and `hubfleet recover`, and the manual now states the condition.
 
