@@ -251,3 +251,28 @@ def test_client_restricts_the_mode_of_the_token(peers):
     peers[0].token_path.chmod(0o644)
     peers[0].read_token()
     assert stat.S_IMODE(peers[0].token_path.stat().st_mode) == 0o600
+
+
+@pytest.mark.parametrize("failing_index", range(7))
+def test_retry_publishes_no_file_whose_fsync_has_failed(peers, tmp_path, monkeypatch, failing_index):
+    """Linux marks the pages clean after a failed fsync, so a second fsync succeeds without writing them."""
+    credentials = AdminDirectory(tmp_path / "admin").authority.issue_credentials(0, 1)
+    sync_indexes, lost_path = itertools.count(), tmp_path / "lost"
+
+    def sync_or_fail(path):
+        if next(sync_indexes) >= failing_index and path.is_file() and not lost_path.exists():
+            lost_path.hardlink_to(path)
+            raise OSError(errno.EIO, "Input/output error")
+
+    def rename_if_durable(source, target):
+        assert not (lost_path.exists() and source.samefile(lost_path))
+        os.rename(source, target)
+
+    monkeypatch.setattr("hubfleet.provisioning.key_store.sync_path", sync_or_fail)
+    monkeypatch.setattr(Path, "rename", rename_if_durable)
+    with pytest.raises(OSError, match="Input/output"):
+        replace_credentials(peers[0], credentials)
+
+    replace_credentials(peers[0], credentials)
+
+    assert open_keyring(peers[0]).credentials.certificate == credentials.certificate

@@ -52,8 +52,11 @@ def _list_files(directory: PeerDirectory, credentials: Credentials) -> list[tupl
 
 def _publish_credentials(directory: PeerDirectory, credentials: Credentials) -> None:
     for path, data, mode in _list_files(directory, credentials):
-        if not _has_content(path, data):
-            _stage_file(path, data, mode).rename(path)
+        if _has_content(_get_temporary_path(path), data):  # It was staged, so no space is needed.
+            sync_path(_get_temporary_path(path))
+            _get_temporary_path(path).rename(path)
+        elif not _has_content(path, data):
+            _replace_file(path, data, mode)
     sync_path(directory.path)
     (directory.path / PENDING_NAME).unlink()
 
@@ -64,13 +67,20 @@ def _replace_file(path: Path, data: bytes, mode: int) -> None:
 
 
 def _stage_file(path: Path, data: bytes, mode: int) -> Path:
-    """Return a durable temporary file with data. It needs no space if an earlier call has written it."""
-    temporary_path = path.with_name(f"{path.name}.tmp")
-    if not _has_content(temporary_path, data):
-        temporary_path.unlink(missing_ok=True)
+    """Return a new, durable temporary file with data."""
+    temporary_path = _get_temporary_path(path)
+    temporary_path.unlink(missing_ok=True)
+    try:
         write_file(temporary_path, data, mode)
-    sync_path(temporary_path)
+        sync_path(temporary_path)
+    except OSError:
+        temporary_path.unlink(missing_ok=True)  # After a failed fsync, only the page cache has data.
+        raise
     return temporary_path
+
+
+def _get_temporary_path(path: Path) -> Path:
+    return path.with_name(f"{path.name}.tmp")
 
 
 def _has_content(path: Path, data: bytes) -> bool:
