@@ -1,4 +1,4 @@
-# Control traffic of short rounds delayed a slow site
+# Control traffic of short rounds delays a slow site (reduced, still open)
 
 **Found by** an [independent load test](site-imports-several-rounds.md): lags of 61 to 89 s for 8 real peers on 1 Mbit/s, with a model of 19 s and rounds of 2 s.
 
@@ -11,7 +11,7 @@ The figures below are simulated, for 12 peers and a model of 20 s, over 150 s on
 | Each download first waited half a heartbeat for the site's links, as after a start | A lagging peer does not | 1 s per download | none |
 | One late liveness check changed the site's ranks, which added importers | A lagging peer ranks by the checks of five rounds | With only the first two fixes, seed 0 broke P4 | |
 
-The longest lag fell from 59.5, 58 and 54.5 s to 50, 51 and 47.5 s. One run of the real case, on an overloaded machine, had 57 s, for round 3. So the margin at the limit of 20 s stays small.
+The longest lag fell from 59.5, 58 and 54.5 s to 50, 51 and 47.5 s. Two runs of the real case, on an overloaded machine, had 57 and 62 s. So it can still miss P4. Those runs were not traced.
 
 **Rejected.** Remembering who has declined: holders with different memories would have a substitute fetch and release a round in turn.
 Heartbeats are still bounded per link only, since any link may be the only one that works.
@@ -20,3 +20,5 @@ Heartbeats are still bounded per link only, since any link may be the only one t
 notice after up to 60 heartbeats, which is about the interval at the default period.
 
 **Test.** `test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up`. Its lags were just within the limit before, so it now bounds both counts too.
+`test_slow_site_catches_up_in_time_with_the_packet_overhead_of_control_traffic` is expected to fail. It is harsher than the real case: with 12 peers on 0.4 Mbit/s, the site
+loses its quorum contact, and it broke P4 before these fixes too. With the real case's sizes, the simulator shows only 47 s (51.5 s before). Its links have no queues.

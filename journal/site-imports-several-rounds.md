@@ -16,7 +16,7 @@ With only the first of these, 12 simulated peers still missed 60 s. With all thr
 
 **Test.** `test_site_follows_rounds_that_are_shorter_than_a_download`.
 
-**[Fixed later](control-traffic-delayed-a-slow-site.md).** With 8 real peers on 1 Mbit/s, a model of 19 s and rounds of 2 s, an independent test measured lags of 61 to 89 s. Two traced runs had 62 and 72 s.
+**Still open, but [reduced later](control-traffic-delayed-a-slow-site.md).** With 8 real peers on 1 Mbit/s, a model of 19 s and rounds of 2 s, an independent test measured lags of 61 to 89 s. Two traced runs had 62 and 72 s.
 Nearly every model had a single importer, and still took 26 s or more: only 14.4 of the link's 24.2 MB were chunks. Heartbeats took 2.9 MB despite the throttle, and small replies 1.6 MB.
 The throttle bounds each link, and a site has many. A bound per site was not attempted. The simulator's frames up to 1,500 bytes take no bandwidth, which hid this.
 `test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up` shapes them too, and failed on 1 of 3 seeds with 12 peers and a model of 20 s.

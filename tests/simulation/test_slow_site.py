@@ -7,7 +7,7 @@ import pytest
 
 from hubfleet.ledger.roster import Settings
 from hubfleet.transport.channel import Envelope
-from simulator import FleetConfig, Simulation, Site, connection
+from simulator import FleetConfig, Simulation, Site, Violation, connection
 
 MODEL_BYTES = 10**6
 
@@ -69,6 +69,18 @@ def test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up(mon
         round_count = simulation.history.latest_round
         assert 0 < wan_counts["GetLedger"] < 3 * round_count  # Fewer than half of the 6 gateways.
         assert 0 < wan_counts["KeepRounds"] < 2 * 5 * 12 * round_count  # Twice from 5 holders to each peer.
+
+
+@pytest.mark.xfail(raises=(AssertionError, Violation), reason="the throttle bounds each link, not the site")
+def test_slow_site_catches_up_in_time_with_the_packet_overhead_of_control_traffic(monkeypatch):
+    monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)
+    monkeypatch.setattr(connection, "FRAME_OVERHEAD_BYTES", 160)  # With TLS, TCP, IP, Ethernet and one ACK.
+    config = create_config(12, 20, Settings(round_period=2.0, collect_timeout=2.0))
+    with Simulation(config, 0) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1)
+
+        assert measure_max_lag(simulation, simulation.hosts[-12:], 150) <= 60
 
 
 def test_deltas_in_memory_do_not_grow_with_the_lagging_sites():
