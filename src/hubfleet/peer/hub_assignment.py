@@ -159,7 +159,11 @@ class HubAssignment:
 
     def find_unusable(self, peers: int, now: float) -> int:
         """Return the bitmap of those of peers that must hold no chunks."""
-        usable = self.get_candidates(now) | 1 << self._coordinator
+        usable = self.get_candidates(now)
+        # A quarantined coordinator does not always step down, and may have no space for chunks.
+        has_replacement = usable & ~self._replaced_hubs
+        if not (has_replacement and has_bit(self._liveness.quarantined, self._coordinator)):
+            usable |= 1 << self._coordinator
         if now - self._start_time < self._settings.request_timeout:
             # Replacing a hub that is merely slow to respond would waste what was sent to it.
             usable |= ~self._liveness.ever_live_peers & ~self.unreachable_peers & ~self.slow_peers
@@ -182,7 +186,7 @@ class HubAssignment:
 
     def exclude_peers(self, peers: int, now: float) -> None:
         self._replaced_hubs |= peers & make_bitmap(self.hubs)
-        previous, self.hubs = self.hubs, self.replace_hubs(peers, now)
+        previous, self.hubs = self.hubs, self.replace_hubs(peers, now) or [self._coordinator]
         if lost := [self._roster.get_name(hub) for hub in previous if hub not in self.hubs]:
             added = [self._roster.get_name(hub) for hub in self.hubs if hub not in previous]
             logger.info("replacing hubs %s by %s", lost, added)

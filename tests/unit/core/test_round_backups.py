@@ -4,8 +4,8 @@ import pytest
 
 from hubfleet.consensus.messages import Flag
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
-from hubfleet.peer.round import Phase
-from tests.unit.core.round_script import PEERS, USUAL_FLAGS, RoundScript, create_ledger
+from hubfleet.peer.round import MAX_SELECTIVE_BALLOT_NUMBER, Phase
+from tests.unit.core.round_script import PEERS, RESULT, USUAL_FLAGS, RoundScript, create_ledger
 from tests.unit.core.test_round import BACKUP_SECONDS, QUORUM, list_excluded_peers
 
 
@@ -74,3 +74,34 @@ def test_hub_that_reports_its_uplink_as_slow_is_replaced_if_others_are_faster(
     script.respond(slow_holders=tuple((peer_id, peer_id) for peer_id in reporting_peers))
     script.run_for(5.0)
     assert (script.phase, script.heartbeat.hubs) == (Phase.COLLECT, expected_hubs)
+
+
+@pytest.mark.parametrize(
+    ("hub_count", "quarantined_peers", "expected_hubs"),
+    [(1, (0,), (1,)), (3, (0,), (3, 1, 2)), (1, PEERS, (0,))],
+)
+def test_quarantined_coordinator_of_a_high_ballot_gives_its_shard_to_a_candidate(
+    hub_count, quarantined_peers, expected_hubs
+):
+    script = RoundScript(
+        create_ledger(hub_count=hub_count), ballot=(MAX_SELECTIVE_BALLOT_NUMBER + 1, 0, 0, 0)
+    )
+    script.flags.update(dict.fromkeys(quarantined_peers, USUAL_FLAGS | Flag.QUARANTINED))
+    script.respond()
+    plan_id = script.heartbeat.plan_id
+    script.run_for(30.0)
+    assert (script.outcome, script.heartbeat.hubs, script.heartbeat.plan_id) == (None, expected_hubs, plan_id)
+    script.submit()
+    script.return_shards()
+    script.report_draft({RESULT: PEERS})
+    assert script.list_included_peers() == [*PEERS]
+
+
+def test_quarantined_coordinator_is_the_hub_again_if_the_last_candidate_is_lost():
+    script = RoundScript(create_ledger(hub_count=1), ballot=(MAX_SELECTIVE_BALLOT_NUMBER + 1, 0, 0, 0))
+    script.flags = {peer_id: USUAL_FLAGS | Flag.QUARANTINED * (peer_id != 1) for peer_id in PEERS}
+    script.respond()
+    assert script.heartbeat.hubs == (1,)
+    del script.flags[1]
+    script.run_to_next_plan()
+    assert (script.heartbeat.hubs, list_excluded_peers(script)) == ((0,), [1])
