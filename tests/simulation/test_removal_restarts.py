@@ -3,9 +3,12 @@
 import pytest
 
 from hubfleet.consensus.voter import Voter
+from hubfleet.distribution.archive_drain import ListRounds
+from hubfleet.distribution.archive_space import WORKING_ROUND_COUNT
 from hubfleet.ledger.roster import Settings
 from tests.simulation.test_membership import run_fleet, run_rounds, submit_change
 from tests.simulation.test_removal_checks import get_refusal
+from tests.simulation.test_working_space import set_free_rounds
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -59,3 +62,50 @@ def test_rounds_span_both_sites_after_a_removal_of_one_has_failed(is_refused):
         run_rounds(simulation, 4)
 
         assert len({host.site for host in simulation.list_round_holders(round_number)}) == 2
+
+
+def fill_archive(simulation):
+    run_rounds(simulation, 30)
+    set_free_rounds(simulation.hosts, WORKING_ROUND_COUNT - 2)
+    simulation.run_for(60.0)
+
+
+def count_archived_rounds(hosts):
+    return sum(len(host.peer.components.store.archived_rounds) for host in hosts)
+
+
+def test_peers_that_restart_while_the_archive_is_full_release_copies_after_one_round():
+    with run_fleet(3, 2, 2) as simulation:
+        fill_archive(simulation)
+        enlarged = [simulation.hosts[index] for index in (0, 3, 5)]
+        full = simulation.list_other_hosts(enlarged)
+        stalled_round, copy_count = simulation.history.latest_round, count_archived_rounds(full)
+        for host in full:
+            host.kill()
+            host.start()
+        simulation.run_for(120.0)
+        assert simulation.history.latest_round == stalled_round
+
+        set_free_rounds(enlarged, 10**6)
+        simulation.run_for(180.0)
+
+        assert count_archived_rounds(full) < copy_count - 10
+        assert simulation.history.latest_round == stalled_round + 1
+        set_free_rounds(full, 10**6)
+
+
+def test_interrupted_removal_does_not_keep_the_archive_full():
+    with run_fleet(3, 2, 2) as simulation:
+        fill_archive(simulation)
+        enlarged = [simulation.hosts[index] for index in (0, 3, 5)]
+        full = simulation.list_other_hosts(enlarged)
+        copy_count, history = count_archived_rounds(full), full[0].peer.components.history
+        request = ListRounds(0, history.get_branch(0), is_leaving=True)
+        for host in enlarged:
+            simulation.call_peer(full[0], lambda _, host=host: history.call(host.id, request, list[int]))
+
+        set_free_rounds(enlarged, 10**6)
+        simulation.run_for(180.0)
+
+        assert count_archived_rounds(full) < copy_count - 10
+        set_free_rounds(full, 10**6)

@@ -61,6 +61,7 @@ class Archive:
         vector_size: int,
         get_quorum_time: Callable[[], float],
         get_space_error_count: Callable[[], int],
+        is_coordinator_idle: Callable[[], bool],
     ) -> None:
         self.confirmed_rounds: dict[int, None] = {}
         """Rounds that all holders have confirmed to this peer, and that no record counts as archived yet."""
@@ -74,7 +75,14 @@ class Archive:
         self._placement = placement
         self._holders = holders = ArchiveHolders(context, history, get_quorum_time)
         self._copies = ArchiveCopies(
-            context, store, disseminator, history, self.space, self.pruner, holders.has_quorum_contact
+            context,
+            store,
+            disseminator,
+            history,
+            self.space,
+            self.pruner,
+            holders.has_quorum_contact,
+            is_coordinator_idle,
         )
         self._drain: ArchiveDrain | None = None
         self._surplus_rounds: list[int] = []
@@ -102,6 +110,10 @@ class Archive:
                 self._scrub_copies(),
             ]
         )
+
+    def is_too_full_for_round(self) -> bool:
+        """Return Flag.FULL. The one round whose commit unpins surplus copies may use the working space."""
+        return not self.space.has_room(may_use_working_space=self._copies.has_surplus_awaiting_commit)
 
     def compute_cleanup_seconds(self) -> float:
         """Return the time from a commit until the copies that it made obsolete are deleted, and space shows that."""

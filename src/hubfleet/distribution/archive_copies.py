@@ -41,6 +41,7 @@ class ArchiveCopies:
         space: ArchiveSpace,
         pruner: Pruner,
         has_quorum_contact: Callable[[], bool],
+        is_coordinator_idle: Callable[[], bool],
     ) -> None:
         self._context = context
         self._store = store
@@ -49,6 +50,7 @@ class ArchiveCopies:
         self._space = space
         self._pruner = pruner
         self._has_quorum_contact = has_quorum_contact
+        self._is_coordinator_idle = is_coordinator_idle
         self._checks = PacedQueue(context, self._check_round)
         self._fetches = PacedQueue(context, self._fetch_round, self._compute_link_seconds)
         self._changed = Signal(disseminator.held_changed)
@@ -59,6 +61,9 @@ class ArchiveCopies:
         """For each copy that a hand-over relies on, the last round in which its change can commit."""
         self._inherited_rounds: set[int] = set()
         """The copies that an earlier process may have pinned for a change that can still commit."""
+        self._has_inherited_surplus = False
+        self._is_awaiting_commit = False
+        """The next commit clears _inherited_rounds."""
         self._leases: dict[int, asyncio.Task[None]] = {}
         """For each peer that prepares this peer's removal, a task that runs while that removal can commit."""
         self._write_failure_time = -math.inf
@@ -78,19 +83,36 @@ class ArchiveCopies:
             ]
         )
 
+    @property
+    def has_surplus_awaiting_commit(self) -> bool:
+        """Whether the next commit unpins a copy that all its holders have."""
+        return self._has_inherited_surplus and self._is_awaiting_commit
+
     async def _expire_inherited_pins(self) -> None:
-        """A hand-over check after the start pins its rounds again."""
-        await self._wait_for_lease_expiry()
+        """A hand-over check after the start pins its rounds again.
+
+        An idle coordinator does not end the pins, since an absent peer may return with a vote for the removal.
+        """
+        await self._wait_for_offer_expiry()
+        self._is_awaiting_commit, ledger = True, self._context.ledger
+        await self._context.ledger_changed.wait_until(lambda: self._context.ledger.round > ledger.round)
+        self._is_awaiting_commit = False
         self._inherited_rounds.clear()
 
-    async def _wait_for_lease_expiry(self) -> None:
-        """Return once no change can commit whose latest hand-over check precedes this call."""
+    async def _wait_for_offer_expiry(self) -> None:
+        """Return once only the open round can have a change whose latest hand-over check precedes this call."""
         context = self._context
         while not self._has_quorum_contact():  # The ledger needs that time to reach the open round.
             await asyncio.sleep(context.heartbeat_interval)
         await asyncio.sleep(LEASE_TIMEOUT_FACTOR * context.settings.failure_timeout)
+
+    async def _wait_for_lease_expiry(self) -> None:
+        """While the archive is full, no round opens until copies move. The pins keep the handed-over ones."""
+        context = self._context
+        await self._wait_for_offer_expiry()
         open_round = context.ledger.round + 1
-        await context.ledger_changed.wait_until(lambda: context.ledger.round >= open_round)
+        while context.ledger.round < open_round and not self._is_coordinator_idle():
+            await context.ledger_changed.wait(context.heartbeat_interval)
 
     async def _report_hung_operations(self) -> None:
         """The state file may still be writable, so its timeout does not show a read that hangs."""
@@ -167,6 +189,7 @@ class ArchiveCopies:
         """
         latest_round = self._context.ledger.round
         self._pinned = {number: limit for number, limit in self._pinned.items() if limit > latest_round}
+        self._has_inherited_surplus |= not self._inherited_rounds.isdisjoint(rounds)
         self._released = set(rounds).difference(self._pinned, self._inherited_rounds)
         for round_number in await collect_confirmations():
             await self._pruner.remove_round(round_number, lambda number: number in self._released)

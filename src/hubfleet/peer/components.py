@@ -104,6 +104,7 @@ class PeerComponents:
             layout.vector_size,
             lambda: self.follower.quorum_time,
             lambda: state.space_error_count,
+            self._is_coordinator_idle,
         )
 
         follower = Follower(context, links, records)
@@ -117,7 +118,7 @@ class PeerComponents:
             records,
             store,
             disseminator,
-            is_disk_full=lambda: archive.space.is_full,
+            is_disk_full=archive.is_too_full_for_round,
             list_archived_rounds=lambda: tuple(archive.confirmed_rounds),
             lacks_vector_space=vector_store.lacks_space,
             list_pending_rounds=lambda: [entry.manifest.base_round for entry in self.replicator.list_own()],
@@ -147,6 +148,11 @@ class PeerComponents:
 
     def _has_quorum_contact(self) -> bool:
         return self.follower.is_connected() or self.catch_up.is_quorum_read_recent()
+
+    def _is_coordinator_idle(self) -> bool:
+        """Return whether a quorum has promised without reporting a vote, and no round has opened."""
+        heartbeat = self.follower.live_heartbeat
+        return bool(heartbeat and heartbeat.has_quorum and not (heartbeat.plan_id or heartbeat.is_closed))
 
     def _can_lead(self) -> bool:
         """A peer that is several rounds behind needs its link for the catch-up."""
