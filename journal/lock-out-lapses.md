@@ -8,10 +8,11 @@
 It also lapsed for good if the site was then cut off.
 
 **Fix.** Every denial renews it, and only the log entry is limited to one per minute. `status` and the survey of `recover` read the same value.
-A denied peer acknowledges nothing until it has adopted a later round.
+A denial also starts a drain, so the peer acknowledges no new update until it has adopted a later round. The first version kept that in memory, and an
+independent test of the fix showed that a restart ended it.
 
 **Cost.** A member that a peer on another branch keeps denying refuses updates throughout, instead of for most of the time.
 
-**Limit.** A restart forgets the denial. Removed boxes that then reach no member are like those that never heard one, whose updates `--accept-update-loss` abandons.
+**Limit.** Removed boxes that have never reached a member still acknowledge updates, which `--accept-update-loss` abandons.
 
 **Test.** `test_removed_peers_acknowledge_nothing_once_they_are_locked_out`

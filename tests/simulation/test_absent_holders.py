@@ -62,3 +62,9 @@ def test_removed_peers_acknowledge_nothing_once_they_are_locked_out(is_cut_off_l
             assert is_cut_off_later or pair[0].get_status().denial_reason
             with pytest.raises(UnavailableError, match="locked out"):
                 submit_update(simulation, pair[0])
+        for host in pair:
+            host.lose_power()
+            host.start()
+        simulation.run_for(20)
+        with pytest.raises(UnavailableError, match="locked out"):
+            submit_update(simulation, pair[0])

@@ -2,7 +2,11 @@
 
 import pytest
 
+from hubfleet.context import encode_proof
 from hubfleet.ledger.change import sign_change
+from hubfleet.ledger.fork import Branch
+from hubfleet.ledger.roster import Timeline
+from hubfleet.transport.admission import Denied
 from simulator.keyring import sign_as_admin
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
 from tests.simulation.test_recovery import open_simulation, recover_fleet, wait_for_rounds
@@ -164,3 +168,32 @@ def test_lost_majority_halts_through_a_peer_that_only_it_has_enrolled(is_id_reus
             host.start()
 
         wait_until_halted(simulation, lost)
+
+
+def test_lost_peer_halts_although_the_recovery_enrols_an_equal_member():
+    with run_fleet(*[1] * 8, spares=(0,), is_audited=False) as simulation:
+        simulation.monitor.checkers.clear()
+        (late,), parent = simulation.operator.list_spares(), simulation.hosts[0].ledger
+        commit_change(simulation, simulation.hosts[3], added_count=1)
+        run_rounds(simulation, 1)
+        recovery = sign_change(
+            parent.roster,
+            parent.round,
+            sign_as_admin,
+            members=(late.ledger.roster.by_id[late.id],),
+            removed=(3, 4, 5, 6, 7),
+            key_generations={late.id: late.keyring.key_generation + 1},
+            timeline=Timeline(bytes(range(16)), parent.round + 1),
+        )
+        context = late.peer.components.context
+
+        async def deny_after_a_fork(peer):
+            context.branches = tuple(Branch(1, 1, bytes([index]) * 32, b"") for index in range(2))
+            assert peer.get_status().fork
+            for callback in context.messenger.admission.denial_callbacks:
+                callback(Denied("superseded", late.keyring.key_generation, encode_proof([recovery])))
+
+        simulation.call_peer(late, deny_after_a_fork)
+
+        assert context.is_halted
+        assert late.get_status().fork is None

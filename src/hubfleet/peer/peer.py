@@ -89,13 +89,6 @@ class Peer:
         )
         components.voter.is_contributing = self._is_contributing
         components.site_wait.is_contributing = self._is_contributing_to
-        self._denials: dict[int, str] = {}
-        """The reason of the latest denial, by the ledger's round. Only a later round disproves it."""
-        context.messenger.admission.denial_callbacks.append(lambda _: self._record_denial())
-
-    def _record_denial(self) -> None:
-        if reason := self._context.messenger.admission.denial_reason:
-            self._denials = {self._context.ledger.round: reason}
 
     async def run(self) -> None:
         """Run until cancelled, or raise RestartRequiredError. The other methods may be called before this one."""
@@ -239,7 +232,7 @@ class Peer:
             oldest_round=context.roster.pruned_round_count,
             free_disk_bytes=components.archive.space.free_bytes,
             is_ancestry_unproven=components.records.is_ancestry_unproven,
-            fork=self._fork_monitor.get_view(),
+            fork=None if context.is_halted else self._fork_monitor.get_view(),
             expired_update_count=components.expiry_log.count_recent(),
             is_disk_low=components.archive.space.state.is_low,
             is_disk_full=components.archive.space.is_full,
@@ -378,7 +371,7 @@ class Peer:
         await self._wait_for_ledger()
         self._check_ownership(base_round)
         context = self._context
-        if reason := context.messenger.admission.denial_reason or self._denials.get(context.ledger.round):
+        if reason := context.messenger.admission.denial_reason:
             raise UnavailableError(f"this peer is locked out: {reason}")
         if not self.components.catch_up.has_joined:
             raise UnavailableError("this peer has not joined the fleet yet")

@@ -289,7 +289,9 @@ class RecoveryParticipant:
         context = self._context
         abandoned = context.ledger.changes[recovery.base_version :]
         if abandoned and context.peer_id >= context.roster.get_epoch(abandoned[0].round).id_count:
-            return context.member not in recovery.members
+            key_generation = recovery.key_generations.get(context.peer_id, 0)
+            is_superseded = context.messenger.admission.key_generation < key_generation
+            return is_superseded or context.member not in recovery.members
         return context.peer_id in recovery.removed
 
     async def _fetch_halt_proof(self, channel: Channel) -> None:

@@ -1,6 +1,7 @@
 """On a peer that is about to be removed: stops acknowledging updates, and copies the held ones to staying peers.
 
-Before a lower max_staleness, every peer stops acknowledging in the same way, and copies nothing.
+Before a lower max_staleness, every peer stops acknowledging in the same way, and copies nothing. So does a peer
+that another has locked out, since only a later round shows that it is still a member.
 
 The peer that receives the operator's command offers the change only within 2 failure timeouts of a finished drain.
 So the drain is a lease: without a renewal, it ends with the round that is open 4 failure timeouts later, since
@@ -23,6 +24,7 @@ from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.durable import replace_file
+from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import Message
 from hubfleet.transport.messenger import Reply
 
@@ -75,6 +77,13 @@ class UpdateDrain:
         self._marker_task: asyncio.Task[None] | None = None
         context.messenger.serve(EnsureOtherCopy, self._serve_copy_request)
         context.messenger.serve(IsCopyingUpdate, self._serve_copy_state)
+        context.messenger.admission.denial_callbacks.append(self._on_denied)
+
+    def _on_denied(self, denied: Denied) -> None:
+        if denied.key_generation >= self._context.messenger.admission.key_generation:
+            lease = self._leases.get(Denied) or self._start_lease(Denied, frozenset())
+            lease.renewal_time = get_time()
+            self._start_marker_update()
 
     @property
     def is_active(self) -> bool:

@@ -77,7 +77,8 @@ class Updates:
             raise ConflictError(f"another update for base round {update.base_round} is already pending")
         if update.base_round not in pending and self._drain.is_active:
             raise UnavailableError(
-                "an operator is removing this peer or lowering max_staleness, so it acknowledges no new update"
+                "an operator is removing this peer or lowering max_staleness, or it was locked out, "
+                "so it acknowledges no new update"
             )
         if update.base_round not in pending and len(pending) >= MAX_PENDING_COUNT:
             raise UnavailableError(
