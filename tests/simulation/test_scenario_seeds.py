@@ -28,6 +28,7 @@ SEEDS_BY_PATTERN = {
     "catch-up/only-fast-source-was-slow": [1, 2, 3, 5, 714],
     "catch-up/only-fast-source-timed-out": [2, 4, 6, 12, 16, 20, 24, 26],
     "catch-up/outage-in-download-heartbeat-10": [11, 25, 29],
+    "catch-up/outdated-download-heartbeat-5": [2],
     "catch-up/sources-cut-after-outage": [23],
     "commit-gap/coordinator-loses-power-2-times": [9],
     "commit-gap/coordinator-uplink-slow-in-upload": [715],
@@ -40,6 +41,7 @@ SEEDS_BY_PATTERN = {
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
 FAILING_RUNS = {
+    ("catch-up/outdated-download-heartbeat-5", 2),
     *((f"capacity/sweep-{percent}-percent", 7) for percent in (50, 70)),
     *(("slow-links/coordinator-at-128-kbit-in-20-s-rounds", seed) for seed in (1, 7)),
     *(("slow-links/relay-port-slow-after-acknowledgement", seed) for seed in (1, 2)),
