@@ -2,7 +2,10 @@
 
 import os
 import subprocess
+from contextlib import suppress
 from pathlib import Path
+
+import pytest
 
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, TIMEOUT_SECONDS, WorkloadFactory, wait_until
 from tests.compatibility.stored_fleet import build_command
@@ -31,3 +34,28 @@ def test_sigterm_ends_a_peer_whose_disk_read_hangs(create_workload: WorkloadFact
     record_path.unlink()
     fleet.start(name)
     workload.wait_until_voting(name)
+
+
+@pytest.mark.parametrize("file_name", ["genesis.msgpack", "peer.key"])
+def test_sigterm_ends_a_peer_whose_disk_hangs_during_its_start(create_workload, file_name):
+    fleet = create_workload(3, collect_timeout=NO_COLLECT_TIMEOUT).fleet
+    name = fleet.names[0]
+    fleet.kill(name)
+    path = fleet.get_peer_directory(name) / file_name
+    original_path = path.rename(path.with_name("original"))
+    os.mkfifo(path, 0o600)
+
+    def open_writer():
+        with suppress(OSError):  # It fails until the peer opens the file.
+            return os.fdopen(os.open(path, os.O_WRONLY | os.O_NONBLOCK), "wb")
+
+    with subprocess.Popen(build_command("run", path.parent)) as process:
+        try:
+            with wait_until(open_writer, "the peer reads the file"):
+                process.terminate()
+
+                assert process.wait(TIMEOUT_SECONDS) == 1
+        finally:
+            process.kill()
+    original_path.rename(path)
+    fleet.start(name)

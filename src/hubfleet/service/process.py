@@ -74,9 +74,10 @@ def run_peer(
     with directory.lock(), _create_shutdown_timer() as start_timer:
         while True:
             try:
-                uvloop.run(
-                    run_until_signal(_serve_peer(directory, trainer_spec, settings, observer), start_timer)
+                serving = _serve_peer(
+                    directory, LocalDisk(directory.data_path), trainer_spec, settings, observer
                 )
+                uvloop.run(run_until_signal(serving, start_timer))
                 break
             except RestartRequiredError as error:
                 logger.warning("restarting: %s", error)
@@ -107,21 +108,22 @@ def _create_shutdown_timer() -> Iterator[Callable[[], None]]:
 
 async def _serve_peer(
     directory: PeerDirectory,
+    disk: LocalDisk,
     trainer_spec: str | None,
     trainer_settings: Mapping[str, Any],
     observer: PeerObserver | None,
 ) -> None:
-    config, keyring = directory.config, open_keyring(directory)
+    """Closes disk. No file is read on the event loop, which must handle a stop signal if the disk hangs."""
+    config = directory.config
     async with AsyncExitStack() as resources:
-        disk = LocalDisk(directory.data_path)
         resources.callback(disk.close)
-        network = TlsNetwork(
-            config.listen_address, directory.ca_path, directory.certificate_path, directory.key_path
-        )
+        keyring = await disk.run(lambda: open_keyring(directory))
+        credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
+        network = await disk.run(lambda: TlsNetwork(config.listen_address, *credential_paths))
         resources.callback(network.close)
         peer = Peer(
             config.peer_id,
-            directory.read_genesis(),
+            await disk.run(directory.read_genesis),
             directory.read_initial_model,
             network,
             disk,
@@ -151,7 +153,7 @@ async def _serve_peer(
         routes += FoundingRoutes(peer).list_definitions()
         routes += RecoveryRoutes(peer).list_definitions()
         monitoring.registry.register(certificates)
-        token = directory.read_token()
+        token = await disk.run(directory.read_token)
         with _explain_bind_error("api_address", config.api_address):
             await resources.enter_async_context(serve_api(routes, token, *parse_address(config.api_address)))
         logger.info(
