@@ -78,6 +78,8 @@ def plant_pruning_before_confirmation(monkeypatch):
         return build_record(ledger, model, **fields | {"archived_round_count": ledger.round + 1})
 
     monkeypatch.setattr(Ledger, "build_record", count_every_round_as_archived)
+    # The check of the holders before a deletion is a second confirmation.
+    monkeypatch.setattr("hubfleet.distribution.archive.Archive._must_check_holders", lambda *_: False)
 
 
 def plant_doubled_coefficients(monkeypatch):
