@@ -12,6 +12,6 @@
 - **Cost.** The probes take 2 s of a slow uplink, at most every 20 s. If all uplinks slow down together, one hub can be replaced in vain. A pause can make a fast site look slow.
 - **Not enough.** On real processes, the upload of 16 MB at 280 kbit/s alone outlasts the latest close, so the update expires in a round of 538 s.
   A second run of `slow_upload_outages` replaced the hub too, but the slow site's backlog delayed one of its own updates for 64 s, and two requests got 503.
-  Three simulated seeds do not show that.
+  A third had 80 s. Three simulated seeds do not show that.
   The reported gap of 14 minutes was not reproduced, nor was one of 650 s at 130 kbit/s.
 - **Tests.** `tests/simulation/test_slow_hubs.py`, `test_hub_that_reports_its_uplink_as_slow_is_replaced_if_others_are_faster`.

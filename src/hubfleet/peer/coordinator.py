@@ -51,18 +51,21 @@ class Coordinator:
         self._verification_lock = asyncio.Lock()
         follower, vector_store = components.follower, components.vector_store
         open_time = math.inf if follower.open_time is None else follower.open_time
+        timing = RoundTiming(
+            context.ledger,
+            context.settings,
+            vector_store.geometry.vector_size,
+            open_time,
+            follower.commit_time,
+            follower.dissemination_seconds,
+            follower.spare_deferral_count,
+        )
+        if plan := components.current_plan.plan:
+            timing.infer_commit_time(plan.hubs, components.current_plan.deadline, get_time())
         self.round = Round(
             ballot,
             previous,
-            RoundTiming(
-                context.ledger,
-                context.settings,
-                vector_store.geometry.vector_size,
-                open_time,
-                follower.commit_time,
-                follower.dissemination_seconds,
-                follower.spare_deferral_count,
-            ),
+            timing,
             vector_store.geometry,
             vector_store.projector,
             self._extend_hubs,

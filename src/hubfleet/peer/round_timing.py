@@ -139,14 +139,31 @@ class RoundTiming:
         min_time = self.start_time + self._min_close_seconds
         if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) >= commit_limit:
             return timeout_time, math.inf  # The settings rule the promise out, or it is already missed.
-        reserve_seconds = max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * dissemination_seconds)
-        failover_seconds = self.estimate_resend_seconds(hubs, 1.0) + dissemination_seconds
-        failover_seconds = max(failover_seconds, 2 * self.vector_size / DEGRADED_BYTES_PER_SECOND)
-        timeout_time = min(timeout_time, max(min_time, commit_limit - reserve_seconds - failover_seconds))
+        reserve_seconds = self._get_reserve_seconds(hubs)
+        timeout_time = min(timeout_time, self.start_time + self._get_max_timeout_seconds(hubs))
         reserve_seconds = settings.failure_timeout + (
             TRANSFER_MARGIN * dissemination_seconds if is_empty else reserve_seconds
         )
         return timeout_time, max(commit_limit - reserve_seconds, self.plan_time + settings.request_timeout)
+
+    def _get_reserve_seconds(self, hubs: Sequence[int]) -> float:
+        return max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * self.estimate_dissemination_seconds(hubs))
+
+    def _get_max_timeout_seconds(self, hubs: Sequence[int]) -> float:
+        """Return the latest end of the collect timeout, in seconds after start_time."""
+        failover_seconds = self.estimate_resend_seconds(hubs, 1.0) + self.estimate_dissemination_seconds(hubs)
+        failover_seconds = max(failover_seconds, 2 * self.vector_size / DEGRADED_BYTES_PER_SECOND)
+        spare_seconds = COMMIT_INTERVAL_SECONDS - self._get_reserve_seconds(hubs) - failover_seconds
+        return max(self._min_close_seconds, spare_seconds)
+
+    def infer_commit_time(self, hubs: Sequence[int], close_time: float, now: float) -> None:
+        """Set an unknown commit_time to the earliest one that allows close_time, which a plan with hubs announced.
+
+        A close_time within one resend of now may be the end of that resend, which says nothing about the commit.
+        """
+        if self.commit_time == -math.inf and close_time - now > self.estimate_resend_seconds(hubs, 1.0):
+            timeout_time = min(close_time, self.open_time + self.settings.collect_timeout)
+            self.commit_time = timeout_time - self._get_max_timeout_seconds(hubs)
 
     def estimate_resend_seconds(self, hubs: Sequence[int], share: float) -> float:
         """Return how long all sites need to send this share of their batches at once, by the stated rates."""

@@ -1,0 +1,28 @@
+"""A coordinator that has not seen the previous commit keeps the close time of its predecessor."""
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from simulator import Simulation, Site
+from tests.simulation.fleets import create_config
+
+
+@pytest.mark.parametrize("first_round_seconds", [5.0, 260.0])
+def test_rolling_restart_moves_the_close_neither_before_the_collect_timeout_nor_past_p5(first_round_seconds):
+    config = create_config((Site(1, 100.0, 100.0),) * 5, settings=Settings(collect_timeout=400.0))
+    with Simulation(config) as simulation:
+        hosts, views = simulation.hosts, simulation.history.views
+        simulation.workload.fixed_training_times = dict.fromkeys(hosts, first_round_seconds)
+        simulation.start_all()
+        simulation.run_for(first_round_seconds)
+        simulation.workload.fixed_training_times = dict.fromkeys(hosts, 1.0) | {hosts[0]: 1e9}
+        simulation.run_until(lambda: 1 in views, 60, "round 1")
+        commit_time = simulation.now
+        for host in hosts:
+            simulation.run_for(10.0)
+            host.kill()
+            simulation.run_for(10.0)
+            host.start()
+        simulation.run_until(lambda: 2 in views, 800, "round 2")
+        assert 400 <= simulation.now - commit_time < 540
+        assert len(views[2].updates) == 4
