@@ -1,9 +1,19 @@
-"""The whole first roster is re-imaged, and starts out of reach of the members that were added later."""
+"""Forks with peers that only one branch has enrolled, as after a re-image of the whole first roster."""
 
 import pytest
 
-from tests.simulation.test_forks import list_hashes, recover_fleet, run_rounds, wait_until_reported
-from tests.simulation.test_membership import commit_change, run_fleet
+from hubfleet.distribution.ledger_transfer import LedgerTransfer
+from hubfleet.peer.branch_comparison import BranchComparison
+from tests.simulation.test_forks import (
+    list_hashes,
+    recover_fleet,
+    run_rounds,
+    start_hosts,
+    stop_hosts,
+    take_snapshot,
+    wait_until_reported,
+)
+from tests.simulation.test_membership import commit_change, run_fleet, submit_change
 
 
 @pytest.fixture
@@ -51,3 +61,72 @@ def test_second_founding_is_reported_and_stops_at_the_first_contact(simulation):
     for host in simulation.hosts:
         assert list_hashes(host)[: len(expected_hashes)] == expected_hashes
         assert not host.get_status().fork
+
+
+def test_peer_that_never_started_is_in_no_quorum_of_a_branch():
+    """One branch runs on 3 of its 7 peers, and the other on 3 of its 5."""
+    with run_fleet(2, 3, spares=(0, 0), is_audited=False) as simulation:
+        restored = simulation.hosts[2:]
+        stop_hosts(restored)
+        restore_functions = list(map(take_snapshot, restored))
+        start_hosts(restored)
+        run_rounds(simulation, simulation.hosts, 3)
+        request = submit_change(simulation, simulation.hosts[0], added_count=2)
+        simulation.run_until(lambda: request.round, 120, "the enrolment")
+        minority = [*simulation.hosts[:2], simulation.hosts[5]]
+        minority[-1].start()
+        run_rounds(simulation, [*minority, *restored], 2)
+        simulation.monitor.checkers.clear()
+        simulation.operator._on_roster_changed = lambda host: None
+        report_violation = simulation.scheduler.report_violation
+        simulation.scheduler.report_violation = lambda checker, message: (
+            checker in ("P2", "P3") or report_violation(checker, message)
+        )
+        stop_hosts(restored)
+        for restore_snapshot in restore_functions:
+            restore_snapshot()
+        cut_id = simulation.partition(restored, minority)
+        start_hosts(restored)
+        simulation.run_for(1.0)
+        run_rounds(simulation, restored, 3)
+
+        simulation.heal_partition(cut_id)
+        wait_until_reported(simulation, [*minority, *restored])
+        simulation.run_for(60.0)
+
+        for host in (*minority, *restored):
+            fork = host.get_status().fork
+            assert fork.is_stopped == (host in minority)
+            assert [len(branch.peers) for branch in fork.branches] == [3, 3]
+        run_rounds(simulation, restored, 2)
+
+
+def test_comparison_with_an_unknown_peer_stops_no_peer_of_an_unforked_fleet(monkeypatch):
+    with run_fleet(5, 0, spares=(1,) * 7) as simulation:
+        via, lagging = simulation.hosts[0], simulation.hosts[4]
+        lagging.kill()
+        for added_count in (2, 4, 1):
+            commit_change(simulation, via, added_count=added_count)
+            run_rounds(simulation, simulation.list_other_hosts([lagging]), 2)
+        unknown_ids, find_divergence = set(), BranchComparison.find_divergence
+        fetch_ledger = LedgerTransfer.fetch_ledger
+
+        async def fail_on_lagging_peer(transfer, *arguments, **options):
+            if transfer._context.peer_id == lagging.id:
+                raise ValueError("the ledger was damaged in transit")
+            return await fetch_ledger(transfer, *arguments, **options)
+
+        async def record_comparison(comparison, channel):
+            divergence = await find_divergence(comparison, channel)
+            unknown_ids.update({channel.peer_id} - comparison._context.roster.by_id.keys())
+            return divergence
+
+        with monkeypatch.context() as patch:
+            patch.setattr(LedgerTransfer, "fetch_ledger", fail_on_lagging_peer)
+            patch.setattr(BranchComparison, "find_divergence", record_comparison)
+            lagging.start()
+            simulation.run_until(lambda: unknown_ids, 45, "a comparison with an unknown peer")
+            simulation.run_for(2.0)
+
+        run_rounds(simulation, simulation.hosts, 2)
+        assert not any(host.get_status().fork for host in simulation.hosts)

@@ -14,8 +14,14 @@ import msgspec
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Digest, RoundNumber
+from hubfleet.runtime.buffers import DIGEST_SIZE
 
 MAX_BRANCH_COUNT = 64
+ENROLMENT_HASH = bytes(DIGEST_SIZE)
+"""The record_hash of an entry that lists peers which only some branches have enrolled.
+
+They may never have started. No ledger contains that entry, so it counts towards no quorum.
+"""
 
 
 class Branch(msgspec.Struct, frozen=True, array_like=True):
@@ -28,7 +34,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True):
     record_hash: Digest
     """The record hash of round, which identifies the branch."""
     peers: bytes
-    """Bitmap of the peers that have added themselves to the branch, or that only it has enrolled."""
+    """Bitmap of the peers that have added themselves to the branch."""
     has_quorum: bool = False
     """Set by a peer on the branch, since another branch may have another roster."""
 
@@ -69,6 +75,10 @@ def merge_branches(branches: Iterable[Branch], ledger: Ledger, peer_id: int) -> 
             min(known.first_round, branch.first_round), *key, encode_bitmap(peers), has_quorum
         )
     return tuple(merged[key] for key in sorted(merged)[:MAX_BRANCH_COUNT])
+
+
+def remove_enrolment_entries(branches: Branches) -> Branches:
+    return tuple(branch for branch in branches if branch.record_hash != ENROLMENT_HASH)
 
 
 def find_own_branch(branches: Branches, ledger: Ledger) -> Branch | None:
