@@ -4,4 +4,5 @@
 - **Cause.** Until that vote, every quorum read needed a survivor. The survivors need only know that some new peer has started, since they then vouch for none.
 - **Fix.** A quorum read needs no survivor once its registry has the activation of a new peer, which follows a registration with one.
 - **Cost.** None.
-- **Tests.** `test_joined_new_peers_restart_without_the_survivors_before_the_first_vote`, and the configurations `recovery` and `two_survivors` of spec/founding.pml.
+- **Tests.** `test_joined_new_peers_restart_without_the_survivors_before_the_first_vote`, and the configuration `recovery` of spec/founding.pml, with a witness of such a registration.
+  `two_survivors` cannot reach one, since each of its quorums has a survivor. Searches with 3 new peers did not finish in 100 s.

@@ -64,8 +64,6 @@ class VirtualDisk:
         """Like capacity_bytes, but a fault: what another program leaves of the disk."""
         self.read_fault: DiskFault | None = None
         self.sync_fault: DiskFault | None = None
-        self.has_injected_space_error = False
-        """Whether a DiskFault has failed an operation with ENOSPC or EDQUOT, as a quota does."""
         self.on_write: Callable[[str, int], None] = lambda path, size: None
         self.read_errno: int | None = None
         """While set, read raises an OSError with this errno. No content changes."""
@@ -218,7 +216,6 @@ class VirtualDisk:
         if fault is None or not path.startswith(fault.prefixes) or self._rng.random() >= fault.probability:
             return None
         fault.error_count += 1
-        self.has_injected_space_error |= fault.code in (errno.ENOSPC, errno.EDQUOT)
         fault.on_error(path)
         return fault
 

@@ -39,6 +39,8 @@ class Host(Machine):
         self.has_had_hardware_fault = False
         self.has_lacked_space = False
         """Whether the disk has ever been full or limited."""
+        self.releasable_round_count = 0
+        """The highest pruned_round_count that was signed when an fsync failed with ENOSPC or EDQUOT."""
         self._misreads_files = False
         """Whether a read fault can make an intact file look damaged."""
         self.reported_round = -1
@@ -125,9 +127,15 @@ class Host(Machine):
         Reads still return the data, and a later fsync succeeds without writing it.
         """
         fault = self.disk.sync_fault = DiskFault(code, prefixes, probability)
+        if code in (errno.ENOSPC, errno.EDQUOT):
+            fault.on_error = self._record_space_error
         text = f"gets {errno.errorcode[code]} from {probability:.0%} of fsyncs under {prefixes}"
         self._fleet.record_fault(self.name, text)
         return fault
+
+    def _record_space_error(self, path: str) -> None:
+        for version in self._fleet.membership.list_possible_versions():
+            self.releasable_round_count = max(self.releasable_round_count, version.pruned_round_count)
 
     def repair_syncs(self) -> None:
         if self.disk.sync_fault is not None:

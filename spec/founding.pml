@@ -48,6 +48,7 @@
 #define NO_CONFIRMATION 11
 #define NO_ACTIVATION 12
 #define ONE_SPONSOR_SUFFICES 13
+#define ENTRY_COUNTS_AS_ACTIVATION 14
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -59,6 +60,7 @@
 #define NO_COMMIT_WITH_ABSENT_PEER 3
 #define NO_VOTE_AFTER_MOVE 4
 #define ONE_VOTE_PER_PEER 5
+#define NO_REGISTRATION_BY_NEW_PEERS 6
 #ifndef PROPERTY
 #define PROPERTY ALL_SAFETY
 #endif
@@ -212,7 +214,8 @@ inline write_registry() {
 #define HAS_VOTED(peer) (peers[peer].vote != 0)
 #define HAS_SPONSOR \
     (!SPONSORS || has_activated_new_peer \
-     || (COUNTED_WRITERS & (SPONSORS | SELECT_PEERS(HAS_VOTED))) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR)
+     || (COUNTED_WRITERS & (SPONSORS | SELECT_PEERS(HAS_VOTED))) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR \
+     || MUTATION == ENTRY_COUNTS_AS_ACTIVATION && (peers[origin_peer].started & ~SPONSORS) != 0)
 
 inline clear_generation() {
     origin_peer = 0;
@@ -227,6 +230,8 @@ inline clear_generation() {
 }
 
 inline end_generation() {
+    CHECK_WITNESS(NO_REGISTRATION_BY_NEW_PEERS, IS_QUORUM(COUNTED_WRITERS) && HAS_SPONSOR
+                  && (COUNTED_WRITERS & SPONSORS) == 0 && (voters[1] | voters[2]) == 0);
     for (peer_index : 0 .. PEER_COUNT - 1) {
         if
         :: IS_QUORUM(COUNTED_WRITERS) && HAS_SPONSOR && CONTAINS(askers, peer_index) ->

@@ -78,14 +78,13 @@ class DurabilityChecker(Checker):
     def _check_removal(self, host: Host, path: str) -> None:
         """A peer without working space may act on a signed prune that has not committed yet."""
         membership = self.fleet.membership
-        has_lacked_space = host.has_lacked_space or host.disk.has_injected_space_error
-        versions = membership.list_possible_versions() if has_lacked_space else membership.versions
+        versions = membership.list_possible_versions() if host.has_lacked_space else membership.versions
         released_count = max(version.pruned_round_count for version in versions)
         round_number, model_hash = store.parse_model_path(path) or (0, "")
         report = self.history.reports.get(round_number)
         if not report or report.model_hash != model_hash:
             return
-        if round_number < released_count:
+        if round_number < max(released_count, host.releasable_round_count):
             self._released_rounds.add(round_number)
         elif round_number not in self._released_rounds:
             self._check_copy_count(round_number, f"{host} removes {path}")

@@ -73,6 +73,17 @@ def test_deletion_before_the_commit_of_a_prune_is_a_violation_after_another_fsyn
         order_prune_while_syncs_fail(errno.EIO)
 
 
+def test_deletion_for_a_prune_that_is_signed_after_the_last_space_error_is_a_violation(monkeypatch):
+    monkeypatch.setattr(ArchiveSpace, "lacks_working_space", True)
+    with pytest.raises(Violation, match=r"P2.*removes"), run_fleet(3, 3, settings=SETTINGS) as simulation:
+        faults = [host.fail_syncs() for host in simulation.hosts]
+        simulation.run_until(lambda: all(fault.error_count for fault in faults), 120, "ENOSPC on each host")
+        for host in simulation.hosts:
+            host.repair_syncs()
+        simulation.wait_for_round(6, simulation.hosts)
+        commit_change(simulation, simulation.hosts[0], pruned_round_count=4)
+
+
 def test_retained_round_that_is_reported_as_pruned_is_a_violation(monkeypatch):
     monkeypatch.setattr(
         History, "is_pruned", lambda history, number: 0 < number == history._context.roster.pruned_round_count

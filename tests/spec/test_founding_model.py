@@ -40,6 +40,7 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
         ("MOVED_STORE_IS_INTACT", {"HAS_MOVE": 1, "MAX_REIMAGES": 0}, "AGREEMENT"),
         ("REGISTRATION_WITHOUT_SPONSOR", {"SPONSORS": make_peer_set(2), "MAX_REIMAGES": 1}, "AGREEMENT"),
         ("ONE_SPONSOR_SUFFICES", CONFIGURATIONS["two_survivors"], "AGREEMENT"),
+        ("ENTRY_COUNTS_AS_ACTIVATION", CONFIGURATIONS["recovery"], "AGREEMENT"),
         ("NO_ACTIVATION", CONFIGURATIONS["move"], "AGREEMENT"),
         ("NO_CONFIRMATION", CONFIGURATIONS["five_peers"], "ONE_VOTE_PER_PEER"),
         ("EARLY_REGISTRATION", {"MAX_REIMAGES": 0}, "FOUNDERS_ARE_DURABLE"),
@@ -60,6 +61,7 @@ def test_mutation_yields_counterexample(
     [
         ("NO_COMMIT_WITH_ABSENT_PEER", "start"),
         ("NO_COMMIT_WITH_ABSENT_PEER", "recovery"),
+        ("NO_REGISTRATION_BY_NEW_PEERS", "recovery"),
         ("NO_VOTE_AFTER_MOVE", "move"),
     ],
 )

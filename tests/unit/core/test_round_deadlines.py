@@ -81,7 +81,7 @@ def test_round_waits_for_an_expiring_update_that_fresh_ones_overtake():
     script = RoundScript(commit_round(create_ledger(max_staleness=1)))
     assert script.round.on_expiring_update((6, 0), script.now)
     script.submit()
-    script.run_for(script.settings.failure_timeout)
+    script.run_for(3 * script.settings.failure_timeout - 1.0)
     script.respond(expiring_owners=(6,))  # The holders' first report is late.
     script.run_for(script.settings.collect_timeout)
     assert script.phase == Phase.COLLECT
@@ -89,10 +89,11 @@ def test_round_waits_for_an_expiring_update_that_fresh_ones_overtake():
     assert not script.round.on_expiring_update((5, 0), script.now)
 
 
-def test_early_close_waits_for_an_expiring_update_while_it_uploads():
+@pytest.mark.parametrize("expiring_owners", [(), (6,)])
+def test_early_close_waits_for_an_expiring_update_while_it_uploads(expiring_owners):
     script = RoundScript(create_ledger(max_staleness=0))
     script.propose_change(settings=script.settings)
-    script.respond(expiring_owners=(6,))
+    script.respond(expiring_owners=expiring_owners)
     for _ in range(20):
         script.round.on_expiring_update((6, 0), script.now, is_uploading=True)
         script.run_for(5.0)
@@ -161,3 +162,19 @@ def test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit(
         script.submit(PEERS[:-1])
         close_times.append(script.run_until(lambda script=script: script.phase != Phase.COLLECT))
     assert close_times[1] == close_times[0] <= COMMIT_INTERVAL_SECONDS - 60
+
+
+@pytest.mark.parametrize(("timeout_count", "expected_phase"), [(1.5, Phase.COLLECT), (2.1, Phase.REDUCE)])
+def test_new_plan_waits_only_for_a_recently_reported_expiring_update(timeout_count, expected_phase):
+    """timeout_count is the age of the last report at the failover, in failure timeouts."""
+    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=2.0))
+    script.respond(expiring_owners=(6,))
+    script.submit(PEERS[:6])
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    script.respond()
+    script.respond(expiring_owners=())
+    script.run_for(timeout_count * script.settings.failure_timeout)
+    script.fail_shard(1)
+    script.submit(PEERS[:6])
+    script.run_for(0.8 * script.settings.failure_timeout)
+    assert script.phase == expected_phase
