@@ -6,6 +6,8 @@ import pytest
 
 from hubfleet.aggregation.vector_store import VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError
+from hubfleet.ledger.errors import ChangeRefusedError
+from hubfleet.ledger.round_ranges import parse_ranges
 from hubfleet.transport.channel import RefusedError
 from simulator import store
 from tests.simulation.test_forks import (
@@ -423,3 +425,26 @@ def test_removal_hands_over_the_records_of_pruned_migrated_rounds(end_old_releas
 
         for number in set(staying[0].ledger.ancestry.migrated_rounds) - ({2} if is_deleted else set()):
             assert sum(store.has_durable_record(host.disk.files, number) for host in staying) >= 3
+
+
+def test_removal_of_the_stopped_holders_of_a_pruned_migrated_record_names_its_round(end_old_release):  # noqa: F811
+    with open_simulation(*[1] * 11) as simulation:
+        hosts = list(simulation.hosts)
+        run_rounds(simulation, hosts, 4)
+        end_old_release()
+        run_rounds(simulation, hosts, 8)
+        commit_change(simulation, hosts[0], pruned_round_count=hosts[0].ledger.round - 1)
+        run_rounds(simulation, hosts, 2)
+        leaving = [host for host in hosts if store.has_durable_record(host.disk.files, 2)]
+        via, removed = next(host for host in hosts if host not in leaving), tuple(host.id for host in leaving)
+        stop_hosts(leaving)
+
+        with pytest.raises(ChangeRefusedError, match="--accept-round-loss 2") as refusal:
+            commit_change(simulation, via, removed=removed, abandoned_update_owners=removed)
+        commit_change(
+            simulation,
+            via,
+            removed=removed,
+            abandoned_update_owners=removed,
+            abandoned_rounds=parse_ranges(str(refusal.value).split("--accept-round-loss ")[1].split()[0]),
+        )

@@ -65,6 +65,10 @@ class UpdateReplicator:
             if entry.kind == VectorKind.UPDATE and entry.manifest.updates[0].peer == self._context.peer_id
         ]
 
+    def has_second_copy(self, entry: Entry) -> bool:
+        """Return whether a holder has confirmed entry, and no repeated offer has failed since."""
+        return entry in self._confirmed_times
+
     def is_in_transit(self, entry: Entry) -> bool:
         """Return whether an own update may still be on its way through the site's tree.
 

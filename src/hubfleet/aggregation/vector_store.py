@@ -152,6 +152,8 @@ class VectorStore:
         self._unloaded_names: dict[str, bool] = {}
         """The files of open updates that are no entries, since they could not be read or looked damaged.
         The value says that the latest load found wrong content, or no file."""
+        self._unsynced_paths: set[str] = set()
+        """The final paths of the own updates whose directory fsync has failed."""
         self._undeleted_paths: dict[str, None] = {}
         """The obsolete files that could not be deleted yet."""
         self._hung_timers: set[asyncio.TimerHandle] = set()
@@ -252,6 +254,9 @@ class VectorStore:
         disk, path, key = self._context.disk, f"{UPDATE_DIRECTORY}/{name}", parse_update_key(name)
         is_retry = name in self._unloaded_names
         try:
+            if path in self._unsynced_paths:
+                await disk.run(lambda: disk.sync_directory(UPDATE_DIRECTORY))
+                self._unsynced_paths.discard(path)
             entry = await disk.run(lambda: self._read_update(path, evicts_cache=is_retry))
         except OSError as error:
             if not is_retry:
@@ -424,6 +429,10 @@ class VectorStore:
                 elif not isinstance(error, CorruptionError):
                     self._context.write_failures.record_failure(posixpath.dirname(entry.path), error)
                     self._report_error(error)
+                if is_own_update and entry.path == _name_update(entry.manifest):
+                    # A restart would load this file, so no other update of its key may be acknowledged.
+                    self._unsynced_paths.add(entry.path)
+                    self._unloaded_names[entry.manifest.updates[0].id] = False
                 self.remove([entry])
                 return error
         return None
@@ -632,6 +641,17 @@ class VectorStore:
             ]
             self._context.tasks.spawn(self._remove_files(obsolete))
             self.changed.notify()
+
+    def remove_partial_copies(self) -> None:
+        """Remove the incomplete updates that their owners are sending, so that each needs a new offer."""
+        updates = (entry for entry in self.entries.values() if entry.kind == VectorKind.UPDATE)
+        self.remove(
+            [
+                entry
+                for entry in updates
+                if not entry.is_complete and entry.other_holder == entry.manifest.updates[0].peer
+            ]
+        )
 
     def release_closed(self, update_ids: Sequence[str]) -> None:
         for update_id in update_ids:

@@ -102,9 +102,9 @@ class ArchiveCopies:
     async def _wait_for_offer_expiry(self) -> None:
         """Return once only the open round can have a change whose latest hand-over check precedes this call."""
         context = self._context
-        while not self._has_quorum_contact():  # The ledger needs that time to reach the open round.
-            await asyncio.sleep(context.heartbeat_interval)
         await asyncio.sleep(LEASE_TIMEOUT_FACTOR * context.settings.failure_timeout)
+        while not self._has_quorum_contact():  # Until then, the ledger may be behind the open round.
+            await asyncio.sleep(context.heartbeat_interval)
 
     async def _wait_for_lease_expiry(self) -> None:
         """While the archive is full, no round opens until copies move. The pins keep the handed-over ones."""

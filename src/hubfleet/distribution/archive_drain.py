@@ -146,18 +146,23 @@ class ArchiveDrain:
         await self._request_copies([number for number in rounds if number in self._pending])
         self._work_seconds += get_time() - self._advance_time
         self._advance_time = get_time()
-        return DrainReport(len(self._pending), sorted(self._unavailable), sorted(self._unplaced))
+        unavailable = sorted(filter(self._is_retained, self._unavailable))
+        return DrainReport(len(self._pending), unavailable, sorted(self._unplaced))
 
     def _get_first_round(self) -> int:
         ledger = self._context.ledger
         return min([ledger.roster.oldest_record_round, *ledger.ancestry.migrated_rounds[:1]])
 
     def _is_retained(self, round_number: int) -> bool:
-        """A pruned migrated round counts only if a peer lists it, since earlier releases deleted such records."""
+        """Earlier releases deleted pruned records, so one counts only if a peer lists it or a leaving peer is absent."""
         ledger = self._context.ledger
         return round_number >= ledger.roster.oldest_record_round or (
-            round_number in ledger.ancestry.migrated_rounds and round_number in self._stored_by
+            round_number in ledger.ancestry.migrated_rounds
+            and (round_number in self._stored_by or self._has_absent_leaving_peer())
         )
+
+    def _has_absent_leaving_peer(self) -> bool:
+        return not self._leaving.isdisjoint(self._unreachable)
 
     def _add_rounds(self, rounds: Iterable[int]) -> None:
         for number in filter(self._is_retained, rounds):
@@ -197,7 +202,7 @@ class ArchiveDrain:
 
     def _list_rounds_at_risk(self, first_round: int) -> list[int]:
         """Return the rounds with too few copies or no holders yet. An unreachable leaving peer may have any round."""
-        has_absent_peer = not self._leaving.isdisjoint(self._unreachable)
+        has_absent_peer = self._has_absent_leaving_peer()
         return [
             number
             for number in range(first_round, self._last_round + 1)

@@ -38,7 +38,7 @@ class KeepRounds(Message, frozen=True):
 
     rounds: Annotated[tuple[RoundNumber, ...], msgspec.Meta(max_length=MAX_ROUNDS_PER_REQUEST)]
     branch: Branch
-    """Up to the highest of rounds."""
+    """Up to the highest of rounds. With is_pinned, it includes the latest roster change, which clears the pins."""
     max_age: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """KEPT needs a verification that began within this many seconds. The answer then waits up to one heartbeat."""
     is_required: bool = False
@@ -153,9 +153,11 @@ class ArchiveHolders:
         async def ask_peer(peer_id: int, is_required: bool, numbers: list[int]) -> None:
             answer = [CopyState.UNREACHABLE] * len(numbers)
             if not (skips_failing and peer_id in self.failing_since):
+                ledger = self._context.ledger
+                change_round = ledger.changes[-1].round if is_pinned and ledger.changes else 0
                 request = KeepRounds(
                     tuple(numbers),
-                    self._history.get_branch(min(max(numbers), self._context.ledger.round)),
+                    self._history.get_branch(min(max(change_round, *numbers), ledger.round)),
                     None if verified_since is None else get_time() - verified_since,
                     is_required,
                     is_urgent,

@@ -131,7 +131,13 @@ class PeerComponents:
         self.locator = ReplicaLocator(context, routes, vector_store, self.history)
         self.replica_repair = ReplicaRepair(context, routes, vector_store, holder_client, self.locator)
         self.drain = UpdateDrain(
-            context, vector_store, self.history, self.locator, self.replica_repair, self.current_plan
+            context,
+            vector_store,
+            self.history,
+            self.locator,
+            self.replica_repair,
+            self.current_plan,
+            follower.has_quorum_contact,
         )
         self.outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
         self.expiry_log = ExpiryLog(context, vector_store, self.history, self.outcomes)

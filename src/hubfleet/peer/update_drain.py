@@ -9,7 +9,7 @@ no later round can hold the change. A marker file carries it across a restart.
 """
 
 import asyncio
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from contextlib import suppress
 from functools import partial
 
@@ -63,6 +63,7 @@ class UpdateDrain:
         locator: ReplicaLocator,
         repair: ReplicaRepair,
         current_plan: CurrentPlan,
+        has_quorum_contact: Callable[[], bool],
     ) -> None:
         self.changed = Signal(context.ledger_changed)
         self._context = context
@@ -71,6 +72,7 @@ class UpdateDrain:
         self._locator = locator
         self._repair = repair
         self._current_plan = current_plan
+        self._has_quorum_contact = has_quorum_contact
         self._leases: dict[Hashable, _Lease] = {}
         self._replacement_tasks: dict[tuple[Entry, frozenset[int]], asyncio.Task[int | None]] = {}
         self._marker: bytes | None = None
@@ -167,6 +169,7 @@ class UpdateDrain:
 
     def _start_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> _Lease:
         self._leases[lease_id] = lease = _Lease(leaving)
+        self._vector_store.remove_partial_copies()  # An owner without a lease could acknowledge with one.
         self._context.tasks.spawn(self._expire_lease(lease_id, lease))
         self.changed.notify()
         return lease
@@ -181,6 +184,8 @@ class UpdateDrain:
             renewal_time = lease.renewal_time
             end_time = renewal_time + LEASE_TIMEOUT_FACTOR * context.settings.failure_timeout
             await self.changed.wait_until(is_void, end_time - get_time())
+            while not (is_void() or self._has_quorum_contact()):  # The ledger may be behind the open round.
+                await self.changed.wait(context.heartbeat_interval)
             ledger = context.ledger
             await self.changed.wait_until(lambda: is_void() or context.ledger is not ledger)  # noqa: B023
         if self._leases.get(lease_id) is lease:

@@ -94,7 +94,7 @@ class Updates:
         deadline = get_time() + timeout + 2 * copy_seconds
         hard_deadline = deadline + MAX_RENEWAL_COUNT * timeout
         while get_time() < deadline and not await replicator.changed.wait_until(
-            lambda: entry in replicator.replicas or not self._vector_store.contains(entry),
+            lambda: replicator.has_second_copy(entry) or not self._vector_store.contains(entry),
             deadline - get_time(),
         ):
             entry.is_unacknowledged |= is_new  # No further round stays open for it.
@@ -102,7 +102,7 @@ class Updates:
             deadline = min(hard_deadline, replicator.get_progress_time(entry) + timeout)
         if not self._vector_store.is_open(entry.manifest):
             return False
-        if entry not in replicator.replicas:
+        if not replicator.has_second_copy(entry):
             raise UnavailableError("no second peer has stored the update yet; a retry is safe")
         return True
 
