@@ -154,7 +154,7 @@ class ArchiveDrain:
         return min([ledger.roster.oldest_record_round, *ledger.ancestry.migrated_rounds[:1]])
 
     def _is_retained(self, round_number: int) -> bool:
-        """Earlier releases deleted pruned records, so one counts only if a peer lists it or a leaving peer is absent."""
+        """Earlier releases deleted pruned records, so one counts only if it is listed or a leaving peer is absent."""
         ledger = self._context.ledger
         return round_number >= ledger.roster.oldest_record_round or (
             round_number in ledger.ancestry.migrated_rounds
