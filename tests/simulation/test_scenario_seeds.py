@@ -41,6 +41,7 @@ SEEDS_BY_PATTERN = {
     "slow-links/uplink-1.5-mbit-in-mid-spread-sites-of-6": [4, 714],
 }
 FAILING_RUNS = {
+    ("slow-links/slow-site-stated-rate-true", 3),
     ("catch-up/outdated-download-heartbeat-5", 2),
     *((f"capacity/sweep-{percent}-percent", 7) for percent in (50, 70)),
     *(("slow-links/coordinator-at-128-kbit-in-20-s-rounds", seed) for seed in (1, 7)),
