@@ -109,3 +109,22 @@ def test_interrupted_removal_does_not_keep_the_archive_full():
 
         assert count_archived_rounds(full) < copy_count - 10
         set_free_rounds(full, 10**6)
+
+
+def test_pins_of_a_refused_removal_do_not_keep_the_archive_full():
+    with run_fleet(3, 2, 2) as simulation:
+        fill_archive(simulation)
+        via, *leaving = enlarged = [simulation.hosts[index] for index in (0, 3, 5)]
+        full = simulation.list_other_hosts(enlarged)
+        for host in leaving:
+            host.kill()
+        assert "Nothing has changed" in get_refusal(simulation, via, removed=leaving)
+        pins = [(host, number) for host in full for number in host.peer.components.archive._copies._pinned]
+        for host in leaving:
+            host.start()
+
+        set_free_rounds(enlarged, 10**6)
+        simulation.run_for(180.0)
+
+        assert sum(not host.peer.components.store.is_archived(number) for host, number in pins) > 10
+        set_free_rounds(full, 10**6)

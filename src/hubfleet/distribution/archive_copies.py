@@ -59,8 +59,9 @@ class ArchiveCopies:
         self._released: set[int] = set()
         self._pinned: dict[int, int] = {}
         """For each copy that a hand-over relies on, the last round in which its change can commit."""
+        self._pin_time = -math.inf
         self._inherited_rounds: set[int] = set()
-        """The copies that an earlier process may have pinned for a change that can still commit."""
+        """The copies that an earlier process or hand-over may have pinned for a change that can still commit."""
         self._has_inherited_surplus = False
         self._is_awaiting_commit = False
         """The next commit clears _inherited_rounds."""
@@ -79,7 +80,7 @@ class ArchiveCopies:
                 self._verify_suspect_rounds(),
                 self._retry_failed_operations(),
                 self._report_hung_operations(),
-                self._expire_inherited_pins(),
+                self._expire_pins(),
             ]
         )
 
@@ -87,6 +88,16 @@ class ArchiveCopies:
     def has_surplus_awaiting_commit(self) -> bool:
         """Whether the next commit unpins a copy that all its holders have."""
         return self._has_inherited_surplus and self._is_awaiting_commit
+
+    async def _expire_pins(self) -> None:
+        """A full archive never reaches the last round of a pin, so unused pins then expire as after a restart."""
+        await self._expire_inherited_pins()
+        while True:
+            await asyncio.sleep(timeout := self._context.settings.failure_timeout)
+            is_unused = get_time() - self._pin_time > LEASE_TIMEOUT_FACTOR * timeout
+            if self._pinned and is_unused and self._space.is_full and self._is_coordinator_idle():
+                self._inherited_rounds, self._pinned = set(self._pinned), {}
+                await self._expire_inherited_pins()
 
     async def _expire_inherited_pins(self) -> None:
         """A hand-over check after the start pins its rounds again.
@@ -96,7 +107,7 @@ class ArchiveCopies:
         await self._wait_for_offer_expiry()
         self._is_awaiting_commit, ledger = True, self._context.ledger
         await self._context.ledger_changed.wait_until(lambda: self._context.ledger.round > ledger.round)
-        self._is_awaiting_commit = False
+        self._is_awaiting_commit = self._has_inherited_surplus = False
         self._inherited_rounds.clear()
 
     async def _wait_for_offer_expiry(self) -> None:
@@ -206,6 +217,7 @@ class ArchiveCopies:
         if request.is_pinned:
             last_round = context.ledger.round + count_valid_rounds(context.settings)
             self._pinned.update(dict.fromkeys(request.rounds, last_round))
+            self._pin_time = get_time()
             self._released.difference_update(request.rounds)
         verified_since = start_time - (math.inf if request.max_age is None else request.max_age)
         jobs = {
