@@ -103,6 +103,7 @@ def test_recovery_continues_from_the_model_of_a_pruned_round():
         signed = simulation.operator.sign_change(via, pruned_round_count=latest_round - 1)
         request = simulation.operator.submit(via, signed)
         simulation.run_until(lambda: request.round, 600, "the prune")
+        simulation.wait_for_round(request.round, [via])  # The survivors learn of the prune from its disk.
         for host in simulation.hosts:
             host.kill()
         for number in range(request.round + 2):

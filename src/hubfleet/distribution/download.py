@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Collection
+from contextlib import suppress
 
 from hubfleet.context import PeerContext
 from hubfleet.distribution.duplicates import ChunkRequest, DuplicatePolicy
@@ -106,9 +107,22 @@ class Download:
         """
         context, policy = self._context, self.policy
 
+        timeout = context.settings.catch_up_heartbeat_interval / 2
+        is_first_probe = self._next_probe_time == self._start_time
+
+        async def is_running(peer_id: int) -> bool:
+            """A paused process still listens. The first probe omits the handshake, since its site may be starting."""
+            if not await context.messenger.is_listening(peer_id, timeout):
+                return False
+            with suppress(OSError):
+                if not is_first_probe:
+                    async with asyncio.timeout(timeout):
+                        await context.messenger.probe_handshake(peer_id)
+                return True
+            return False
+
         async def count_stopped() -> None:
-            timeout = context.settings.catch_up_heartbeat_interval / 2
-            probes = (context.messenger.is_listening(peer_id, timeout) for peer_id in policy.predecessors)
+            probes = map(is_running, policy.predecessors)
             policy.stopped_predecessor_count = (await run_concurrently(probes)).count(False)
             self._changed.notify()
 

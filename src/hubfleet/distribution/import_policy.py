@@ -127,7 +127,7 @@ class ImportPolicy:
             else [*sorted(hubs)[:1], *list_predecessors(roster, member, rank_round, target.live_peers)]
         )
         self.stopped_predecessor_count = 0
-        """How many of predecessors have not answered the latest port probe. They do not count towards the rank."""
+        """How many of predecessors have not answered the latest probe. They do not count towards the rank."""
         self.is_importer = not self.predecessors
         self.has_only_path = False
         """Whether the peers ranked before this one may be unable to import for it."""
