@@ -6,6 +6,7 @@ from functools import partial
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
+from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.record import parse_update_key
 from hubfleet.peer.components import PeerComponents
 from hubfleet.storage.disk import Disk
@@ -37,7 +38,13 @@ def find_last_abandoned_round(disk: Disk) -> int:
 
     They are directly in it, or in a whole directory of the store. The state file covers those of _move_files.
     """
-    names = disk.list_directory(ABANDONED_DIRECTORY)
+    try:
+        names = disk.list_directory(ABANDONED_DIRECTORY)
+    except NotADirectoryError:
+        raise ConfigurationError(
+            f"data/{ABANDONED_DIRECTORY} is a file; create a directory with that name, and move the file into it "
+            "under its former name"
+        ) from None
     for directory in [name for name in names if name in _ROUND_PATTERNS]:
         names = [*names, *disk.list_directory(f"{ABANDONED_DIRECTORY}/{directory}")]
     base_rounds = [key[1] for key in map(parse_update_key, names) if key]
