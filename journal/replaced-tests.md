@@ -215,3 +215,41 @@ The five scripted tests are those of 96e1e8d with today's names, and with their 
 | `test_overlapping_batches.py` (2) | The rows pass without any overlap | The coordinator must refuse an overlapping key, and both copies of a paused relay's updates must be offered |
 | `test_failover.py` (2) | Rule S5's one suspicion per ballot, and the ballot while every disk hangs | A second suspicion must shorten no timeout, and every peer must follow the same ballot |
 | `test_lost_source.py` | Without the timeout of 56 s, the row need not depend on `Download.abandon_source` | All 3 seeds fail if that method does nothing |
+
+# Tests that changed after 5ce3872
+
+Each changed line up to 94aa5b1 was read apart from the change that caused it. Changes that only follow a new signature or add cases are not listed.
+
+## Weaker than necessary, and tightened
+
+| check | what had been dropped | now |
+| --- | --- | --- |
+| The P2 checker | One injected `ENOSPC`, even from a read, let a peer act on every later uncommitted prune | Only from an fsync, and only on prunes that were signed by then. A planted bug that the relaxed checker missed now fails. Seed 710001150 still passes at f7165bb |
+| `test_early_close_waits_for_an_expiring_update_while_it_uploads` | An added report of the holders hid whether the upload alone keeps the plan open | Runs with and without it |
+| `test_round_waits_for_an_expiring_update_that_fresh_ones_overtake` | The announcement alone had to last only 1 failure timeout | 1 s less than 3. The whole collect timeout, as before, would require the wait that was fixed |
+
+## As strict
+
+| check | change | why it holds |
+| --- | --- | --- |
+| `RoundScript.respond` | Repeats the expiring updates in each response | So does `Voter._build_response`. Four unchanged cases need that. No round unit test covered the drop by a new plan, so `test_new_plan_waits_only_for_a_recently_reported_expiring_update` is new |
+| `test_last_round_ends_its_wait…` | Ends the report explicitly | The same limit, and no longer expected to fail |
+| `test_survivor_adopts_a_recovery_although…` | Patches the new refusal out | The same assertions. Unpatched, the next test requires the refusal and the remedy. The refusal is a cost of the fix |
+| `test_interrupted_replacement_leaves_a_matching_key…` | 7 + 4 fsyncs instead of 5 + 5 | Still an exact list with one switch, and the keyring opens after each interruption |
+| `test_two_late_failovers_at_most_defer_updates` | Removed | Its row has left `known_failures.py`, so the same seed must meet every limit |
+| `plant_pruning_before_confirmation` | Also disables the check of the holders | Otherwise no deletion reaches the checker under test. The expected violation is the same |
+| `test_recovery_continues_from_the_model_of_a_pruned_round` | Waits until the prune is stored | That is its asserted precondition |
+| `test_awaited_import`, `test_recovery_refuses_a_survivor_of_another_migrated_branch`, `test_stored_fleets` | Shared set-up and more cases | The old cases keep their limits |
+
+## Newly expected to fail
+
+| case | at 5ce3872 | later | regression |
+| --- | --- | --- | --- |
+| `sweep-50-percent`, `sweep-70-percent`, seed 7 (at least 0.8) | 0.719, 0.791 | 0.779, 0.791 | No |
+| `coordinator-at-128-kbit-in-20-s-rounds`, seeds 1 and 7 (60 s) | 72.7 s, 72.7 s | 72.7 s, 72.6 s | No |
+| `relay-port-slow-after-acknowledgement`, seeds 1 and 2 (40 s) | 49.7 s, 43.2 s | passes, 42.8 s | No |
+| `outdated-download-heartbeat-5`, seed 2 (46.2 s) | 50.6 s | 50.4 s | No |
+| `slow-site-stated-rate-true`, seed 3 (17 s) | passes | 17.01 s | **Yes**, [on this seed](votes-through-a-slow-site.md). Of seeds 0 to 5, one failed before and two fail now |
+| `test_restarted_coordinator_without_a_known_plan…` (at least 400 s) | passes | 270 s | **Yes.** A restarted coordinator now applies the latest close |
+| Those in `test_slow_hubs`, `test_slow_site`, `test_abandoned_deltas`, `test_second_founding` and `test_extreme_tensors` | fail | | No |
+| `test_site_with_a_saturated_uplink…` | not run | | Unknown |

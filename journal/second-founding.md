@@ -14,6 +14,9 @@ The same comparison makes it rejoin after `recover`.
 **Failed first version.** Each side had a quorum of its own roster, so both stopped. A branch must now also outnumber the peers that only other branches have enrolled.
 That condition only withholds votes.
 
+**Open.** If the first contact is a member that has missed later enrolments, the founders outnumber its roster and set `has_quorum`, so both branches stop until `recover`.
+Ignoring that flag once more enrolled peers are known ends the stall in spec/branches.py, but violates `ONE_BRANCH_AFTER_GOSSIP` and `STOP_IS_PERMANENT`, so it was not built.
+
 **Cost.** Until the recovery, each such contact transfers a whole ledger.
 
 **Tests.** tests/simulation/test_second_founding.py. `test_reimaged_first_roster_does_not_found_the_fleet_again` is expected to fail.

@@ -131,3 +131,18 @@ def test_outvoted_branch_resumes_if_a_message_replaces_the_state(monkeypatch):
 def test_absent_peer_completes_a_quorum_if_it_is_listed_on_its_branch(monkeypatch):
     monkeypatch.setattr(fork, "ENROLMENT_HASH", SECOND)
     assert search_states(CONFIGURATIONS["absent_peer"][0]).violated_properties == {"QUORUM_IS_RUNNING"}
+
+
+def search_second_founding_with_a_lagging_member():
+    """Peer 3 has missed the enrolment of peers 5 and 6."""
+    added = create_peers(SECOND, (3,), 5) + create_peers(SECOND, range(4, 7), 7)
+    return search_states(create_peers(FIRST, range(3), 3) + added)
+
+
+def test_properties_hold_with_a_lagging_member():
+    assert not search_second_founding_with_a_lagging_member().violated_properties
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="has_quorum is permanent")
+def test_second_founding_that_first_meets_a_lagging_member_does_not_stop_the_fleet():
+    assert search_second_founding_with_a_lagging_member().stopped_branches == {FIRST}
