@@ -5,6 +5,7 @@
 - **Cause.** A resend ended at the latest close, which keeps 60 s for a further failover, whatever that close left out.
 - **Fix.** While a failover has left the round without the updates of a quorum, it keeps only the time for one dissemination before the close without updates.
   An update in its last round gets the expected resend and 32.5 s, if it had arrived before the failover or a quorum is missing.
-- **Result.** The seed has 8 updates after 562 s. The rows with 2 to 4 losses pass seeds 0, 1 and 9, within 575 s.
+- **What failed.** Reserving only the last round's dissemination. After 4 losses, the quorum needed slower downlinks, and the round became empty. It now allows for the slowest one.
+- **Result.** The rows with 2 to 4 losses pass seeds 0, 1 and 9.
 - **Cost.** Such a round has less time for a further failover. The wait for an expiring update can miss P5.
 - **Tests.** That row, and `test_failover_after_the_latest_close_waits_for_the_resend_of_*`.

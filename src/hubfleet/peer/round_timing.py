@@ -101,7 +101,10 @@ class RoundTiming:
         timeout_time, close_limit = self._get_limits(hubs, is_empty=missing_ratio == math.inf)
         resend_seconds = min(self.resend_seconds, max(settings.collect_timeout, 2 * settings.failure_timeout))
         if is_quorum_resending:
-            commit_seconds = settings.failure_timeout + TRANSFER_MARGIN * dissemination_seconds
+            # Without the lost peers, the quorum may need the slowest downlink.
+            rate = min(member.downlink_bytes_per_second for member in self.ledger.roster.members)
+            transfer_seconds = max(dissemination_seconds, self.vector_size / rate)
+            commit_seconds = settings.failure_timeout + TRANSFER_MARGIN * transfer_seconds
             close_limit = max(close_limit, self.empty_close_time - commit_seconds)
         # Updates that take longer than a whole upload are stuck, and the next round's hubs may help.
         upload_seconds = self.estimate_resend_seconds(hubs, 1.0) + settings.failure_timeout
