@@ -143,7 +143,9 @@ class RoundTiming:
         if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) >= commit_limit:
             return timeout_time, math.inf  # The settings rule the promise out, or it is already missed.
         reserve_seconds = self._get_reserve_seconds(hubs)
-        timeout_time = min(timeout_time, self.start_time + self._get_max_timeout_seconds(hubs))
+        # Without commit_time, start_time can be one round_period early, and an early close can expire updates.
+        if self.commit_time > -math.inf:
+            timeout_time = min(timeout_time, self.start_time + self._get_max_timeout_seconds(hubs))
         reserve_seconds = settings.failure_timeout + (
             TRANSFER_MARGIN * dissemination_seconds if is_empty else reserve_seconds
         )

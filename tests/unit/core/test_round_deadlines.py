@@ -148,6 +148,7 @@ def test_failover_after_the_latest_close_waits_for_the_resend_of_a_quorum_within
 
 @pytest.mark.parametrize("max_staleness", [0, 288])
 @pytest.mark.parametrize(("model_size", "collect_timeout"), [(64, 400.0), (80_000_000, 180.0)])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message has the age of the commit")
 def test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit(
     model_size, collect_timeout, max_staleness
 ):

@@ -2,14 +2,11 @@
 
 import math
 
-import pytest
-
 from hubfleet.peer.round import Phase
 from tests.unit.core.builders import commit_round
 from tests.unit.core.round_script import PEERS, RoundScript, create_ledger
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message has the age of the commit")
 def test_restarted_coordinator_without_a_known_plan_keeps_the_collect_timeout():
     """The previous round opened at -260 s, and committed at 0 s."""
     ledger = commit_round(create_ledger(round_period=300.0, collect_timeout=400.0))
