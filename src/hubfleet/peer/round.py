@@ -37,7 +37,7 @@ from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.distribution.archive_progress import compute_progress
 from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.integrity.checksum import Projector
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.record import EncodedRecord, UpdateKey
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, Draft, DraftProgress, DraftResult
 from hubfleet.peer.hub_assignment import ExtendHubs, HubAssignment
@@ -561,7 +561,17 @@ class Round:
             return True
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
         is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
+        is_complete = is_complete and not self._may_have_unreported_key()
         return not is_expiring and (is_complete or self._has_all_members())
+
+    def _may_have_unreported_key(self) -> bool:
+        """Return whether an earlier ballot may have awaited an expiring update of a peer that is silent in this one."""
+        ledger = self._ledger
+        if self._previous is None or ledger.expiring_base_round < 0:
+            return False
+        silent_peers = ledger.expected_peers & ~self.liveness.ever_live_peers
+        keys = ((peer_id, ledger.expiring_base_round) for peer_id in list_bits(silent_peers))
+        return any(ledger.settled.is_open(key) and not self.admission.has_key(key) for key in keys)
 
     def _should_defer_batches(self, now: float) -> bool:
         """Deferrals in a row are limited, or a fleet with slow links would commit only empty rounds."""
