@@ -2,6 +2,7 @@
 
 from unittest import mock
 
+import msgspec
 import pytest
 
 from hubfleet.aggregation.vector_store import VectorKind
@@ -448,3 +449,22 @@ def test_removal_of_the_stopped_holders_of_a_pruned_migrated_record_names_its_ro
             abandoned_update_owners=removed,
             abandoned_rounds=parse_ranges(str(refusal.value).split("--accept-round-loss ")[1].split()[0]),
         )
+
+
+def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_records(end_old_release):  # noqa: F811
+    with open_simulation(*[1] * 6) as simulation:
+        dead, *others = simulation.hosts
+        run_rounds(simulation, simulation.hosts, 8)
+        end_old_release()
+        settings = msgspec.structs.replace(simulation.settings, max_staleness=2)
+        commit_change(simulation, others[0], settings=settings)
+        commit_change(simulation, others[0], pruned_round_count=4)
+        run_rounds(simulation, simulation.hosts, 2)
+        stop_hosts(simulation.hosts)
+        remove_records(simulation.hosts, range(4))
+        start_hosts(others)
+        run_rounds(simulation, others, 2)
+
+        commit_change(simulation, others[0], removed=(dead.id,), abandoned_update_owners=(dead.id,))
+
+        assert dead.id not in others[0].ledger.roster.by_id
