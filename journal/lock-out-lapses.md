@@ -9,10 +9,11 @@ It also lapsed for good if the site was then cut off.
 
 **Fix.** Every denial renews it, and only the log entry is limited to one per minute. `status` and the survey of `recover` read the same value.
 A denial also starts a drain, so the peer acknowledges no new update until it has adopted a later round. The first version kept that in memory, and an
-independent test of the fix showed that a restart ended it.
+independent test of the fix showed that a restart ended it. The next test showed that a drain still acknowledged the retry of a pending
+update, so such a drain, and any after a restart, now answers 503 to retries too.
 
 **Cost.** A member that a peer on another branch keeps denying refuses updates throughout, instead of for most of the time.
 
 **Limit.** Removed boxes that have never reached a member still acknowledge updates, which `--accept-update-loss` abandons.
 
-**Test.** `test_removed_peers_acknowledge_nothing_once_they_are_locked_out`
+**Test.** `test_removed_peers_acknowledge_nothing_once_they_are_locked_out`, `test_locked_out_peer_acknowledges_no_retry`

@@ -68,3 +68,31 @@ def test_removed_peers_acknowledge_nothing_once_they_are_locked_out(is_cut_off_l
         simulation.run_for(20)
         with pytest.raises(UnavailableError, match="locked out"):
             submit_update(simulation, pair[0])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_locked_out_peer_acknowledges_no_retry(is_restarted):
+    with run_fleet(2, 3, 3, is_audited=False) as simulation:
+        owner, holder = pair = simulation.hosts[:2]
+        simulation.workload.is_submitting = False
+        simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
+        for host in pair:
+            host.kill()
+        commit_change(simulation, simulation.hosts[-1], removed=pair, abandoned_update_owners=(0, 1))
+        cut_id = simulation.partition(pair, simulation.list_other_hosts(pair))
+        owner.start()
+        simulation.run_for(20)
+        with pytest.raises(UnavailableError, match="no second peer"):
+            submit_update(simulation, owner)
+        simulation.heal_partition(cut_id)
+        holder.start()
+        simulation.run_until(lambda: all(host.get_status().denial_reason for host in pair), 90, "the denials")
+        simulation.partition(pair, simulation.list_other_hosts(pair))
+        simulation.run_for(70)
+        if is_restarted:
+            owner.kill()
+            owner.start()
+            simulation.run_for(20)
+
+        with pytest.raises(UnavailableError, match="locked out"):
+            submit_update(simulation, owner)

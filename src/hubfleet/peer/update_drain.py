@@ -92,6 +92,11 @@ class UpdateDrain:
         return bool(self._leases)
 
     @property
+    def may_be_locked_out(self) -> bool:
+        """Whether no hand-over may cover the pending updates. A marker does not name its cause."""
+        return Denied in self._leases or MARKER_PATH in self._leases
+
+    @property
     def is_leaving(self) -> bool:
         return any(self._context.peer_id in lease.leaving for lease in self._leases.values())
 

@@ -75,7 +75,7 @@ class Updates:
         has_other_file = any(item != update.id for item in self._vector_store.list_unloaded_ids(update.key))
         if has_other_file or pending.get(update.base_round, update) != update:
             raise ConflictError(f"another update for base round {update.base_round} is already pending")
-        if update.base_round not in pending and self._drain.is_active:
+        if self._drain.may_be_locked_out or (update.base_round not in pending and self._drain.is_active):
             raise UnavailableError(
                 "an operator is removing this peer or lowering max_staleness, or it was locked out, "
                 "so it acknowledges no new update"
