@@ -5,9 +5,14 @@
 **Cause.** A new ballot learns of expiring updates only from responses. A site whose link was busy with its upload missed the liveness check, so the round
 looked complete and closed.
 
-**Fix.** A later ballot does not close early while a peer of the previous round has not responded to it, and could own an update in its last round.
-The case then passed 5 of 5 runs.
+**Tried and undone.** A later ballot waited for every silent peer of the previous round that could own such an update. An independent test showed that this
+missed a site that had just returned, ended at the collect timeout, and waited for dead peers without an update.
 
-**Cost.** If that peer is dead and has no such update, the round lasts until its close time. Nothing changes while no update can expire.
+**Fix.** Each heartbeat names the owners of the expiring updates, and a successor starts from that set.
+
+**Cost.** Wire protocol version 5. A heartbeat grows by 18 bytes, and by one bit per peer while an update is in its last round.
+
+**Still open.** An update that no heartbeat has named to the successor yet, or that is in its last round only because a recovery extended the window.
+Delaying each 202 until a heartbeat has left was not tried.
 
 **Test.** tests/unit/core/test_round_silent_owners.py

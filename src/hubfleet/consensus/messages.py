@@ -85,6 +85,8 @@ class Heartbeat(Message, frozen=True):
     """A peer has reported Condition.EXPIRED_UPDATE to this ballot. Only monitoring reads it."""
     late_failover_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     """The failovers of this round, under any ballot, that came after a close or after the collect timeout."""
+    expiring_owners: bytes = b""
+    """Bitmap of the peers with an update for Ledger.expiring_base_round, for which a successor must wait too."""
     lost_peers: bytes | None = None
     """Bitmap of the latest record's live_peers that no longer respond. Set once in SEARCH_HEARTBEATS."""
 

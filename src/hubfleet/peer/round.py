@@ -145,8 +145,11 @@ class Round:
         self._upload_times: list[float] = []
         """Sorted."""
         self._on_time = ledger.expected_peers
-        self._expiring_keys: dict[UpdateKey, float] = {}
-        """When each update in its last round was last reported."""
+        self._expiring_keys: dict[UpdateKey, float] = {
+            (owner, ledger.expiring_base_round): now
+            for owner in list_bits(decode_bitmap(previous.expiring_owners if previous else b""))
+        }
+        """When each update in its last round was last reported, or inherited from previous."""
         self._accepted_keys: set[UpdateKey] = set()
         """Those of _expiring_keys that an earlier plan of this ballot has accepted."""
         self._separation_time = math.inf
@@ -561,17 +564,7 @@ class Round:
             return True
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
         is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
-        is_complete = is_complete and not self._may_have_unreported_key()
         return not is_expiring and (is_complete or self._has_all_members())
-
-    def _may_have_unreported_key(self) -> bool:
-        """Return whether an earlier ballot may have awaited an expiring update of a peer that is silent in this one."""
-        ledger = self._ledger
-        if self._previous is None or ledger.expiring_base_round < 0:
-            return False
-        silent_peers = ledger.expected_peers & ~self.liveness.ever_live_peers
-        keys = ((peer_id, ledger.expiring_base_round) for peer_id in list_bits(silent_peers))
-        return any(ledger.settled.is_open(key) and not self.admission.has_key(key) for key in keys)
 
     def _should_defer_batches(self, now: float) -> bool:
         """Deferrals in a row are limited, or a fleet with slow links would commit only empty rounds."""
@@ -756,6 +749,7 @@ class Round:
         ):
             return
         self._heartbeat_time = now
+        owners = [key[0] for key in self._expiring_keys if key[1] == self._ledger.expiring_base_round]
         self._heartbeat = Heartbeat(
             round=self._ledger.round + 1,
             ballot=self._ballot,
@@ -779,5 +773,6 @@ class Round:
             excluded_peers=encode_bitmap(assignment.excluded_peers),
             slow_peers=encode_bitmap(assignment.slow_peers),
             late_failover_count=self._late_failover_count,
+            expiring_owners=encode_bitmap(make_bitmap(owners)),
         )
         self._actions.append(self._heartbeat)

@@ -1,4 +1,4 @@
-"""A new coordinator does not know which updates its predecessor has promised to wait for (promise P3)."""
+"""A new coordinator waits for the expiring updates that its predecessor has waited for (promise P3)."""
 
 import pytest
 
@@ -6,26 +6,38 @@ from hubfleet.peer.round import Phase
 from tests.unit.core.round_script import PEERS, USUAL_FLAGS, RoundScript, create_ledger
 
 
-def start_successor(max_staleness):
+def start_successor(previous):
     """Return a later ballot that has the updates of all peers but the last, which has not responded to it."""
-    first = RoundScript(create_ledger(max_staleness=max_staleness))
-    first.run_for(5.0)
-    script = RoundScript(first.ledger, PEERS[:6], first.heartbeat, now=first.now, ballot=(2, 0, 0, 0))
+    ballot = (previous.ballot[0] + 1, 0, 0, 0)
+    script = RoundScript(previous.ledger, PEERS[:6], previous.heartbeat, now=previous.now, ballot=ballot)
     script.submit(PEERS[:6])
-    script.run_for(30.0, lambda: script.phase != Phase.COLLECT)
+    script.run_for(20.0, lambda: script.phase != Phase.COLLECT)
     return script
 
 
-@pytest.mark.parametrize("does_respond", [True, False])
-def test_successor_waits_for_a_silent_peer_whose_update_could_expire(does_respond):
-    script = start_successor(max_staleness=0)
-    assert script.phase == Phase.COLLECT
-    if does_respond:
-        script.flags[6] = USUAL_FLAGS
-        script.submit([6])
-    script.run_until(lambda: script.phase == Phase.REDUCE)
-    assert script.now == pytest.approx(35.0 if does_respond else script.settings.collect_timeout)
+@pytest.mark.parametrize("failover_count", [1, 2])
+@pytest.mark.parametrize("failover_time", [5.0, 185.0])
+def test_successor_waits_for_the_expiring_update_of_a_silent_peer(failover_time, failover_count):
+    script = RoundScript(create_ledger(max_staleness=0))
+    script.respond(expiring_owners=(6,))
+    script.run_for(failover_time)
+    for _ in range(failover_count):
+        script = start_successor(script)
+        assert script.phase == Phase.COLLECT
+    script.flags[6] = USUAL_FLAGS
+    script.submit([6])
+    assert script.phase == Phase.REDUCE
 
 
-def test_successor_does_not_wait_for_a_silent_peer_if_nothing_can_expire():
-    assert start_successor(max_staleness=1).phase == Phase.REDUCE
+def test_successor_does_not_wait_for_a_silent_peer_without_an_update():
+    script = RoundScript(create_ledger(max_staleness=0))
+    script.run_for(5.0)
+    assert start_successor(script).phase == Phase.REDUCE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no heartbeat has named the update yet")
+def test_successor_waits_for_an_update_that_was_awaited_just_before_the_failover():
+    script = RoundScript(create_ledger(max_staleness=0))
+    script.run_for(5.0)
+    is_awaited = script.round.on_expiring_update((6, 0), script.now)
+    assert not is_awaited or start_successor(script).phase == Phase.COLLECT
