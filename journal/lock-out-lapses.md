@@ -10,7 +10,8 @@ It also lapsed for good if the site was then cut off.
 **Fix.** Every denial renews it, and only the log entry is limited to one per minute. `status` and the survey of `recover` read the same value.
 A denial also starts a drain, so the peer acknowledges no new update until it has adopted a later round. The first version kept that in memory, and an
 independent test of the fix showed that a restart ended it. The next test showed that a drain still acknowledged the retry of a pending
-update, so such a drain, and any after a restart, now answers 503 to retries too.
+update, so such a drain, and any after a restart, now answers 503 to retries too, and to a request that was already waiting for its second copy.
+A roster change ends such a drain only with quorum contact, since it may precede the removal.
 
 **Cost.** A member that a peer on another branch keeps denying refuses updates throughout, instead of for most of the time.
 

@@ -6,3 +6,4 @@
 - **Cost.** That round uses working space. A disk with less than 9 rounds of space still reports `Flag.FULL`, and its pins then end with an operator's next change.
 - **Rejected.** Ending the pins while no round is open: an absent peer can return with a vote for the removal, which then commits.
 - **Tests.** `test_peers_that_restart_while_the_archive_is_full_release_copies_after_one_round`, `test_interrupted_removal_does_not_keep_the_archive_full`.
+- **Still open.** An independent test showed the stall with 6 rounds of free space. `test_peers_that_restart_below_their_working_space_release_copies` is expected to fail.

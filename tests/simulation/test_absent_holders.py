@@ -1,9 +1,12 @@
 """Two peers can acknowledge an update of which no other peer knows, and a removal must not lose it."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
 from hubfleet.errors import UnavailableError
+from hubfleet.transport.admission import Denied
 from tests.simulation.test_membership import commit_change, run_fleet, submit_change
 
 
@@ -93,6 +96,43 @@ def test_locked_out_peer_acknowledges_no_retry(is_restarted):
             owner.kill()
             owner.start()
             simulation.run_for(20)
+
+        with pytest.raises(UnavailableError, match="locked out"):
+            submit_update(simulation, owner)
+
+
+def test_request_that_waits_during_the_lock_out_is_not_acknowledged():
+    with run_fleet(2, 3, 3, is_audited=False) as simulation:
+        owner = simulation.hosts[0]
+        simulation.workload.is_submitting = False
+        simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
+        components = owner.peer.components
+
+        def deny_owner():
+            if components.replicator.list_own():
+                components.context.messenger.admission.on_denied(mock.Mock(peer_id=1), Denied("removed", 0))
+
+        components.vector_store.changed.subscribe(deny_owner)
+
+        with pytest.raises(UnavailableError, match="locked out"):
+            submit_update(simulation, owner)
+
+
+def test_roster_change_from_before_the_removal_does_not_end_the_lock_out():
+    with run_fleet(2, 3, 3, is_audited=False) as simulation:
+        (owner, holder), via = simulation.hosts[:2], simulation.hosts[-1]
+        simulation.workload.is_submitting = False
+        owner.kill()
+        change_round = commit_change(simulation, via, pruned_round_count=1)
+        simulation.wait_for_round(change_round + 1, [holder])
+        holder.kill()
+        commit_change(simulation, via, removed=[owner, holder], abandoned_update_owners=(0, 1))
+        owner.start()
+        simulation.run_until(lambda: owner.get_status().denial_reason, 60, "the denial")
+        simulation.partition([owner, holder], simulation.hosts[2:])
+        holder.start()
+        simulation.run_for(90)
+        assert owner.ledger.roster.version == 1
 
         with pytest.raises(UnavailableError, match="locked out"):
             submit_update(simulation, owner)

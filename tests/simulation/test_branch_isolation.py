@@ -451,8 +451,12 @@ def test_removal_of_the_stopped_holders_of_a_pruned_migrated_record_names_its_ro
         )
 
 
-def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_records(end_old_release):  # noqa: F811
-    with open_simulation(*[1] * 6) as simulation:
+@pytest.mark.parametrize("absent_count", [0, 2])
+def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_records(
+    end_old_release,  # noqa: F811
+    absent_count,
+):
+    with open_simulation(*[1] * 9) as simulation:
         dead, *others = simulation.hosts
         run_rounds(simulation, simulation.hosts, 8)
         end_old_release()
@@ -462,6 +466,7 @@ def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_reco
         run_rounds(simulation, simulation.hosts, 2)
         stop_hosts(simulation.hosts)
         remove_records(simulation.hosts, range(4))
+        others = others[absent_count:]
         start_hosts(others)
         run_rounds(simulation, others, 2)
 

@@ -128,3 +128,23 @@ def test_pins_of_a_refused_removal_do_not_keep_the_archive_full():
 
         assert sum(not host.peer.components.store.is_archived(number) for host, number in pins) > 10
         set_free_rounds(full, 10**6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pins of a restart wait for a commit")
+def test_peers_that_restart_below_their_working_space_release_copies():
+    with run_fleet(3, 2, 2) as simulation:
+        fill_archive(simulation)
+        enlarged = [simulation.hosts[index] for index in (0, 3, 5)]
+        full = simulation.list_other_hosts(enlarged)
+        copy_count = count_archived_rounds(full)
+        set_free_rounds(full, 6)
+        for host in full:
+            host.kill()
+            host.start()
+        simulation.run_for(120.0)
+
+        set_free_rounds(enlarged, 10**6)
+        simulation.run_for(180.0)
+
+        assert count_archived_rounds(full) < copy_count - 10
+        set_free_rounds(full, 10**6)

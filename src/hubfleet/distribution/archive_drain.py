@@ -154,14 +154,11 @@ class ArchiveDrain:
         return min([ledger.roster.oldest_record_round, *ledger.ancestry.migrated_rounds[:1]])
 
     def _is_retained(self, round_number: int) -> bool:
-        """Earlier releases deleted pruned records, so an unlisted one counts only if its holders may be absent."""
+        """Earlier releases deleted pruned records, so an unlisted one counts only if absent holders may leave."""
         ledger = self._context.ledger
         return round_number >= ledger.roster.oldest_record_round or (
             round_number in ledger.ancestry.migrated_rounds
-            and (
-                round_number in self._stored_by
-                or (self._has_absent_leaving_peer() and len(self._unreachable) >= MIN_COPY_COUNT)
-            )
+            and (round_number in self._stored_by or len(self._leaving & self._unreachable) >= MIN_COPY_COUNT)
         )
 
     def _has_absent_leaving_peer(self) -> bool:

@@ -183,7 +183,11 @@ class UpdateDrain:
         context, version, renewal_time = self._context, self._context.roster.version, None
 
         def is_void() -> bool:
-            return context.roster.version != version or self._leases.get(lease_id) is not lease
+            # A removed peer can still adopt a roster from before its removal.
+            is_current = not self.may_be_locked_out or self._has_quorum_contact()
+            return (context.roster.version != version and is_current) or self._leases.get(
+                lease_id
+            ) is not lease
 
         while renewal_time != lease.renewal_time and not is_void():
             renewal_time = lease.renewal_time

@@ -59,6 +59,7 @@ class Updates:
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
             del vector
             if await self._wait_for_replica(entry, is_new) and await self._wait_for_open_round(entry):
+                self._check_drain(is_new=False)  # A denial may have arrived during the wait.
                 return update.id
         outcome = await self._outcomes.find_outcome(update.id, update.key)
         if outcome.reason == "superseded":
@@ -75,15 +76,18 @@ class Updates:
         has_other_file = any(item != update.id for item in self._vector_store.list_unloaded_ids(update.key))
         if has_other_file or pending.get(update.base_round, update) != update:
             raise ConflictError(f"another update for base round {update.base_round} is already pending")
-        if self._drain.may_be_locked_out or (update.base_round not in pending and self._drain.is_active):
-            raise UnavailableError(
-                "an operator is removing this peer or lowering max_staleness, or it was locked out, "
-                "so it acknowledges no new update"
-            )
+        self._check_drain(is_new=update.base_round not in pending)
         if update.base_round not in pending and len(pending) >= MAX_PENDING_COUNT:
             raise UnavailableError(
                 f"{len(pending)} updates of this peer are still deferred, which is the limit; "
                 "retry when one is committed or rejected"
+            )
+
+    def _check_drain(self, is_new: bool) -> None:
+        if self._drain.may_be_locked_out or (is_new and self._drain.is_active):
+            raise UnavailableError(
+                "an operator is removing this peer or lowering max_staleness, or it was locked out, "
+                "so it acknowledges no new update"
             )
 
     async def _wait_for_replica(self, entry: Entry, is_new: bool) -> bool:
