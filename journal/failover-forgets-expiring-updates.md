@@ -10,7 +10,9 @@ missed a site that had just returned, ended at the collect timeout, and waited f
 
 **Fix.** Each heartbeat names the owners of the expiring updates, and a successor starts from that set.
 
-**Cost.** Wire protocol version 5. A heartbeat grows by 18 bytes, and by one bit per peer while an update is in its last round.
+**Cost.** Wire protocol version 5. A heartbeat grows by 18 bytes, and by one bit per peer while an update is in its last round. A successor waits up to 13 s
+for an inherited update that nobody reports any more. The larger heartbeat alone makes 2 of 6 seeds of the 280 kbit/s case in `test_slow_hubs.py` expire their
+updates, against 0 of 6. Real processes already did, so that case is now expected to fail.
 
 **Still open.** An update that no heartbeat has named to the successor yet, or that is in its last round only because a recovery extended the window.
 Delaying each 202 until a heartbeat has left was not tried.

@@ -129,7 +129,7 @@ def test_roster_change_from_before_the_removal_does_not_end_the_lock_out():
         commit_change(simulation, via, removed=[owner, holder], abandoned_update_owners=(0, 1))
         owner.start()
         simulation.run_until(lambda: owner.get_status().denial_reason, 60, "the denial")
-        simulation.partition([owner, holder], simulation.hosts[2:])
+        simulation.partition([owner, holder], simulation.list_other_hosts([owner, holder]))
         holder.start()
         simulation.run_for(90)
         assert owner.ledger.roster.version == 1

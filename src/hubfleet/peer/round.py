@@ -146,10 +146,10 @@ class Round:
         """Sorted."""
         self._on_time = ledger.expected_peers
         self._expiring_keys: dict[UpdateKey, float] = {
-            (owner, ledger.expiring_base_round): now
+            (owner, ledger.expiring_base_round): now - failure_timeout
             for owner in list_bits(decode_bitmap(previous.expiring_owners if previous else b""))
         }
-        """When each update in its last round was last reported, or inherited from previous."""
+        """When each update in its last round was last reported. previous can be one failure timeout old."""
         self._accepted_keys: set[UpdateKey] = set()
         """Those of _expiring_keys that an earlier plan of this ballot has accepted."""
         self._separation_time = math.inf
