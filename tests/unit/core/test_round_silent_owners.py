@@ -41,3 +41,20 @@ def test_successor_waits_for_an_update_that_was_awaited_just_before_the_failover
     script.run_for(5.0)
     is_awaited = script.round.on_expiring_update((6, 0), script.now)
     assert not is_awaited or start_successor(script).phase == Phase.COLLECT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer stores the awaited updates")
+def test_coordinator_after_a_restart_of_the_majority_waits_for_an_expiring_update():
+    script = RoundScript(create_ledger(max_staleness=0))
+    script.respond(expiring_owners=(6,))
+    script.run_for(5.0)
+    script.heartbeat = None
+    assert start_successor(script).phase == Phase.COLLECT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a successor does not know the time spent")
+def test_successor_does_not_repeat_the_wait_for_the_update_of_a_dead_site():
+    script = RoundScript(create_ledger(max_staleness=0))
+    script.respond(expiring_owners=(6,))
+    script.run_for(script.settings.collect_timeout + 30.0)
+    assert start_successor(script).phase == Phase.REDUCE
