@@ -10,6 +10,7 @@ def start_successor(previous):
     """Return a later ballot that has the updates of all peers but the last, which has not responded to it."""
     ballot = (previous.ballot[0] + 1, 0, 0, 0)
     script = RoundScript(previous.ledger, PEERS[:6], previous.heartbeat, now=previous.now, ballot=ballot)
+    script.run_until(lambda: script.phase == Phase.COLLECT)
     script.submit(PEERS[:6])
     script.run_for(20.0, lambda: script.phase != Phase.COLLECT)
     return script
