@@ -8,7 +8,8 @@ looked complete and closed.
 **Tried and undone.** A later ballot waited for every silent peer of the previous round that could own such an update. An independent test showed that this
 missed a site that had just returned, ended at the collect timeout, and waited for dead peers without an update.
 
-**Fix.** Each heartbeat names the owners of the expiring updates, and a successor starts from that set.
+**Fix.** Each heartbeat names the owners of the expiring updates, and a successor starts from that set. Only an update that
+is reported again may override the latest close: an independent test showed a commit gap of 634 s for the inherited updates of a dead site.
 
 **Cost.** Wire protocol version 5. A heartbeat grows by 18 bytes, and by one bit per peer while an update is in its last round. A successor waits up to 13 s
 for an inherited update that nobody reports any more. The larger heartbeat alone makes 2 of 6 seeds of the 280 kbit/s case in `test_slow_hubs.py` expire their

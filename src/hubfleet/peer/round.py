@@ -203,9 +203,13 @@ class Round:
             if self.phase == Phase.COLLECT and self._has_unsubmitted_expiring_update(self._draft[1]):
                 self._timing.expiring_progress_time = now
 
+    def _list_reported_keys(self) -> list[UpdateKey]:
+        """Return the expiring updates that may override promise P5. One that is only inherited may have no holder."""
+        return [key for key, time in self._expiring_keys.items() if time >= self._start_time]
+
     def _has_unsubmitted_expiring_update(self, members: Members) -> bool:
         """Return whether a close now would expire an update that members has. Its resend may share a hub's uplink."""
-        keys = {key for key in self._expiring_keys if not self.admission.has_key(key)}
+        keys = {key for key in self._list_reported_keys() if not self.admission.has_key(key)}
         updates = (update for batch in members.batches for update in batch.iterate_updates())
         return bool(keys) and any(update.key in keys for update in updates)
 
@@ -553,8 +557,8 @@ class Round:
             arrived_count < self._roster.quorum_size <= arrived_count + missing_count
         )
         if (
-            is_expiring
-            and now < timing.resend_expiry_time
+            now < timing.resend_expiry_time
+            and not all(map(admission.has_key, self._list_reported_keys()))
             and (is_quorum_resending or self._lacks_accepted_update())
         ):
             return False
@@ -574,9 +578,9 @@ class Round:
         may_defer = self._timing.may_defer_batches or (
             self._late_failover_count and self._ledger.record.body.batches
         )
-        if may_defer and self._timing.get_spare_seconds(now) and not self._expiring_keys:
+        if may_defer and self._timing.get_spare_seconds(now) and not self._list_reported_keys():
             return True
-        max_count = MAX_LATE_FAILOVER_COUNT * (2 if self._expiring_keys else 1)
+        max_count = MAX_LATE_FAILOVER_COUNT * (2 if self._list_reported_keys() else 1)
         return self.phase == Phase.COLLECT and self._late_failover_count >= max_count
 
     def _close_without_batches(self, now: float) -> None:

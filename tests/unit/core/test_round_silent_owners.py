@@ -4,6 +4,7 @@ import pytest
 
 from hubfleet.peer.round import Phase
 from tests.unit.core.round_script import PEERS, USUAL_FLAGS, RoundScript, create_ledger
+from tests.unit.core.test_round_deadlines import commit_round
 
 
 def start_successor(previous):
@@ -59,3 +60,20 @@ def test_successor_does_not_repeat_the_wait_for_the_update_of_a_dead_site():
     script.respond(expiring_owners=(6,))
     script.run_for(script.settings.collect_timeout + 30.0)
     assert start_successor(script).phase == Phase.REDUCE
+
+
+def test_inherited_update_of_a_dead_site_does_not_override_the_latest_close():
+    ledger = commit_round(create_ledger(max_staleness=0, round_period=530.0))
+    first = RoundScript(ledger, open_time=530.0)
+    first.respond(expiring_owners=tuple(PEERS))
+    first.submit()
+    first.run_until(lambda: first.phase == Phase.REDUCE)
+    first.return_shards()
+    script = RoundScript(
+        ledger, PEERS[:6], first.heartbeat, first.round._draft[1], 555.0, (2, 0, 0, 0), open_time=530.0
+    )
+    del script.flags[2]  # A hub fails too, so the draft cannot finish.
+    script.run_until(lambda: script.phase == Phase.COLLECT)
+    script.submit(script.flags)
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    assert script.now < 590
