@@ -8,3 +8,6 @@
   Sending the age of the commit would be exact, but changes the wire format.
 - **Tests.** `tests/simulation/test_restarted_coordinator.py`, `tests/unit/core/test_unknown_commit_time.py`.
   `test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit` is expected to fail.
+
+**A further open case.** An independent test showed that the inferred commit time can leave no wait for an update in its last round, which then expires
+(2 of 2 runs with `--collect-timeout 240 --max-staleness 0`). `test_restarted_coordinator_keeps_the_wait_for_an_expiring_update` is expected to fail.

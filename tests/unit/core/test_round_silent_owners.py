@@ -1,8 +1,11 @@
 """A new coordinator waits for the expiring updates that its predecessor has waited for (promise P3)."""
 
+import math
+
 import pytest
 
 from hubfleet.peer.round import Phase
+from hubfleet.peer.round_timing import RoundTiming
 from tests.unit.core.round_script import PEERS, USUAL_FLAGS, RoundScript, create_ledger
 from tests.unit.core.test_round_deadlines import commit_round
 
@@ -77,3 +80,12 @@ def test_inherited_update_of_a_dead_site_does_not_override_the_latest_close():
     script.submit(script.flags)
     script.run_until(lambda: script.phase == Phase.REDUCE)
     assert script.now < 590
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earliest possible commit time is assumed")
+def test_restarted_coordinator_keeps_the_wait_for_an_expiring_update():
+    """The previous round committed at time 0, 200 s after it opened."""
+    ledger = commit_round(create_ledger(max_staleness=0, round_period=300.0, collect_timeout=240.0))
+    timing = RoundTiming(ledger, ledger.roster.settings, 64, 100.0, -math.inf, 5.0)
+    timing.infer_commit_time([0, 1, 2], close_time=340.0, now=150.0)
+    assert timing.get_close_time([0, 1, 2], is_expiring=True) >= 340.0 + 32.5
