@@ -2,6 +2,7 @@
 
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -136,3 +137,23 @@ def test_roster_change_from_before_the_removal_does_not_end_the_lock_out():
 
         with pytest.raises(UnavailableError, match="locked out"):
             submit_update(simulation, owner)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="the marker of a drain does not name its cause"
+)
+def test_isolated_pair_acknowledges_after_a_restart_during_a_drain():
+    with run_fleet(2, 3, 3, is_audited=False) as simulation:
+        owner, holder = pair = simulation.hosts[:2]
+        simulation.workload.is_submitting = False
+        simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
+        settings = msgspec.structs.replace(simulation.settings, max_staleness=2)
+        submit_change(simulation, simulation.hosts[-1], settings=settings, abandoned_update_owners=(0,))
+        simulation.run_until(lambda: owner.disk.files.find_inode("draining"), 60, "the drain")
+        owner.kill()
+        simulation.run_until(lambda: holder.ledger.roster.version == 1, 120, "the change")
+        simulation.partition(pair, simulation.list_other_hosts(pair))
+        owner.start()
+        simulation.run_for(60)
+
+        assert submit_update(simulation, owner)

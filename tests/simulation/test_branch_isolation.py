@@ -473,3 +473,30 @@ def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_reco
         commit_change(simulation, others[0], removed=(dead.id,), abandoned_update_owners=(dead.id,))
 
         assert dead.id not in others[0].ledger.roster.by_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each change counts only its own peers")
+def test_stepwise_removal_of_the_stopped_holders_of_a_pruned_migrated_record_is_refused(end_old_release):  # noqa: F811
+    with open_simulation(*[1] * 11) as simulation:
+        hosts = list(simulation.hosts)
+        run_rounds(simulation, hosts, 4)
+        end_old_release()
+        run_rounds(simulation, hosts, 8)
+        commit_change(simulation, hosts[0], pruned_round_count=hosts[0].ledger.round - 1)
+        run_rounds(simulation, hosts, 2)
+        leaving = [host for host in hosts if store.has_durable_record(host.disk.files, 2)]
+        via = next(host for host in hosts if host not in leaving)
+        stop_hosts(leaving)
+
+        refused_ranges = []
+
+        for host in leaving:
+            fields = {"removed": (host.id,), "abandoned_update_owners": (host.id,)}
+            try:
+                commit_change(simulation, via, **fields)
+            except ChangeRefusedError as refusal:
+                ranges = parse_ranges(str(refusal).split("--accept-round-loss ")[1].split()[0])
+                refused_ranges += ranges
+                commit_change(simulation, via, abandoned_rounds=ranges, **fields)
+
+        assert any(first <= 2 <= last for first, last in refused_ranges)

@@ -101,7 +101,8 @@ def test_slow_uplink_of_a_hub_neither_expires_its_update_nor_misses_the_commit_i
         hub, start_time = find_host_with_role(simulation, "hub"), simulation.now
         simulation.network.site_ports[config.site_indexes[hub.id]].uplink.set_rate(uplink_mbit)
         simulation.run_until(lambda: 2 in simulation.history.views, 1200, "round 2")
-        assert simulation.now - start_time < 600
+        if simulation.now - start_time >= 600:  # The marks excuse only an AssertionError.
+            pytest.fail("round 2 has missed the commit interval")
         assert len(simulation.history.views[2].updates) == len(simulation.hosts)
 
 

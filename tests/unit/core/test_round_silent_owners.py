@@ -89,3 +89,16 @@ def test_restarted_coordinator_keeps_the_wait_for_an_expiring_update():
     timing = RoundTiming(ledger, ledger.roster.settings, 64, 100.0, -math.inf, 5.0)
     timing.infer_commit_time([0, 1, 2], close_time=340.0, now=150.0)
     assert timing.get_close_time([0, 1, 2], is_expiring=True) >= 340.0 + 32.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key of a silent owner is never dropped")
+def test_accepted_update_of_a_dead_hub_does_not_override_the_latest_close():
+    script = RoundScript(commit_round(create_ledger(max_staleness=0, round_period=530.0)), open_time=530.0)
+    script.respond(expiring_owners=tuple(PEERS[:6]))
+    script.submit(PEERS[:6])
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    script.respond(expiring_owners=())
+    del script.flags[2]
+    script.run_to_next_plan()
+    script.submit(script.flags)
+    assert script.run_until(lambda: script.phase == Phase.REDUCE) <= 2 * script.settings.failure_timeout
