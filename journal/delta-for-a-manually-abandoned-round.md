@@ -4,6 +4,5 @@
 - **Cause.** Only the state file named the abandoned rounds, and the procedure moved every trace of them out of `data/`.
 - **Fix.** The procedures now move the files into `data/abandoned/`. At each start, the peer takes the highest round there, and applies the check that follows a fork.
 - **Cost.** The files do not show the first abandoned round. So for every round up to that one, the peer refuses a new delta until it has served the model again.
-- **Still open.** A wiped survivor has no such files. A request names only the number of its base round, so it is the same as that of a client which read the current model from the stable path.
-  Refusing every delta whose model the peer has not served would lock those clients out for good. A fix needs the base model's hash in the request.
-- **Test.** `test_survivor_without_a_state_file_refuses_a_delta_for_an_abandoned_round`. Its wiped case is expected to fail.
+- **A wiped survivor** has no such files, and was [fixed later](delta-on-a-wiped-survivor.md).
+- **Test.** `test_survivor_without_a_state_file_refuses_a_delta_for_an_abandoned_round`.

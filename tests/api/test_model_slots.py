@@ -26,6 +26,7 @@ def test_stalled_fetches_are_limited_to_two_and_do_not_delay_a_held_model():
             return b"model"
 
         peer = mock.MagicMock(get_model=get_model, has_model=lambda number: number == HELD_ROUND)
+        peer.find_record_hash.return_value = bytes(16)
         application = web.Application()
         application.add_routes(Routes(peer, lambda: None, CollectorRegistry()).list_definitions())
         async with TestClient(TestServer(application)) as client, asyncio.timeout(20):

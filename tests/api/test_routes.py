@@ -80,6 +80,7 @@ def test_round_routes_agree_with_each_other(fleet):
         ("POST", "/v1/updates?base_round=0", 400),
         ("POST", SUBMIT_TARGET + "&sample_count=2", 400),
         *(("POST", f"{SUBMIT_TARGET}&metrics={text}", 400) for text in ("[]", '{"a":NaN}', '{"a":1e999}')),
+        *(("POST", f"{SUBMIT_TARGET}&base_record_hash={text}", 400) for text in ("", "ab", "g" * 32)),
         *(("POST", f"/v1/updates?base_round=0&sample_count={count}", 422) for count in (0, -1, 2**64)),
         *(("POST", f"/v1/updates?base_round={number}&sample_count=1", 422) for number in (-1, 999999)),
         ("GET", "/v1/status extra", 400),

@@ -5,13 +5,14 @@ import shutil
 import subprocess
 import time
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from hubfleet import Client
 from hubfleet.cluster.ports import LOOPBACK_HOST, reserve_ports
-from hubfleet.errors import UnavailableError
+from hubfleet.errors import InvalidUpdateError, UnavailableError
 from hubfleet.peer.views import RoundView
 from tests.cluster.admin_commands import (
     copy_admin_with_other_key,
@@ -19,7 +20,7 @@ from tests.cluster.admin_commands import (
     run_as_admin,
     run_through_peer,
 )
-from tests.cluster.workload import NO_COLLECT_TIMEOUT, Workload, WorkloadFactory, wait_until
+from tests.cluster.workload import NO_COLLECT_TIMEOUT, TIMEOUT_SECONDS, Workload, WorkloadFactory, wait_until
 from tests.compatibility.stored_fleet import build_command
 
 
@@ -185,3 +186,35 @@ def test_round_without_a_surviving_copy_is_reported_and_can_be_restored(
     workload.wait_until_voting(*survivors)
     wait_until(lambda: set(survivors) <= set(list_holders()), "every survivor holds round 1")
     assert_history_is_kept(workload, views)
+
+
+def test_client_names_the_abandoned_model_that_it_trained_on(create_workload: WorkloadFactory) -> None:
+    workload = create_workload(peer_count=7, site_count=7, collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet = workload.fleet
+    wiped, *stale = survivors = fleet.names[:3]
+    workload.run_rounds(1)
+    fleet.stop(*stale)
+    base_round = workload.run_rounds(3)
+    client = Client.from_peer_directory(fleet.get_peer_directory(wiped))
+    abandoned = client.wait_for_model(base_round, TIMEOUT_SECONDS)
+    destroy_peers(workload, *fleet.list_running())
+    fleet.start(*survivors)
+    for name in survivors:
+        workload.get_status(name)
+    assert run_as_admin(fleet, stale[0], "recover", "--yes").returncode == 0
+    workload.wait_until_voting(*survivors)
+    workload.wait_for_round(2, *survivors)
+    for number in range(2, base_round):
+        fleet.clients[wiped].wait_for_model(number, TIMEOUT_SECONDS)
+        workload.run_rounds(1)
+    delta = workload.create_update(wiped, base_round).delta
+    submit_delta = partial(client.submit_update, delta, base_round=base_round, sample_count=1)
+    # An evaluation in the same program gets the current model while the training is still running.
+    assert client.wait_for_model(base_round, TIMEOUT_SECONDS).model_hash != abandoned.model_hash
+
+    for _ in range(2):
+        with pytest.raises(InvalidUpdateError, match="abandoned"):
+            submit_delta(timeout=TIMEOUT_SECONDS)
+
+    client.get_model_file(base_round)
+    assert submit_delta(timeout=TIMEOUT_SECONDS)

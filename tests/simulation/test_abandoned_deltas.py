@@ -22,38 +22,79 @@ def move_later_rounds(host, first_round):
     )
 
 
-@pytest.mark.parametrize(
-    "is_wiped",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="a request names only its base round"
-            ),
-        ),
-    ],
-)
+def reuse_round_number(simulation, is_wiped):
+    """Return a survivor, a round that it had before the recovery and has again, and its former record hash."""
+    host, *stale = survivors = simulation.hosts[:3]
+    base_round = commit_without(simulation, stale, 6)
+    abandoned_hash = host.ledger.find_record_hash(base_round)
+    host.kill()
+    if is_wiped:
+        host.wipe_disk()
+    else:
+        move_later_rounds(host, stale[0].ledger.round + 1)
+    simulation.workload.is_submitting = False
+    simulation.workload.waits_for_settlement = False  # The trainers then request no model.
+    restart_survivors(simulation, survivors)
+    recover_fleet(simulation, stale[0])
+    for number in range(max(item.ledger.round for item in stale), base_round):
+        wait_for_rounds(simulation, survivors, number)
+        submit_zeros(simulation, stale[0], number)
+    wait_for_rounds(simulation, survivors, base_round)
+    return host, base_round, abandoned_hash
+
+
+def submit_with_hash(simulation, host, base_round, record_hash):
+    vector = bytes(host.peer.layout.vector_size)
+    return simulation.call_peer(host, lambda peer: peer.submit_update(base_round, 1, vector, {}, record_hash))
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
 def test_survivor_without_a_state_file_refuses_a_delta_for_an_abandoned_round(is_wiped):
     with open_simulation(*[1] * 7) as simulation:
-        host, *stale = survivors = simulation.hosts[:3]
-        base_round = commit_without(simulation, stale, 6)
-        host.kill()
-        if is_wiped:
-            host.wipe_disk()
-        else:
-            move_later_rounds(host, stale[0].ledger.round + 1)
-        simulation.workload.is_submitting = False
-        simulation.workload.waits_for_settlement = False  # The trainers then request no model.
-        restart_survivors(simulation, survivors)
-        recover_fleet(simulation, stale[0])
-        for number in range(max(item.ledger.round for item in stale), base_round):
-            wait_for_rounds(simulation, survivors, number)
-            submit_zeros(simulation, stale[0], number)
-        wait_for_rounds(simulation, survivors, base_round)
+        host, base_round, _ = reuse_round_number(simulation, is_wiped)
 
         with pytest.raises(InvalidUpdateError, match="abandoned"):
             submit_zeros(simulation, host, base_round)
 
         simulation.call_peer(host, lambda peer: peer.get_model(base_round))
         assert submit_zeros(simulation, host, base_round)
+
+
+def test_wiped_survivor_refuses_only_the_first_delta_for_a_model_from_the_stable_path():
+    with open_simulation(*[1] * 7) as simulation:
+        host, base_round, _ = reuse_round_number(simulation, is_wiped=True)
+        for _ in range(2):
+            host.lose_power()
+            host.start()
+            simulation.run_for(10.0)
+            with pytest.raises(InvalidUpdateError, match="abandoned"):
+                submit_zeros(simulation, host, base_round)
+            next_round = host.ledger.round + 1
+            wait_for_rounds(simulation, [host], next_round)
+
+        assert submit_zeros(simulation, host, next_round)
+
+
+def test_base_record_hash_decides_whatever_the_peer_has_served():
+    with open_simulation(*[1] * 7) as simulation:
+        host, base_round, abandoned_hash = reuse_round_number(simulation, is_wiped=True)
+        simulation.call_peer(host, lambda peer: peer.get_model(base_round))
+
+        for receiver in (host, simulation.hosts[2]):
+            with pytest.raises(InvalidUpdateError, match="abandoned"):
+                submit_with_hash(simulation, receiver, base_round, abandoned_hash)
+
+        unserved_round = base_round - 1
+        assert submit_with_hash(
+            simulation, host, unserved_round, host.ledger.find_record_hash(unserved_round)
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the request names only its base round")
+def test_delta_without_a_hash_is_refused_after_another_program_has_downloaded_the_model():
+    with open_simulation(*[1] * 7) as simulation:
+        host, base_round, _ = reuse_round_number(simulation, is_wiped=True)
+        simulation.call_peer(host, lambda peer: peer.get_model(base_round))
+
+        with pytest.raises(InvalidUpdateError, match="abandoned"):
+            submit_zeros(simulation, host, base_round)

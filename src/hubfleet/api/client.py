@@ -16,9 +16,17 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
+from hubfleet.api.base_hashes import BaseHashes
 from hubfleet.api.formats import FORMATS, check_formats
 from hubfleet.api.monitoring.views import Health
-from hubfleet.api.schema import Acknowledgement, ErrorBody, HeldUpdateList, HolderList, Status
+from hubfleet.api.schema import (
+    RECORD_HASH_HEADER,
+    Acknowledgement,
+    ErrorBody,
+    HeldUpdateList,
+    HolderList,
+    Status,
+)
 from hubfleet.errors import (
     ApiConnectionError,
     ConfigurationError,
@@ -71,6 +79,7 @@ class Client:
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._request_timeout = request_timeout
         self._model_buffers = BufferRecycler()
+        self._base_hashes = BaseHashes()
 
     @classmethod
     def from_peer_directory(
@@ -107,6 +116,7 @@ class Client:
                 raise ConnectionError("the model is truncated")
         if not is_local:
             _verify_model(model_file, round_number, model_hash)
+        self._base_hashes.add_download(round_number, response.getheader(RECORD_HASH_HEADER))
         return model_file
 
     def wait_for_round(self, min_round: int, timeout: float | None = None) -> Status:
@@ -141,20 +151,29 @@ class Client:
         """Submit trained weights minus the weights of base_round, and return the acknowledged update id.
 
         delta is a mapping of tensors or a safetensors file. It must not change during the call, since it is
-        sent again until timeout. After UnavailableError the outcome is unknown.
+        sent again until timeout. After UnavailableError the outcome is unknown. If this client has returned the
+        model of base_round and a recovery has abandoned it, the call raises InvalidUpdateError.
         """
         body = [delta] if isinstance(delta, bytes) else encode_parts(delta)
         query: dict[str, int | str] = {"base_round": base_round, "sample_count": sample_count}
         if metrics:
             query["metrics"] = json.dumps({name: float(value) for name, value in metrics.items()})
-        target = f"/v1/updates?{urlencode(query)}"
-        response = self._post_with_retries(target, body, timeout)
+        if record_hash := self._base_hashes.find_hash(base_round):
+            query["base_record_hash"] = record_hash
+        try:
+            response = self._post_with_retries(f"/v1/updates?{urlencode(query)}", body, timeout)
+        except HubfleetError as error:
+            if not isinstance(error, UnavailableError):
+                self._base_hashes.mark_answered(base_round)
+            raise
+        self._base_hashes.mark_answered(base_round)
         return self._decode_response(response, Acknowledgement).update_id
 
     def skip_round(self, base_round: int, timeout: float | None = None) -> None:
         """Tell the fleet not to wait for an update of this peer for base_round."""
         target = f"/v1/skips?{urlencode({'base_round': base_round})}"
         self._post_with_retries(target, None, timeout)
+        self._base_hashes.mark_answered(base_round)
 
     def _post_with_retries(self, target: str, body: Sequence[Buffer] | None, timeout: float | None) -> bytes:
         deadline = _compute_deadline(timeout)
@@ -186,8 +205,10 @@ class Client:
     def get_model_file(self, round_number: int, model_hash: str | None = None) -> bytes:
         """Return a round's safetensors file, verified against model_hash or else the round's record."""
         expected_hash = model_hash or self.get_round(round_number).model_hash
-        model_file = self._send_request("GET", f"/v1/rounds/{round_number}/model")
+        with self._open_response("GET", f"/v1/rounds/{round_number}/model") as (response, _):
+            model_file = response.read()
         _verify_model(model_file, round_number, expected_hash)
+        self._base_hashes.add_download(round_number, response.getheader(RECORD_HASH_HEADER))
         return model_file
 
     def get_metrics(self) -> str:

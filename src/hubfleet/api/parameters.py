@@ -8,10 +8,12 @@ from aiohttp import web
 
 from hubfleet.api.schema import MAX_WAIT_SECONDS, BadRequestError
 from hubfleet.errors import HubfleetError
+from hubfleet.runtime.buffers import DIGEST_SIZE
 
 MAX_ROUND_NUMBER = 2**48
 
 _INTEGER_PATTERN = re.compile(r"-?[0-9]{1,40}")
+_RECORD_HASH_PATTERN = re.compile(rf"[0-9a-fA-F]{{{2 * DIGEST_SIZE}}}")
 _SECONDS_PATTERN = re.compile(r"[0-9]{1,10}(\.[0-9]{1,20})?")
 
 
@@ -45,6 +47,12 @@ def parse_wait_seconds(text: str) -> float:
     if not _SECONDS_PATTERN.fullmatch(text) or float(text) > MAX_WAIT_SECONDS:
         raise BadRequestError(f"wait must be from 0 to {MAX_WAIT_SECONDS:g} seconds, got {text!r}")
     return float(text)
+
+
+def parse_record_hash(text: str) -> bytes:
+    if not _RECORD_HASH_PATTERN.fullmatch(text):
+        raise BadRequestError(f"base_record_hash must be {2 * DIGEST_SIZE} hexadecimal digits, got {text!r}")
+    return bytes.fromhex(text)
 
 
 def parse_metrics(text: str) -> dict[str, float]:

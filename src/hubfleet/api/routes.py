@@ -13,10 +13,12 @@ from hubfleet.api.parameters import (
     MAX_ROUND_NUMBER,
     parse_integer,
     parse_metrics,
+    parse_record_hash,
     parse_wait_seconds,
     read_query,
 )
 from hubfleet.api.schema import (
+    RECORD_HASH_HEADER,
     Acknowledgement,
     BadRequestError,
     BodyTooLargeError,
@@ -113,6 +115,8 @@ class Routes:
             model = memoryview(await self._peer.get_model(round_number))
             response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
             response.content_length = len(model)
+            if record_hash := self._peer.find_record_hash(round_number):
+                response.headers[RECORD_HASH_HEADER] = record_hash.hex()
             try:
                 await response.prepare(request)
                 for start in range(0, len(model), _WRITE_CHUNK_BYTES):
@@ -124,12 +128,13 @@ class Routes:
             return response
 
     async def submit_update(self, request: web.Request) -> web.Response:
-        query = read_query(request, ("base_round", "sample_count", "metrics"))
+        query = read_query(request, ("base_round", "sample_count", "metrics", "base_record_hash"))
         base_round = _parse_base_round(query)
         sample_count = parse_integer(
             "sample_count", query.get("sample_count"), 1, MAX_SAMPLE_COUNT, InvalidUpdateError
         )
         metrics = parse_metrics(query["metrics"]) if "metrics" in query else None
+        base_hash = parse_record_hash(query["base_record_hash"]) if "base_record_hash" in query else None
         self._check_body_size(request.content_length or 0)
         prefix = bytearray()
         while len(prefix) < _PREFIX_BYTES and (chunk := await _read_chunk(request, Slot())):
@@ -140,7 +145,7 @@ class Routes:
                 await self._read_body(request, slot, bytes(prefix)),
                 may_overwrite=True,
             )
-            update_id = await self._peer.submit_update(base_round, sample_count, vector, metrics)
+            update_id = await self._peer.submit_update(base_round, sample_count, vector, metrics, base_hash)
         return create_json_response(Acknowledgement(update_id), status=202)
 
     async def skip_round(self, request: web.Request) -> web.Response:

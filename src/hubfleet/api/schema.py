@@ -11,6 +11,8 @@ from hubfleet.peer.views import StatusView
 
 MAX_WAIT_SECONDS = 60.0
 """The longest long poll of GET /v1/status."""
+RECORD_HASH_HEADER = "Hubfleet-Record-Hash"
+"""Of a model's response. An update names the value as base_record_hash."""
 
 
 class Status(StatusView, frozen=True, kw_only=True):

@@ -27,6 +27,7 @@ from hubfleet.peer.founding import Founding
 from hubfleet.peer.recovery_copies import RecoveryCopies
 from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.recovery_plan import is_recovered
+from hubfleet.peer.rejoin import UNKNOWN_LAST_ROUND
 from hubfleet.peer.round_driver import RoundDriver
 from hubfleet.peer.startup import open_store
 from hubfleet.peer.updates import Updates
@@ -326,6 +327,9 @@ class Peer:
         self._mark_served(round_number)
         return model
 
+    def find_record_hash(self, round_number: int) -> bytes | None:
+        return self._context.ledger.find_record_hash(round_number)
+
     def _mark_served(self, round_number: int) -> None:
         if self._was_abandoned(round_number):
             self._served_rounds.add(round_number)
@@ -360,6 +364,7 @@ class Peer:
         sample_count: int,
         vector: Buffer,
         metrics: Metrics | None = None,
+        base_record_hash: bytes | None = None,
     ) -> str:
         """Return the update id once the update is acknowledged. vector is a delta in the layout's encoding.
 
@@ -383,16 +388,29 @@ class Peer:
             # The client may know base_round from a peer that received the commit earlier. Avoid a quorum read.
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
-        self._check_base_model(base_round)
+        self._bound_abandoned_rounds()
+        self._check_base_model(base_round, base_record_hash)
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
         for callback in self.acknowledgement_callbacks:
             callback(update_id, submit_time)
         return update_id
 
-    def _check_base_model(self, base_round: int) -> None:
+    def _bound_abandoned_rounds(self) -> None:
+        """With this update, the box's trainer has finished whatever it began before the store was lost."""
+        context, state = self._context, self.components.state
+        bounds = state.abandoned_rounds
+        if bounds and bounds[1] == UNKNOWN_LAST_ROUND and context.awaited_timeline_id is None:
+            state.abandoned_rounds = bounds[0], context.ledger.round
+            state.request_save()
+
+    def _check_base_model(self, base_round: int, base_record_hash: bytes | None) -> None:
         """Reject a new update that may be trained on an abandoned branch. A retry gets the answer of its update."""
         context = self._context
-        if not self._was_abandoned(base_round) or base_round in self._served_rounds:
+        if base_record_hash and (record_hash := self.find_record_hash(base_round)):
+            is_current = base_record_hash == record_hash
+        else:
+            is_current = not self._was_abandoned(base_round) or base_round in self._served_rounds
+        if is_current:
             return
         pending_rounds = [entry.manifest.base_round for entry in self.components.replicator.list_own()]
         if base_round not in pending_rounds and context.ledger.settled.is_open((context.peer_id, base_round)):

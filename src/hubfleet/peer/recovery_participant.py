@@ -23,7 +23,7 @@ from hubfleet.ledger.roster import Timeline
 from hubfleet.peer.branch_comparison import BranchComparison, BranchReport, GetBranch
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_plan import FreezeOrder, StoreReport, build_recovered_ledger
-from hubfleet.peer.rejoin import RestartRequiredError
+from hubfleet.peer.rejoin import UNKNOWN_LAST_ROUND, RestartRequiredError
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import Channel, Message, RefusedError
@@ -113,6 +113,14 @@ class RecoveryParticipant:
             self._context.awaited_timeline_id = timeline_id
             self._components.catch_up.set_fence(reason)
 
+    def _mark_forgotten_rounds(self, first_round: int | None) -> None:
+        """A lost store may have served any abandoned round, unless data/abandoned/ shows the last one."""
+        state = self._state
+        if first_round is not None and state.incarnation is None:
+            known_first, known_last = state.abandoned_rounds or (first_round, -1)
+            last_round = known_last if known_last >= first_round else UNKNOWN_LAST_ROUND
+            state.abandoned_rounds = min(first_round, known_first), last_round
+
     async def abandon_rounds(
         self, first_round: int, timeline_id: bytes, recoveries: Sequence[SignedChange]
     ) -> None:
@@ -168,6 +176,7 @@ class RecoveryParticipant:
                 raise RefusedError("the freeze order is not signed with this fleet's admin key")
             if order.is_current(context.ledger, context.branches) and not context.is_halted:
                 self._freeze(order.timeline_id, FROZEN_REASON)
+                self._mark_forgotten_rounds(order.first_abandoned_round)
                 await self._save_state()
         if context.is_halted:
             raise RefusedError("an earlier recovery has removed this peer")

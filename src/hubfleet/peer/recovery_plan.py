@@ -26,6 +26,8 @@ class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
     """A peer that knows a later round ignores the order, so that it cannot be replayed."""
     branch_hash: bytes = b""
     """The chosen Branch.record_hash. While a peer knows that fork, the order is valid after last_round too."""
+    first_abandoned_round: RoundNumber | None = None
+    """The lowest round whose number the recovery may use again, or None if it abandons no round."""
     signature: bytes = b""
 
     def is_current(self, ledger: Ledger, branches: Branches) -> bool:
@@ -34,7 +36,7 @@ class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
         )
 
     def encode_signed_fields(self) -> bytes:
-        return msgspec.msgpack.encode((self.timeline_id, self.last_round, self.branch_hash))
+        return msgspec.msgpack.encode(msgspec.structs.replace(self, signature=b""))
 
     def is_signed(self, keyring: Keyring) -> bool:
         return keyring.verify_admin(FREEZE_PURPOSE, self.encode_signed_fields(), self.signature)

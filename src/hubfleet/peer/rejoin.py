@@ -13,6 +13,8 @@ from hubfleet.storage.disk import Disk
 from hubfleet.storage.durable import TEMPORARY_SUFFIX
 
 ABANDONED_DIRECTORY = "abandoned"
+UNKNOWN_LAST_ROUND = 2**62
+"""The upper bound of DurableState.abandoned_rounds from the freeze of a lost store until its next update."""
 _ROUND_PATTERNS = {
     RECENT_DIRECTORY: re.compile(r"(\d+)[.-]"),
     ARCHIVE_DIRECTORY: re.compile(r"(\d+)[.-]"),

@@ -95,7 +95,13 @@ class RecoveryDraft:
 
     def create_freeze_order(self, sign: Signer) -> FreezeOrder:
         plan, timeline_id = self.recovery_status.plan, secrets.token_bytes(TIMELINE_ID_BYTES)
-        order = FreezeOrder(timeline_id, plan.committed_round, plan.fork.branch_hash if plan.fork else b"")
+        first_unknown_round = None if self.is_history_complete else plan.committed_round + 1
+        order = FreezeOrder(
+            timeline_id,
+            plan.committed_round,
+            branch_hash=plan.fork.branch_hash if plan.fork else b"",
+            first_abandoned_round=plan.fork.first_round if plan.fork else first_unknown_round,
+        )
         return msgspec.structs.replace(order, signature=sign(FREEZE_PURPOSE, order.encode_signed_fields()))
 
     def create_installation(
