@@ -31,10 +31,9 @@ class BaseHashes:
         entry = self._find_entry(round_number)
         return entry.record_hash if entry else None
 
-    def add_download(self, round_number: int, record_hash: str | None) -> None:
-        """record_hash is None if the peer sent none."""
+    def add_download(self, round_number: int, record_hash: str) -> None:
         entry = self._find_entry(round_number)
-        if record_hash and (entry is None or (entry.is_answered and entry.record_hash != record_hash)):
+        if entry is None or (entry.is_answered and entry.record_hash != record_hash):
             self._entries[_get_index(round_number)] = _Entry(round_number, record_hash, False)
 
     def mark_answered(self, round_number: int) -> None:

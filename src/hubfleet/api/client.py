@@ -116,7 +116,6 @@ class Client:
                 raise ConnectionError("the model is truncated")
         if not is_local:
             _verify_model(model_file, round_number, model_hash)
-        self._base_hashes.add_download(round_number, response.getheader(RECORD_HASH_HEADER))
         return model_file
 
     def wait_for_round(self, min_round: int, timeout: float | None = None) -> Status:
@@ -205,10 +204,8 @@ class Client:
     def get_model_file(self, round_number: int, model_hash: str | None = None) -> bytes:
         """Return a round's safetensors file, verified against model_hash or else the round's record."""
         expected_hash = model_hash or self.get_round(round_number).model_hash
-        with self._open_response("GET", f"/v1/rounds/{round_number}/model") as (response, _):
-            model_file = response.read()
+        model_file = self._send_request("GET", f"/v1/rounds/{round_number}/model")
         _verify_model(model_file, round_number, expected_hash)
-        self._base_hashes.add_download(round_number, response.getheader(RECORD_HASH_HEADER))
         return model_file
 
     def get_metrics(self) -> str:
@@ -283,6 +280,8 @@ class Client:
                         self._check_release()
                     raise _create_error(response.status, error_body)
                 yield response, is_local
+                if record_hash := response.getheader(RECORD_HASH_HEADER):  # Of /v1/rounds/ROUND/model.
+                    self._base_hashes.add_download(int(target.split("/")[-2]), record_hash)
         except ConnectionRefusedError:
             raise ApiConnectionError(
                 f"cannot reach the peer's API at {self.address}: connection refused; "
