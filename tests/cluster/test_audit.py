@@ -59,3 +59,20 @@ def test_directory_whose_api_address_another_peer_uses_is_skipped(create_workloa
 
     assert result.returncode == 0, result
     assert json.loads(result.stdout)["skipped_peers"] == {removed: f"peer {other} answers at its address"}
+
+
+def test_directories_with_one_peer_name_are_all_asked(create_workload, tmp_path):
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet, (name, other) = workload.fleet, workload.fleet.names[:2]
+    workload.run_rounds(2)
+    current, former = fleet.get_peer_directory(name), tmp_path / "former"
+    shutil.copytree(current, former, ignore=shutil.ignore_patterns("data"))
+    (former / "api.token").write_text("0" * 64)
+
+    for paths in ([current, former], [former, current, current]):
+        options = [f"--peer-directory={path}" for path in (fleet.get_peer_directory(other), *paths)]
+        result = run_audit_command(*options, "--json")
+
+        assert result.returncode == 0, result
+        report = json.loads(result.stdout)
+        assert (report["compared_peer_count"], list(report["skipped_peers"])) == (2, [f"{name} ({former})"])

@@ -77,10 +77,12 @@ def _report_fetch_error(subject: str, error: HubfleetError) -> Iterator[Violatio
 
 def fetch_claims(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[str, str]]:
     """Return what each peer's status and record say of its latest round, and why the others say nothing."""
-    return _ask_peers(clients)[:2]
+    return _ask_peers(clients, {})[:2]
 
 
-def _ask_peers(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[str, str], dict[str, ForkView]]:
+def _ask_peers(
+    clients: Mapping[str, Client], peer_names: Mapping[str, str]
+) -> tuple[list[RoundClaim], dict[str, str], dict[str, ForkView]]:
     """Return the result of fetch_claims, and the fork that each peer knows of."""
     claims: list[RoundClaim] = []
     skipped_peers: dict[str, str] = {}
@@ -90,7 +92,8 @@ def _ask_peers(clients: Mapping[str, Client]) -> tuple[list[RoundClaim], dict[st
         peer_claims: list[RoundClaim] = []
         try:
             status = clients[name].get_status()
-            if status.peer != name:  # A later member may have the address of a removed one.
+            # A later member may have the address of a removed one.
+            if status.peer != peer_names.get(name, name):
                 raise UnavailableError(f"peer {status.peer} answers at its address")
             if status.fork:
                 forks[name] = status.fork
@@ -141,13 +144,15 @@ def run_audit(
     clients: Mapping[str, AdminClient],
     record_count: int | None = None,
     model_count: int | None = None,
+    peer_names: Mapping[str, str] | None = None,
 ) -> AuditReport:
     """Check the newest record_count records and model_count models (None: all unpruned), and compare the peers.
 
+    peer_names has the name of the peer behind each key of clients, which by default is that key.
     Each record and model is fetched once and dropped after its checks, so memory does not grow with the history.
     Raises UnavailableError if no peer reports a round or a fork, or if the last source is lost.
     """
-    claims, skipped_peers, forks = _ask_peers(clients)
+    claims, skipped_peers, forks = _ask_peers(clients, peer_names or {})
     report = AuditReport(
         "", 0, 0, 0, 0, len(clients) - len(skipped_peers), skipped_peers, _report_forks(forks)
     )

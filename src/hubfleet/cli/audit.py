@@ -1,6 +1,7 @@
 """The audit command: check the promises of a live fleet without changing it."""
 
 import os
+from collections import Counter
 from pathlib import Path
 from typing import Annotated
 
@@ -36,11 +37,11 @@ def audit_fleet(
     as_json: Annotated[bool, typer.Option("--json", help="Print the report as JSON.")] = False,
 ) -> None:
     """Check for forks, and the hash chain, models, quorums, updates and holders. Exits with 1 on a violation."""
-    directories = _list_peer_directories(peer_directory or [], fleet_directory)
+    directories = _label_directories(_list_peer_directories(peer_directory or [], fleet_directory))
     request_timeout = max(timeout, REQUEST_TIMEOUT_SECONDS)
     clients = {
-        directory.config.name: AdminClient.from_peer_directory(directory.path, request_timeout)
-        for directory in directories
+        label: AdminClient.from_peer_directory(directory.path, request_timeout)
+        for label, directory in directories.items()
     }
     for client in clients.values():
         client.silence_timeout = timeout
@@ -48,6 +49,7 @@ def audit_fleet(
         clients,
         None if check_all else record_count,
         None if check_all else model_count,
+        {label: directory.config.name for label, directory in directories.items()},
     )
     typer.echo(msgspec.json.encode(report).decode() if as_json else _format_report(report))
     if report.violations:
@@ -72,6 +74,16 @@ def _list_peer_directories(paths: list[Path], fleet_directory: Path | None) -> l
         if _read_ca_certificate(directory) != ca_certificate:
             raise ConfigurationError(f"{directories[0].path} and {directory.path} are of different fleets")
     return directories
+
+
+def _label_directories(directories: list[PeerDirectory]) -> dict[str, PeerDirectory]:
+    """Return one directory per API and token, by peer name. A replacement or a clone shares it, and adds its path."""
+    distinct = {(item.config.name, item.config.api_address, item.read_token()): item for item in directories}
+    name_counts = Counter(name for name, _, _ in distinct)
+    return {
+        name if name_counts[name] == 1 else f"{name} ({item.path})": item
+        for (name, _, _), item in distinct.items()
+    }
 
 
 def _read_ca_certificate(directory: PeerDirectory) -> bytes:
