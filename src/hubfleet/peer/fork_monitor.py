@@ -23,6 +23,7 @@ from hubfleet.ledger.fork import (
 from hubfleet.peer.branch_comparison import BranchComparison, Divergence
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_participant import RecoveryParticipant
+from hubfleet.peer.recovery_plan import find_awaited_timeline
 from hubfleet.peer.views import BranchView, ForkView
 from hubfleet.runtime.tasks import Debouncer
 from hubfleet.runtime.text import format_list
@@ -149,8 +150,8 @@ class ForkMonitor:
         first_round, recoveries = divergence.first_unproven_round, divergence.other_recoveries
         if awaited_id is not None:
             # A frozen peer's ledger can end in a record that only its recovery adopts, so it shows no fork.
-            if awaited_id in other_ids:
-                await self._recovery_participant.abandon_rounds(first_round, awaited_id, recoveries)
+            if timeline_id := find_awaited_timeline(awaited_id, other_ids):
+                await self._recovery_participant.abandon_rounds(first_round, timeline_id, recoveries)
         elif own_ids[-1] in other_ids[:-1]:
             await self._recovery_participant.abandon_rounds(first_round, other_ids[-1], recoveries)
         elif other_ids[-1] not in own_ids[:-1] and not divergence.is_other_frozen:

@@ -22,7 +22,13 @@ from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest,
 from hubfleet.ledger.roster import Timeline
 from hubfleet.peer.branch_comparison import BranchComparison, BranchReport, GetBranch
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.recovery_plan import FreezeOrder, StoreReport, build_recovered_ledger
+from hubfleet.peer.recovery_plan import (
+    FreezeOrder,
+    StoreReport,
+    build_recovered_ledger,
+    find_awaited_timeline,
+    list_kept_records,
+)
 from hubfleet.peer.rejoin import UNKNOWN_LAST_ROUND, RestartRequiredError
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.admission import Denied
@@ -104,7 +110,7 @@ class RecoveryParticipant:
         if held and ledger.is_conflicting(held.round, held.record.hash):
             return False  # After damage to the state file, only the stored rounds show this peer's branch.
         if (awaited_id := self._context.awaited_timeline_id) is not None:
-            return ledger is self._permitted or awaited_id in ledger.recoveries
+            return ledger is self._permitted or bool(find_awaited_timeline(awaited_id, ledger.recoveries))
         # Adopt another timeline only from a round that both timelines contain.
         return timeline == current.roster.timeline or current.round < _get_first_round(timeline)
 
@@ -153,11 +159,15 @@ class RecoveryParticipant:
     def _end_freeze(self) -> None:
         """The peer has not acted in the new timeline, so no vote that it may have forgotten matters."""
         context, state, catch_up = self._context, self._state, self._components.catch_up
-        if (timeline := context.roster.timeline) and context.awaited_timeline_id in context.ledger.recoveries:
+        awaited_id, timeline = context.awaited_timeline_id, context.roster.timeline
+        if awaited_id and timeline and find_awaited_timeline(awaited_id, context.ledger.recoveries):
             logger.warning("the fleet was recovered with round %d", timeline.first_round)
             context.awaited_timeline_id = None
+            if awaited_id not in context.ledger.recoveries:
+                # A late order may have frozen a store that was wiped after its votes in this timeline.
+                state.set_fence("this peer has missed the freeze of the recovery")
             # Any other reason arose later: this may be a restored copy of the frozen store.
-            if state.fence and state.fence.reason == FROZEN_REASON:
+            elif state.fence and state.fence.reason == FROZEN_REASON:
                 state.fence = None
             catch_up.has_read_quorum = False
             catch_up.quorum_read.ask_again()
@@ -174,7 +184,7 @@ class RecoveryParticipant:
         if order := request.order:
             if not order.is_signed(context.keyring):
                 raise RefusedError("the freeze order is not signed with this fleet's admin key")
-            if order.is_current(context.ledger, context.branches) and not context.is_halted:
+            if order.is_current(context.ledger, context.branches, context.awaited_timeline_id):
                 self._freeze(order.timeline_id, FROZEN_REASON)
                 self._mark_forgotten_rounds(order.first_abandoned_round)
                 await self._save_state()
@@ -190,7 +200,7 @@ class RecoveryParticipant:
         if not is_on_other_branch:  # Another branch may have pruned rounds that the continuing one keeps.
             stored_rounds += [
                 number
-                for number in range(ledger.roster.oldest_record_round, ledger.roster.pruned_round_count)
+                for number in list_kept_records(ledger)
                 if store.has_record(number) and not store.list_models(number)
             ]
         report = StoreReport(

@@ -1,5 +1,6 @@
 """What the survivors of a lost majority or a fork report, and where a recovery continues the history. No I/O."""
 
+import secrets
 from collections.abc import Collection, Sequence
 from typing import Annotated, Self
 
@@ -11,11 +12,30 @@ from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.fork import Branches
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, ModelManifest, RoundNumber
-from hubfleet.ledger.roster import PeerId, Roster, Timeline
+from hubfleet.ledger.roster import PeerId, Timeline
 from hubfleet.transport.keyring import Keyring
 
 FREEZE_PURPOSE = "recovery-freeze"
 TIMELINE_ID_BYTES = 16
+_PREFIX_BYTES = 8
+"""The ids of an interrupted command and of its repetitions share a random prefix of this size, and increase."""
+_INCREMENT_BIT_COUNT = 40
+
+
+def create_timeline_id(interrupted_id: bytes | None) -> bytes:
+    """Return a random id, which supersedes interrupted_id if there is one."""
+    if interrupted_id is None:
+        return secrets.token_bytes(TIMELINE_ID_BYTES)
+    increment = 1 + secrets.randbits(_INCREMENT_BIT_COUNT)
+    return (int.from_bytes(interrupted_id) + increment).to_bytes(TIMELINE_ID_BYTES)
+
+
+def find_awaited_timeline(awaited_id: bytes, timeline_ids: Collection[bytes]) -> bytes | None:
+    """Return awaited_id if timeline_ids has it, or else the id of a repetition of its command, or None."""
+    prefix = awaited_id[:_PREFIX_BYTES]
+    return min(
+        (item for item in timeline_ids if item[:_PREFIX_BYTES] == prefix and item >= awaited_id), default=None
+    )
 
 
 class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
@@ -28,9 +48,14 @@ class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
     """The chosen Branch.record_hash. While a peer knows that fork, the order is valid after last_round too."""
     first_abandoned_round: RoundNumber | None = None
     """The lowest round whose number the recovery may use again, or None if it abandons no round."""
+    known_timeline_ids: tuple[bytes, ...] = ()
+    """A peer that awaits or has adopted another recovery ignores the order, which may be the older of the two."""
     signature: bytes = b""
 
-    def is_current(self, ledger: Ledger, branches: Branches) -> bool:
+    def is_current(self, ledger: Ledger, branches: Branches, awaited_id: bytes | None) -> bool:
+        latest_id = awaited_id or ledger.timeline_id
+        if latest_id not in (b"", self.timeline_id, *self.known_timeline_ids):
+            return False
         return ledger.round <= self.last_round or any(
             item.record_hash == self.branch_hash for item in branches
         )
@@ -116,6 +141,10 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     """The saved rounds of which survivors have files that are still to be verified."""
     leaving: tuple[PeerId, ...] = ()
     """The survivors that the kept proposal removes. They are locked out, so their copies do not count."""
+    awaited_timeline_ids: tuple[bytes, ...] = ()
+    """The recoveries that the peers in frozen await."""
+    adopted_timeline_ids: tuple[bytes, ...] = ()
+    """The latest recovery in each survivor's ledger, on any branch."""
 
     @property
     def is_needed(self) -> bool:
@@ -158,9 +187,26 @@ def _select_continuing_rounds(rounds: Sequence[int], peer_id: int, fork: ForkPla
     return rounds
 
 
+def list_kept_records(ledger: Ledger) -> list[int]:
+    """Return the pruned rounds whose records stay. A prune of store version 2 has deleted all of its records."""
+    roster, ancestry = ledger.roster, ledger.ancestry
+    legacy_changes = [
+        entry.signed.decode() for entry in ledger.changes if entry.round <= ancestry.first_round
+    ]
+    deleted_count = max((change.pruned_round_count or 0 for change in legacy_changes), default=0)
+    return [
+        *(
+            number
+            for number in ancestry.migrated_rounds
+            if deleted_count <= number < roster.oldest_record_round
+        ),
+        *range(roster.oldest_record_round, roster.pruned_round_count),
+    ]
+
+
 def create_plan(
     all_reports: Sequence[StoreReport],
-    roster: Roster,
+    ledger: Ledger,
     timeline_id: bytes | None,
     fork: ForkPlan | None,
     leaving: Collection[int] = (),
@@ -196,7 +242,9 @@ def create_plan(
         for report in staying
         for number in _select_continuing_rounds(report.recent_rounds, report.peer_id, fork)
     }
-    retained_rounds = range(roster.oldest_record_round, parent_round + 1)
+    roster = ledger.roster
+    tracked_rounds = range(roster.oldest_record_round, parent_round + 1)
+    retained_rounds = {*list_kept_records(ledger), *tracked_rounds}
     return RecoveryPlan(
         survivors=sorted(report.peer_id for report in all_reports),
         intact=[report.peer_id for report in reports if report.is_intact],
@@ -210,11 +258,15 @@ def create_plan(
         source=source.peer_id,
         voted_record_hash=voted_record_hash,
         model_round=max(held_rounds, default=None),
-        missing_rounds=[number for number in retained_rounds if number not in stored_rounds],
-        unarchived_rounds=sorted(number for number in recent_rounds if number in retained_rounds),
+        missing_rounds=sorted(retained_rounds - stored_rounds),
+        unarchived_rounds=sorted(number for number in recent_rounds if number in tracked_rounds),
         fork=fork,
         leaving=tuple(leaving),
         frozen=tuple(report.peer_id for report in all_reports if report.awaited_timeline_id is not None),
+        awaited_timeline_ids=tuple(
+            sorted({item.awaited_timeline_id for item in all_reports if item.awaited_timeline_id})
+        ),
+        adopted_timeline_ids=tuple(sorted({item.timeline.id for item in all_reports if item.timeline})),
         unverified_rounds=tuple(
             sorted(number for number in stored_rounds.difference(held_rounds) if number in retained_rounds)
         ),

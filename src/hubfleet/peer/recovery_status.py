@@ -84,7 +84,7 @@ async def collect_recovery_status(
             f"peer {ledger.roster.get_name(newest.peer_id)} has a newer roster than this peer; ask it instead"
         )
     timeline_id = order.timeline_id if order else None
-    plan = create_plan(reports, ledger.roster, timeline_id, fork)
+    plan = create_plan(reports, ledger, timeline_id, fork)
     if not ledger.roster.is_quorum(make_bitmap(plan.survivors if fork else plan.intact)):
         await _check_absent_peers(components, replies, request, start_time)
         check_all_running_answered(context, unanswered.difference(fork.unreachable if fork else ()))
@@ -98,7 +98,7 @@ async def collect_recovery_status(
     except ValueError as error:
         raise UnavailableError(f"peer {ledger.roster.get_name(plan.source)}: {error}") from None
     if leaving := sorted(set(plan.survivors).difference(parent.roster.by_id)):
-        plan = create_plan(reports, ledger.roster, timeline_id, fork, leaving)
+        plan = create_plan(reports, ledger, timeline_id, fork, leaving)
     if plan.model_round is None:
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     if plan.is_needed:

@@ -1,6 +1,5 @@
 """The admin's part in a recovery: what it signs, and when it refuses. No I/O."""
 
-import secrets
 from collections.abc import Callable, Mapping, Sequence
 from typing import TypeAlias
 
@@ -12,7 +11,7 @@ from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Timeline
 from hubfleet.peer.recovery_participant import InstallRecovery
-from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, TIMELINE_ID_BYTES, FreezeOrder
+from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, FreezeOrder, create_timeline_id
 from hubfleet.peer.recovery_status import Installation, RecoveryStatus
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow
@@ -94,13 +93,18 @@ class RecoveryDraft:
         return len(roster.members) - self._intact_count < roster.quorum_size
 
     def create_freeze_order(self, sign: Signer) -> FreezeOrder:
-        plan, timeline_id = self.recovery_status.plan, secrets.token_bytes(TIMELINE_ID_BYTES)
+        plan = self.recovery_status.plan
         first_unknown_round = None if self.is_history_complete else plan.committed_round + 1
         order = FreezeOrder(
-            timeline_id,
+            create_timeline_id(max(plan.awaited_timeline_ids, default=None)),
             plan.committed_round,
             branch_hash=plan.fork.branch_hash if plan.fork else b"",
             first_abandoned_round=plan.fork.first_round if plan.fork else first_unknown_round,
+            known_timeline_ids=(
+                *self.parent.recoveries,
+                *plan.adopted_timeline_ids,
+                *plan.awaited_timeline_ids,
+            ),
         )
         return msgspec.structs.replace(order, signature=sign(FREEZE_PURPOSE, order.encode_signed_fields()))
 
@@ -112,7 +116,7 @@ class RecoveryDraft:
         if plan.unfrozen:
             raise ConflictError(
                 f"peer {parent.roster.get_name(plan.unfrozen[0])} has seen a round after {order.last_round}, "
-                "so the majority may be back"
+                "so the majority may be back, or another run of the command has frozen it"
             )
         change = sign_change(
             parent.roster,
