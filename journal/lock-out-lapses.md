@@ -13,8 +13,8 @@ independent test of the fix showed that a restart ended it. The next test showed
 update, so such a drain, and any after a restart, now answers 503 to retries too, and to a request that was already waiting for its second copy.
 A roster change ends such a drain only with quorum contact, since it may precede the removal.
 
-**Cost.** A member that a peer on another branch keeps denying refuses updates throughout, instead of for most of the time. A box that restarts during any drain
-refuses them until it hears a quorum, which is open: a marker of its own for a denial would avoid that.
+**Cost.** A member that a peer on another branch keeps denying refuses updates throughout, instead of for most of the time. A box that restarts during the drain for its removal
+refuses them until it hears a quorum. Other drains have [a marker of their own](drain-marker-taken-for-a-lock-out.md).
 
 **Limit.** Removed boxes that have never reached a member still acknowledge updates, which `--accept-update-loss` abandons.
 

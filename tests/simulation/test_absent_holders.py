@@ -119,7 +119,8 @@ def test_request_that_waits_during_the_lock_out_is_not_acknowledged():
             submit_update(simulation, owner)
 
 
-def test_roster_change_from_before_the_removal_does_not_end_the_lock_out():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_roster_change_from_before_the_removal_does_not_end_the_lock_out(is_restarted):
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
         (owner, holder), via = simulation.hosts[:2], simulation.hosts[-1]
         simulation.workload.is_submitting = False
@@ -131,6 +132,10 @@ def test_roster_change_from_before_the_removal_does_not_end_the_lock_out():
         owner.start()
         simulation.run_until(lambda: owner.get_status().denial_reason, 60, "the denial")
         simulation.partition([owner, holder], simulation.list_other_hosts([owner, holder]))
+        if is_restarted:
+            simulation.run_for(1)
+            owner.kill()
+            owner.start()
         holder.start()
         simulation.run_for(90)
         assert owner.ledger.roster.version == 1
@@ -139,9 +144,6 @@ def test_roster_change_from_before_the_removal_does_not_end_the_lock_out():
             submit_update(simulation, owner)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="the marker of a drain does not name its cause"
-)
 def test_isolated_pair_acknowledges_after_a_restart_during_a_drain():
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
         owner, holder = pair = simulation.hosts[:2]
@@ -157,3 +159,23 @@ def test_isolated_pair_acknowledges_after_a_restart_during_a_drain():
         simulation.run_for(60)
 
         assert submit_update(simulation, owner)
+
+
+@pytest.mark.parametrize("marker", [b"", b"staying", b"settings:1", b"settings:x"])
+def test_earlier_roster_change_does_not_end_the_drain_of_a_marker(marker):
+    """Earlier builds wrote b"staying" after a denial too."""
+    with run_fleet(2, 3, 3, is_audited=False) as simulation:
+        owner, holder = pair = simulation.hosts[:2]
+        simulation.workload.is_submitting = False
+        simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
+        owner.kill()
+        change_round = commit_change(simulation, simulation.hosts[-1], pruned_round_count=1)
+        simulation.wait_for_round(change_round, [holder])
+        simulation.partition(pair, simulation.list_other_hosts(pair))
+        owner.disk.files.overwrite_file("draining", marker)
+        owner.start()
+        simulation.run_for(60)
+        assert owner.ledger.roster.version == 1
+
+        with pytest.raises(UnavailableError, match="acknowledges no new update"):
+            submit_update(simulation, owner)

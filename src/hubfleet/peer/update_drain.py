@@ -9,6 +9,7 @@ no later round can hold the change. A marker file carries it across a restart.
 """
 
 import asyncio
+import re
 from collections.abc import Callable, Hashable
 from contextlib import suppress
 from functools import partial
@@ -30,7 +31,9 @@ from hubfleet.transport.messenger import Reply
 
 MARKER_PATH = "draining"
 STAYING_MARKER = b"staying"
-"""The marker's content if no lease removes this peer."""
+"""The marker's content if no lease removes this peer, but it may be locked out."""
+SETTINGS_MARKER_PREFIX = b"settings:"
+"""If every lease is for a lower max_staleness, the marker holds this and the roster version of that change."""
 RETRY_HEARTBEATS = 0.5
 
 
@@ -48,8 +51,10 @@ class IsCopyingUpdate(Message, frozen=True):
 
 
 class _Lease:
-    def __init__(self, leaving: frozenset[int]) -> None:
+    def __init__(self, leaving: frozenset[int], roster_version: int, may_be_denial: bool) -> None:
         self.leaving = leaving
+        self.roster_version = roster_version
+        self.may_be_denial = may_be_denial
         self.renewal_time = get_time()
         self.copy_tasks: dict[Entry, asyncio.Task[None]] = {}
 
@@ -83,7 +88,7 @@ class UpdateDrain:
 
     def _on_denied(self, denied: Denied) -> None:
         if denied.key_generation >= self._context.messenger.admission.key_generation:
-            lease = self._leases.get(Denied) or self._start_lease(Denied, frozenset())
+            lease = self._leases.get(Denied) or self._start_lease(Denied, frozenset(), may_be_denial=True)
             lease.renewal_time = get_time()
             self._start_marker_update()
 
@@ -93,8 +98,8 @@ class UpdateDrain:
 
     @property
     def may_be_locked_out(self) -> bool:
-        """Whether no hand-over may cover the pending updates. A marker does not name its cause."""
-        return Denied in self._leases or MARKER_PATH in self._leases
+        """Whether no hand-over may cover the pending updates."""
+        return any(lease.may_be_denial for lease in self._leases.values())
 
     @property
     def is_leaving(self) -> bool:
@@ -116,11 +121,19 @@ class UpdateDrain:
             self._marker = b""
             with suppress(OSError):  # An unreadable marker counts as the stricter one.
                 self._marker = await disk.run(lambda: disk.read(MARKER_PATH))
-            leaving = [] if self._marker == STAYING_MARKER else [self._context.peer_id]
-            self._start_lease(MARKER_PATH, frozenset(leaving))
+            if match := re.fullmatch(SETTINGS_MARKER_PREFIX + rb"(\d{1,15})", self._marker):
+                self._start_lease(MARKER_PATH, frozenset()).roster_version = int(match[1])
+            else:
+                leaving = [] if self._marker == STAYING_MARKER else [self._context.peer_id]
+                self._start_lease(MARKER_PATH, frozenset(leaving), may_be_denial=True)
 
     def _build_marker(self) -> bytes | None:
-        return b"" if self.is_leaving else STAYING_MARKER if self.is_active else None
+        if self.is_leaving:
+            return b""
+        if self.may_be_locked_out:
+            return STAYING_MARKER
+        versions = [lease.roster_version for lease in self._leases.values()]
+        return SETTINGS_MARKER_PREFIX + b"%d" % max(versions) if versions else None
 
     async def renew_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> list[Entry]:
         """Start or continue a drain, and return the held updates that lack two copies outside leaving."""
@@ -172,22 +185,23 @@ class UpdateDrain:
             self._start_marker_update()
             self.changed.notify()
 
-    def _start_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> _Lease:
-        self._leases[lease_id] = lease = _Lease(leaving)
+    def _start_lease(
+        self, lease_id: Hashable, leaving: frozenset[int], may_be_denial: bool = False
+    ) -> _Lease:
+        self._leases[lease_id] = lease = _Lease(leaving, self._context.roster.version, may_be_denial)
         self._vector_store.remove_partial_copies()  # An owner without a lease could acknowledge with one.
         self._context.tasks.spawn(self._expire_lease(lease_id, lease))
         self.changed.notify()
         return lease
 
     async def _expire_lease(self, lease_id: Hashable, lease: _Lease) -> None:
-        context, version, renewal_time = self._context, self._context.roster.version, None
+        context, renewal_time = self._context, None
 
         def is_void() -> bool:
             # A removed peer can still adopt a roster from before its removal.
             is_current = not self.may_be_locked_out or self._has_quorum_contact()
-            return (context.roster.version != version and is_current) or self._leases.get(
-                lease_id
-            ) is not lease
+            is_superseded = context.roster.version > lease.roster_version and is_current
+            return is_superseded or self._leases.get(lease_id) is not lease
 
         while renewal_time != lease.renewal_time and not is_void():
             renewal_time = lease.renewal_time
