@@ -203,3 +203,45 @@ def test_hung_verification_blocks_no_cleanup_and_is_reported():
         run_rounds(simulation, 5)
         assert simulation.call_peer(host, get_disk_error) is None
         assert len(store.list_archive_paths(host.disk.files)) > archived_count
+
+
+def test_old_update_that_is_only_in_the_page_cache_survives_failed_rewrites(monkeypatch):
+    """Store version 2 confirmed a file after a failed fsync and a restart."""
+    with test_update_durability.run_fleet() as simulation:
+        update_id, owner, holder = find_copies(simulation)
+        cut_id = simulation.partition([holder], simulation.list_other_hosts([holder]))
+        owner.lose_power()
+        holder.kill()
+        files, path = holder.disk.files, store.get_update_path(update_id)
+        data = files.read_durable(path)
+        files.overwrite_file(path, bytes(len(data)))
+        files.write(path, 0, data)
+        files.get_file(path).fail_sync()
+        monkeypatch.setattr("hubfleet.aggregation.vector_store.FIRST_SYNCING_STORE_VERSION", 255)
+        holder.fail_syncs(errno.EIO, prefixes=(path,))
+        holder.start()
+        simulation.run_for(20.0)
+
+        holder.repair_syncs()
+        simulation.run_for(10.0)
+
+        assert files.read_durable(path) == data
+        simulation.heal_partition(cut_id)
+        wait_for_inclusion(simulation, update_id)
+
+
+@pytest.mark.parametrize("directory", ["rounds", "archive", "updates"])
+def test_start_names_a_failing_directory_fsync_for_as_long_as_it_waits(directory):
+    with run_fleet(*[1] * 5) as simulation:
+        host = simulation.hosts[0]
+        host.kill()
+        host.fail_syncs(errno.EIO, prefixes=(f"{directory}/",))
+        host.start()
+        simulation.run_for(5.0)
+
+        for _ in range(200):
+            simulation.run_for(0.1)
+            assert f"Input/output error: '{directory}'" in str(host.get_status().storage_error)
+
+        host.repair_syncs()
+        simulation.run_until(lambda: host.get_status().is_voter, 60, "the end of the storage error")

@@ -161,3 +161,49 @@ def test_drained_peer_does_not_complete_the_partial_copy_of_an_absent_owner(monk
 
         with pytest.raises(UnavailableError, match="no second peer"):
             submit_update(simulation, owner)
+
+
+def list_update_files(host):
+    return [name for name in host.disk.files.list_directory(UPDATE_DIRECTORY) if not name.endswith(".tmp")]
+
+
+def test_copy_that_a_drain_removes_during_its_last_write_leaves_no_file():
+    with run_fleet(2, 3, settings=PERIODIC, is_audited=False) as simulation:
+        stop_updates(simulation)
+        owner, holder = simulation.hosts[:2]
+        components = holder.peer.components
+
+        def start_drain(path, size):
+            if path.startswith(UPDATE_DIRECTORY) and not components.drain.is_active:
+                components.drain._start_lease("test", frozenset())
+
+        holder.disk.on_write = start_drain
+        submit_update(simulation, owner)
+        simulation.run_for(2.0)
+
+        assert components.drain.is_active
+        assert list_update_files(holder) == []
+
+
+def test_copy_whose_directory_fsync_failed_is_deleted_once_its_update_is_settled():
+    with run_fleet(2, 3, settings=PERIODIC, is_audited=False) as simulation:
+        holder = simulation.hosts[1]
+        sync_directory = holder.disk.sync_directory
+
+        def fail_update_sync(path):
+            if path == UPDATE_DIRECTORY:
+                raise OSError(errno.EIO, "Input/output error")
+            sync_directory(path)
+
+        holder.disk.sync_directory = fail_update_sync
+        simulation.run_until(
+            lambda: any(name.startswith("0-") for name in list_update_files(holder)), 600, "the copy"
+        )
+        simulation.run_for(10.0)
+
+        stop_updates(simulation)
+        del holder.disk.sync_directory
+        run_rounds(simulation, 3)
+        simulation.run_for(5.0)
+
+        assert list_update_files(holder) == []

@@ -152,3 +152,14 @@ def test_file_is_shared_while_it_is_open_or_linked(disk, tmp_path):
     disk.create("a")
     disk.make_public("a")
     assert disk.is_shared("a")
+
+
+def test_failed_fsync_names_its_path(tmp_path, monkeypatch):
+    def fail_fsync(descriptor):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    (tmp_path / "rounds").mkdir()
+    monkeypatch.setattr(os, "fsync", fail_fsync)
+
+    with pytest.raises(OSError, match=r"Input/output error: '.*/rounds'"):
+        LocalDisk(tmp_path).sync_directory("rounds")

@@ -153,7 +153,7 @@ class VectorStore:
         """The files of open updates that are no entries, since they could not be read or looked damaged.
         The value says that the latest load found wrong content, or no file."""
         self._unsynced_paths: set[str] = set()
-        """The final paths of the own updates whose directory fsync has failed."""
+        """The final paths of the updates whose directory fsync has failed."""
         self._undeleted_paths: dict[str, None] = {}
         """The obsolete files that could not be deleted yet."""
         self._hung_timers: set[asyncio.TimerHandle] = set()
@@ -414,6 +414,8 @@ class VectorStore:
             try:
                 await self.run_on_disk(write_blocks)
                 entry.used_time = get_time()
+                if is_update and not self.contains(entry):  # With its final name, the file would stay.
+                    return None
                 if len(entry.verified_chunks) == len(geometry.chunks):
                     entry.is_complete = True
                     self.changed.notify()
@@ -429,8 +431,8 @@ class VectorStore:
                 elif not isinstance(error, CorruptionError):
                     self._context.write_failures.record_failure(posixpath.dirname(entry.path), error)
                     self._report_error(error)
-                if is_own_update and entry.path == _name_update(entry.manifest):
-                    # A restart would load this file, so no other update of its key may be acknowledged.
+                if entry.path == _name_update(entry.manifest):
+                    # The file stays until its key is settled, and no other update of that key may be acknowledged.
                     self._unsynced_paths.add(entry.path)
                     self._unloaded_names[entry.manifest.updates[0].id] = False
                 self.remove([entry])
@@ -537,7 +539,8 @@ class VectorStore:
                         self.changed.notify()
 
     def _read_device_block(self, entry: Entry, index: int) -> None:
-        self._context.disk.evict_cache(entry.path)
+        if entry.pending_rewrite is None:  # After a failed fsync, only the page cache may have the vector.
+            self._context.disk.evict_cache(entry.path)
         self._read_blocks(entry, range(index, index + 1))
         try:
             _decode_trailer(self._context.disk.read(entry.path, self.geometry.vector_size))

@@ -188,6 +188,8 @@ class DurableState:
         self._requested_generation = 0
         self._saved_generation = 0
         self._is_fence_saved = False
+        self._retried_error: str | None = None
+        """The error of the running retry_disk_operation, which a write of the state file does not clear."""
         self._identity: str | None = None
         self._saved_roster_version = context.roster.version
         self._saved_block_count = 0
@@ -331,10 +333,15 @@ class DurableState:
         """Run operation once per heartbeat_interval until it succeeds. Each OSError sets storage_error."""
         while True:
             try:
-                return await operation()
+                await operation()
+                break
             except OSError as error:
                 self.report_error(error)
+                self._retried_error = self.storage_error
                 await asyncio.sleep(self._context.heartbeat_interval)
+        if self._retried_error:
+            self._retried_error = None
+            self.request_save()
 
     def set_held(self, commit: Commit) -> None:
         """Request a save for each new round, or a hard-link backup from before it has the current state file."""
@@ -446,7 +453,7 @@ class DurableState:
         if state.incarnation is None and is_claimed:
             logger.warning("the state file was moved or replaced while the peer was running")
             self.incarnation = None
-        self.saved, self._saved_generation, self.storage_error = state, generation, None
+        self.saved, self._saved_generation, self.storage_error = state, generation, self._retried_error
         self.saved_held = held or self.saved_held
         self._is_fence_saved = bool(fence and self.fence and fence.reason == self.fence.reason)
         if self._unsaved_commits:

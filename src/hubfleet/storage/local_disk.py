@@ -184,6 +184,9 @@ class LocalDisk:
         descriptor = os.open(self._resolve_path(path), flags, 0o600)
         try:
             yield descriptor
+        except OSError as error:  # The error of a call on a descriptor has no filename.
+            error.filename = error.filename or self._resolve_path(path)
+            raise
         finally:
             os.close(descriptor)
 
