@@ -475,7 +475,6 @@ def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_reco
         assert dead.id not in others[0].ledger.roster.by_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each change counts only its own peers")
 def test_stepwise_removal_of_the_stopped_holders_of_a_pruned_migrated_record_is_refused(end_old_release):  # noqa: F811
     with open_simulation(*[1] * 11) as simulation:
         hosts = list(simulation.hosts)
@@ -500,3 +499,56 @@ def test_stepwise_removal_of_the_stopped_holders_of_a_pruned_migrated_record_is_
                 commit_change(simulation, via, abandoned_rounds=ranges, **fields)
 
         assert any(first <= 2 <= last for first, last in refused_ranges)
+
+
+@pytest.mark.parametrize("pruned_round_count", [2, 6])
+def test_first_removal_of_a_stopped_holder_of_a_pruned_migrated_record_is_refused(
+    end_old_release,  # noqa: F811
+    pruned_round_count,
+):
+    with open_simulation(*[1] * 11) as simulation:
+        hosts = list(simulation.hosts)
+        run_rounds(simulation, hosts, 8)
+        end_old_release()
+        settings = msgspec.structs.replace(simulation.settings, max_staleness=2)
+        commit_change(simulation, hosts[0], settings=settings)
+        commit_change(simulation, hosts[0], pruned_round_count=pruned_round_count)
+        run_rounds(simulation, hosts, 2)
+        stopped = [host for host in hosts if store.has_durable_record(host.disk.files, 1)]
+        via, removed = simulation.list_other_hosts(stopped)[0], (stopped[0].id,)
+        stop_hosts(stopped)
+
+        with pytest.raises(ChangeRefusedError, match=r"--accept-round-loss 1\b"):
+            commit_change(simulation, via, removed=removed, abandoned_update_owners=removed)
+
+
+@pytest.mark.parametrize(("store_version", "group_size"), [(2, 3), (3, 1)])
+def test_records_that_an_older_release_has_deleted_block_no_series_of_removals(
+    end_old_release,  # noqa: F811
+    store_version,
+    group_size,
+):
+    """store_version is that of the first prune. The second one keeps its records."""
+    with open_simulation(*[1] * 9) as simulation:
+        hosts = list(simulation.hosts)
+        run_rounds(simulation, hosts, 10)
+        if store_version == 3:
+            end_old_release()
+        settings = msgspec.structs.replace(simulation.settings, max_staleness=2)
+        commit_change(simulation, hosts[0], settings=settings)
+        commit_change(simulation, hosts[0], pruned_round_count=4)
+        end_old_release()
+        run_rounds(simulation, hosts, 2)
+        stop_hosts(hosts)
+        remove_records(hosts, range(4))
+        start_hosts(hosts)
+        run_rounds(simulation, hosts, 2)
+        commit_change(simulation, hosts[0], pruned_round_count=9)
+
+        while len(hosts) > 6:
+            hosts, dead = hosts[:-group_size], hosts[-group_size:]
+            stop_hosts(dead)
+            removed = tuple(host.id for host in dead)
+            commit_change(simulation, hosts[0], removed=removed, abandoned_update_owners=removed)
+
+        assert len(hosts[0].ledger.roster.members) == 6

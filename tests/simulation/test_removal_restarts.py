@@ -130,14 +130,14 @@ def test_pins_of_a_refused_removal_do_not_keep_the_archive_full():
         set_free_rounds(full, 10**6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pins of a restart wait for a commit")
-def test_peers_that_restart_below_their_working_space_release_copies():
+@pytest.mark.parametrize("free_round_count", [2, 6])
+def test_peers_that_restart_below_their_working_space_release_copies(free_round_count):
     with run_fleet(3, 2, 2) as simulation:
         fill_archive(simulation)
         enlarged = [simulation.hosts[index] for index in (0, 3, 5)]
         full = simulation.list_other_hosts(enlarged)
         copy_count = count_archived_rounds(full)
-        set_free_rounds(full, 6)
+        set_free_rounds(full, free_round_count)
         for host in full:
             host.kill()
             host.start()

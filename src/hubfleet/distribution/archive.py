@@ -113,7 +113,7 @@ class Archive:
 
     def is_too_full_for_round(self) -> bool:
         """Return Flag.FULL. The one round whose commit unpins surplus copies may use the working space."""
-        return not self.space.has_room(may_use_working_space=self._copies.has_surplus_awaiting_commit)
+        return self.space.is_full and not self._copies.has_surplus_awaiting_commit
 
     def compute_cleanup_seconds(self) -> float:
         """Return the time from a commit until the copies that it made obsolete are deleted, and space shows that."""
@@ -126,6 +126,7 @@ class Archive:
             self._context,
             self._history,
             self._holders,
+            self._placement,
             self._disseminator,
             self._is_left_to_holders,
             skipped,

@@ -15,6 +15,7 @@ from hubfleet.distribution.archive_holders import (
 from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import Branch, History
 from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
+from hubfleet.ledger.change import list_record_limits
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import Roster
 from hubfleet.runtime.tasks import get_time, run_concurrently
@@ -58,6 +59,7 @@ class ArchiveDrain:
         context: PeerContext,
         history: History,
         holders: ArchiveHolders,
+        placement: Placement,
         disseminator: ModelDisseminator,
         is_left_to_holders: Callable[[int], bool],
         skipped: frozenset[int],
@@ -67,6 +69,7 @@ class ArchiveDrain:
         self._context = context
         self._history = history
         self._holders = holders
+        self._placement = placement
         self._disseminator = disseminator
         self._last_round = -1
         """The latest round that the peers have listed."""
@@ -83,6 +86,8 @@ class ArchiveDrain:
         self._unreachable = set(skipped)
         self._stored_by: dict[int, list[int]] = {}
         """For each round, the peers that have listed it."""
+        self._deleted_record_count = 0
+        """A migrated record below this round exists only if a peer lists it."""
         self._affected: set[int] = set()
         self._pending: dict[int, None] = {}
         self._confirmed_holders: dict[int, list[int]] = {}
@@ -154,12 +159,35 @@ class ArchiveDrain:
         return min([ledger.roster.oldest_record_round, *ledger.ancestry.migrated_rounds[:1]])
 
     def _is_retained(self, round_number: int) -> bool:
-        """Earlier releases deleted pruned records, so an unlisted one counts only if absent holders may leave."""
         ledger = self._context.ledger
+        may_be_on_absent_peer = round_number >= self._deleted_record_count and self._has_absent_leaving_peer()
         return round_number >= ledger.roster.oldest_record_round or (
             round_number in ledger.ancestry.migrated_rounds
-            and (round_number in self._stored_by or len(self._leaving & self._unreachable) >= MIN_COPY_COUNT)
+            and (round_number in self._stored_by or may_be_on_absent_peer)
         )
+
+    def _count_deleted_records(self) -> int:
+        """Return the round below which the prunes of earlier releases have deleted the migrated records.
+
+        The ledger identifies a prune of store version 2. One of version 3 shows only in its result: no peer lists any
+        record below its limit, although the holders of one answer, and the absent leaving peers cannot have all copies.
+        """
+        ledger, deleted_count = self._context.ledger, 0
+        migrated_rounds, last_legacy_round = ledger.ancestry.migrated_rounds, ledger.ancestry.first_round
+        if not migrated_rounds:
+            return 0
+        first_listed = min(filter(migrated_rounds.__contains__, self._stored_by), default=last_legacy_round)
+        first_missing = next(filter(self._has_answering_holders, migrated_rounds), last_legacy_round)
+        may_remove_all_copies = len(self._leaving & self._unreachable) >= MIN_COPY_COUNT
+        for prune_round, limit in list_record_limits(ledger.roster, ledger.changes, last_legacy_round):
+            has_left_no_record = first_missing < min(limit, last_legacy_round) <= first_listed
+            if prune_round <= last_legacy_round or (has_left_no_record and not may_remove_all_copies):
+                deleted_count = limit
+        return deleted_count
+
+    def _has_answering_holders(self, round_number: int) -> bool:
+        holders = self._placement.select_holders(round_number, lambda _: True)
+        return len(set(holders) - self._unreachable) >= MIN_COPY_COUNT
 
     def _has_absent_leaving_peer(self) -> bool:
         return not self._leaving.isdisjoint(self._unreachable)
@@ -172,6 +200,7 @@ class ArchiveDrain:
 
     async def _add_rounds_at_risk(self, first_round: int) -> None:
         await self._list_rounds(sorted(self._context.roster.by_id.keys() - self._unreachable), first_round)
+        self._deleted_record_count = self._count_deleted_records()
         self._add_rounds(self._list_rounds_at_risk(first_round))
 
     async def _list_rounds(

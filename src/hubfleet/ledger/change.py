@@ -131,6 +131,34 @@ def _reset_version_3_fields(roster: Roster) -> Roster:
     return msgspec.structs.replace(roster, settings=settings, kept_record_count=0)
 
 
+def list_record_limits(
+    roster: Roster, entries: Sequence[CommittedChange], last_legacy_round: int
+) -> list[tuple[int, int]]:
+    """Return the round of each prune in entries, the whole log of roster, with oldest_record_round after it."""
+    limits, limit = [], 0
+    for index, entry in enumerate(entries):
+        if count := entry.signed.decode().pruned_round_count:
+            if entry.round > last_legacy_round:
+                epochs = roster.epochs[: index + 1]
+                count = min(count, _compute_oldest_base_round(epochs, roster.extended_rounds, entry.round))
+            limit = max(limit, count)
+            limits.append((entry.round, limit))
+    return limits
+
+
+def _compute_oldest_base_round(
+    epochs: Sequence[Epoch], extended_rounds: Sequence[int], round_number: int
+) -> int:
+    """Return the lowest base round that round_number can include. A larger max_staleness revives none."""
+    last_rounds = [epoch.first_round - 1 for epoch in epochs[1:]] + [round_number]
+    limits = [
+        last_round - 1 - epoch.max_staleness
+        for epoch, last_round in zip(epochs, last_rounds, strict=True)
+        if last_round not in extended_rounds
+    ]
+    return max([0, *limits])
+
+
 class _Draft:
     def __init__(self, roster: Roster) -> None:
         self._members = dict(roster.by_id)
@@ -174,7 +202,8 @@ class _Draft:
                 )
             # A prune of store version 2 may have deleted records inside the staleness window.
             deleted_record_count = self._pruned_round_count - self._kept_record_count
-            oldest_record_round = max(deleted_record_count, self._get_oldest_base_round(round_number))
+            base_round = _compute_oldest_base_round(self._epochs, self._extended_rounds, round_number)
+            oldest_record_round = max(deleted_record_count, base_round)
             self._pruned_round_count = count
             self._kept_record_count = max(0, count - oldest_record_round)
         self._timeline = change.timeline or self._timeline
@@ -182,17 +211,6 @@ class _Draft:
             self._extended_rounds += (round_number + 1,)
         self._settings = change.settings or self._settings
         self._epochs.append(Epoch(round_number + 1, id_count, self._settings.max_staleness))
-
-    def _get_oldest_base_round(self, round_number: int) -> int:
-        """Return the lowest base round that round_number can include. A larger max_staleness revives none."""
-        last_rounds = [epoch.first_round - 1 for epoch in self._epochs[1:]] + [round_number]
-        pairs = zip(self._epochs, last_rounds, strict=True)
-        limits = [
-            last_round - 1 - epoch.max_staleness
-            for epoch, last_round in pairs
-            if last_round not in self._extended_rounds
-        ]
-        return max([0, *limits])
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:
