@@ -42,8 +42,8 @@ class Follower:
         """The latest time at which a quorum is known to have promised."""
         self.open_time: float | None = None
         """When the open round first opened, or will open."""
-        self.commit_time = -math.inf
-        """When the previous round committed, if this peer followed it."""
+        self.commit_time = math.inf
+        """When the previous round committed. Infinite while open_time is None."""
         self.spare_deferral_count = MAX_DEFERRAL_COUNT
         """How many further rounds in a row may defer their batches for promise P5 without any failover."""
         self.dissemination_seconds: float | None = None
@@ -226,6 +226,8 @@ class Follower:
             self.quorum_time = self.heartbeat_time - self._get_overdue_promise_age(heartbeat)
             open_time = self.heartbeat_time - heartbeat.open_milliseconds / 1000
             self.open_time = open_time if self.open_time is None else min(self.open_time, open_time)
+            commit_time = self.heartbeat_time - heartbeat.commit_milliseconds / 1000
+            self.commit_time = min(self.commit_time, commit_time)
         self._tree.forward_heartbeat(channel, heartbeat, is_routine)
         self.heartbeat_received.notify()
 
@@ -272,7 +274,7 @@ class Follower:
             self.heard_peer_count = context.ledger.record.live_peers.bit_count()
             self._liveness_check_end_time = now + context.settings.request_timeout
         else:
-            self.open_time, self.commit_time = None, -math.inf
+            self.open_time, self.commit_time = None, math.inf
         self._round = context.ledger.round + 1
         self.heartbeat, self.highest_ballot_number, self._failure_count = None, 0, 0
         self._draft_time = math.inf
@@ -290,7 +292,7 @@ class Follower:
             self.dissemination_seconds = max(
                 seconds, 0.0 if has_batches else self.dissemination_seconds or 0.0
             )
-        if COMMIT_INTERVAL_SECONDS < now - self.commit_time < math.inf:
+        if now - self.commit_time > COMMIT_INTERVAL_SECONDS:
             self.spare_deferral_count = 0
         elif has_batches:
             self.spare_deferral_count = MAX_DEFERRAL_COUNT

@@ -1,13 +1,14 @@
 """The messages of a ballot: the coordinator broadcasts heartbeats, and the responses merge on the way back."""
 
 import enum
+from collections.abc import Collection
 from typing import Annotated, TypeAlias
 
 import msgspec
 
 from hubfleet.consensus.paxos import Ballot, Vote, choose_later_vote
-from hubfleet.ledger.bitmap import make_bitmap
-from hubfleet.ledger.record import Digest, RoundNumber
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits, make_bitmap
+from hubfleet.ledger.record import Digest, RoundNumber, UpdateKey
 from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import Draft, DraftProgress, merge_draft_progress
 from hubfleet.transport.channel import Message
@@ -51,6 +52,20 @@ class Condition(enum.IntEnum):
 Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]
 """A peer, its condition, and the base round of a deferred update or else 0."""
 
+KeyBitmaps: TypeAlias = tuple[tuple[RoundNumber, bytes], ...]
+"""A set of update keys: each base round, with the bitmap of the owners."""
+
+
+def encode_keys(keys: Collection[UpdateKey]) -> KeyBitmaps:
+    return tuple(
+        (base_round, encode_bitmap(make_bitmap(key[0] for key in keys if key[1] == base_round)))
+        for base_round in sorted({key[1] for key in keys})
+    )
+
+
+def decode_keys(bitmaps: KeyBitmaps) -> list[UpdateKey]:
+    return [(owner, number) for number, owners in bitmaps for owner in list_bits(decode_bitmap(owners))]
+
 
 class Heartbeat(Message, frozen=True):
     """Phase 1 request, liveness check, lease renewal and plan; with proposal, also the phase 2 request."""
@@ -85,8 +100,14 @@ class Heartbeat(Message, frozen=True):
     """A peer has reported Condition.EXPIRED_UPDATE to this ballot. Only monitoring reads it."""
     late_failover_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     """The failovers of this round, under any ballot, that came after a close or after the collect timeout."""
-    expiring_owners: bytes = b""
-    """Bitmap of the peers with an update for Ledger.expiring_base_round, for which a successor must wait too."""
+    commit_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """With has_quorum, the time since the previous round committed."""
+    arrived_updates: KeyBitmaps = ()
+    """The updates in their last round, except missing_updates. A successor waits for them anew."""
+    missing_updates: KeyBitmaps = ()
+    """The updates in their last round that the latest plan has waited for, and not accepted."""
+    missing_wait_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The rest of the wait for missing_updates, which a successor continues."""
     lost_peers: bytes | None = None
     """Bitmap of the latest record's live_peers that no longer respond. Set once in SEARCH_HEARTBEATS."""
 
@@ -140,6 +161,8 @@ class HeartbeatResponse(Message, frozen=True):
     """The fence of a responding peer cannot end before this round commits."""
     extended_keys: tuple[tuple[PeerId, RoundNumber], ...] = ()
     """The held updates whose last round a recovery has moved to this one."""
+    commit_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """With open_milliseconds, the maximum of the time since the previous round committed."""
 
 
 def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> HeartbeatResponse:
@@ -162,6 +185,7 @@ def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> Hear
         merge_draft_progress(first.draft_progress, second.draft_progress),
         first.has_pending_fence or second.has_pending_fence,
         first.extended_keys + second.extended_keys,
+        max(first.commit_milliseconds, second.commit_milliseconds),
     )
 
 

@@ -222,6 +222,7 @@ class Voter:
             draft_progress=self._disseminator.get_draft_progress() if heartbeat.draft else None,
             has_pending_fence=self._has_pending_fence(heartbeat),
             extended_keys=self._list_extended_keys(heartbeat),
+            commit_milliseconds=math.floor(1000 * max(0.0, get_time() - self._follower.commit_time)),
         )
 
     def _list_slow_holders(self, heartbeat: Heartbeat) -> tuple[tuple[int, int], ...]:

@@ -24,6 +24,7 @@ import enum
 import logging
 import math
 import random
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -32,12 +33,19 @@ from hubfleet.aggregation.limits import Limits
 from hubfleet.aggregation.manifest import Geometry, Manifest, Placement
 from hubfleet.aggregation.reduction import Members, ReduceShard, Shard
 from hubfleet.consensus.liveness import FreshSet, LivenessTracker
-from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, select_flagged
+from hubfleet.consensus.messages import (
+    Flag,
+    Heartbeat,
+    HeartbeatResponse,
+    decode_keys,
+    encode_keys,
+    select_flagged,
+)
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.distribution.archive_progress import compute_progress
 from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.integrity.checksum import Projector
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, list_bits, make_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
 from hubfleet.ledger.record import EncodedRecord, UpdateKey
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, Draft, DraftProgress, DraftResult
 from hubfleet.peer.hub_assignment import ExtendHubs, HubAssignment
@@ -53,6 +61,7 @@ STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the c
 MAX_SELECTIVE_BALLOT_NUMBER = 3  # After it, a suspect coordinator stays, since no better peer may ever stand.
 MEASUREMENT_SHARE = 0.2  # Of the time that replacing a hub takes, for measuring the rate of its export.
 REPORT_TIMEOUT_FACTOR = 3  # Failure timeouts for which one report of an expiring update keeps a plan open.
+EARLY_HEARTBEAT_PEER_COUNT = 64  # A fleet of 1/n of this size may send n heartbeats per interval for a 202.
 MAX_LATE_FAILOVER_COUNT = 3  # See Heartbeat.late_failover_count. Doubled for an update in its last round.
 
 
@@ -117,6 +126,8 @@ class Round:
         self.assignment = HubAssignment(timing, ballot[2], self.liveness, previous, extend_hubs, now)
         self.admission = BatchAdmission(timing.ledger, projector.layout)
         self.voters = 0
+        self.broadcast_keys: frozenset[UpdateKey] = frozenset()
+        """The expiring updates that the latest heartbeat has named."""
         self._ballot = ballot
         self._inherited_slow_peers = self.assignment.slow_peers
         self._previous = previous
@@ -131,7 +142,7 @@ class Round:
         self._start_time = self._phase_time = self._quorum_time = self._progress_time = now
         self._actions: list[Action] = []
         self._heartbeat: Heartbeat | None = None
-        self._heartbeat_time = -math.inf
+        self._heartbeat_time = self._next_heartbeat_time = -math.inf
         self._promises = PromiseTally(ledger.roster)
         self._is_outbid = self._needs_higher_ballot = False
         self._has_pending_fence = False
@@ -145,13 +156,13 @@ class Round:
         self._upload_times: list[float] = []
         """Sorted."""
         self._on_time = ledger.expected_peers
-        self._expiring_keys: dict[UpdateKey, float] = {
-            (owner, ledger.expiring_base_round): now - failure_timeout
-            for owner in list_bits(decode_bitmap(previous.expiring_owners if previous else b""))
-        }
-        """When each update in its last round was last reported. previous can be one failure timeout old."""
+        self._expiring_keys: dict[UpdateKey, float] = {}
+        """When each update in its last round was last reported."""
         self._accepted_keys: set[UpdateKey] = set()
-        """Those of _expiring_keys that an earlier plan of this ballot has accepted."""
+        """Those of _expiring_keys that an earlier plan has accepted."""
+        self._wait_end_times: dict[UpdateKey, float] = {}
+        """For those that were missing before the latest failover, and have not been reported since."""
+        self._inherit_expiring_keys(now)
         self._separation_time = math.inf
         self._content: RoundContent | None = None
         """Of the latest close."""
@@ -164,6 +175,21 @@ class Round:
         """The bitmap of the peers that have reported each result of _draft."""
         self._proposal: bytes | None = None
 
+    def _inherit_expiring_keys(self, now: float) -> None:
+        ledger, previous = self._ledger, self._previous
+        if previous:
+            arrived, missing = decode_keys(previous.arrived_updates), decode_keys(previous.missing_updates)
+            # previous can be one failure timeout old.
+            self._expiring_keys = dict.fromkeys(arrived + missing, now - self._failure_timeout)
+            self._accepted_keys = set(arrived)
+            self._wait_end_times = dict.fromkeys(missing, now + previous.missing_wait_milliseconds / 1000)
+        elif self._ballot[0] > 1 or (ledger.round and self._timing.open_time == math.inf):
+            # The heartbeats of earlier ballots are lost, so each member counts as an owner until it responds.
+            base_rounds = range(max(0, ledger.settled.oldest_base_round), ledger.expiring_base_round + 1)
+            keys = ((owner, number) for number in base_rounds for owner in self._roster.by_id)
+            self._expiring_keys = dict.fromkeys(filter(ledger.settled.is_open, keys), -math.inf)
+            self._wait_end_times = dict.fromkeys(self._expiring_keys, now + 2 * self._failure_timeout)
+
     # Events
 
     def on_response(self, response: HeartbeatResponse, now: float) -> None:
@@ -173,8 +199,8 @@ class Round:
         self.assignment.faulty_peers |= make_bitmap(response.faulty_peers)
         self._archived_rounds.update(response.archived_rounds)
         base_round = self._ledger.expiring_base_round
-        self._expiring_keys.update(((owner, base_round), now) for owner in response.expiring_owners)
-        self._expiring_keys.update(dict.fromkeys(response.extended_keys, now))
+        self._add_reported_keys([(owner, base_round) for owner in response.expiring_owners], now)
+        self._add_reported_keys(response.extended_keys, now)
         self._has_pending_fence |= response.has_pending_fence and self.phase == Phase.PREPARE
         if response.higher_ballot:
             self._is_outbid = True
@@ -183,6 +209,8 @@ class Round:
             self._close_by(now + self._settings.request_timeout)
         if response.open_milliseconds is not None and not self._plan_id:
             self._timing.open_time = min(self._timing.open_time, now - response.open_milliseconds / 1000)
+            commit_time = now - response.commit_milliseconds / 1000
+            self._timing.commit_time = min(self._timing.commit_time, commit_time)
         for sender, holder in response.slow_holders:
             self.assignment.add_slow_report(sender, holder)
         if response.draft_progress:
@@ -200,18 +228,35 @@ class Round:
             self._results[result] = known.get(result, 0) | make_bitmap(peer_ids)
         if progress.is_advancing or self._results != known:
             self._progress_time = now
-            if self.phase == Phase.COLLECT and self._has_unsubmitted_expiring_update(self._draft[1]):
+            if self.phase == Phase.COLLECT and self._is_any_in_draft(self._list_missing_keys()):
                 self._timing.expiring_progress_time = now
 
-    def _list_reported_keys(self) -> list[UpdateKey]:
-        """Return the expiring updates that may override promise P5. One that is only inherited may have no holder."""
-        return [key for key, time in self._expiring_keys.items() if time >= self._start_time]
+    def _add_reported_keys(self, keys: Iterable[UpdateKey], now: float) -> None:
+        for key in keys:
+            self._expiring_keys[key] = now
+            self._wait_end_times.pop(key, None)
 
-    def _has_unsubmitted_expiring_update(self, members: Members) -> bool:
-        """Return whether a close now would expire an update that members has. Its resend may share a hub's uplink."""
-        keys = {key for key in self._list_reported_keys() if not self.admission.has_key(key)}
-        updates = (update for batch in members.batches for update in batch.iterate_updates())
-        return bool(keys) and any(update.key in keys for update in updates)
+    def _list_reported_keys(self, now: float) -> list[UpdateKey]:
+        """Return the expiring updates that have a responding holder. Only their resend may override promise P5."""
+        min_time = now - REPORT_TIMEOUT_FACTOR * self._settings.failure_timeout
+        return [key for key, time in self._expiring_keys.items() if time > min_time]
+
+    def _list_missing_keys(self) -> list[UpdateKey]:
+        """Return the updates that a close now would expire."""
+        return [key for key in self._expiring_keys if not self.admission.has_key(key)]
+
+    def _is_any_in_draft(self, keys: Iterable[UpdateKey]) -> bool:
+        key_set = set(keys)
+        batches = self._draft[1].batches if self._draft and key_set else ()
+        return any(update.key in key_set for batch in batches for update in batch.iterate_updates())
+
+    def _get_remaining_waits(self, now: float) -> dict[UpdateKey, float]:
+        """Return the seconds left for each expiring update that has not arrived. They run only under a plan."""
+        end_times, keys = self._wait_end_times, self._list_missing_keys()
+        if self._timing.plan_time == -math.inf or not keys:
+            return {key: end_times[key] - self._start_time for key in keys if key in end_times}
+        close_time = self._timing.get_close_time(self.assignment.hubs, is_expiring=True)
+        return {key: max(0.0, end_times.get(key, close_time) - now) for key in keys}
 
     def on_earlier_draft(self, draft: Draft, members: Members, now: float) -> None:
         """Go on with the draft of an earlier ballot, unless this one has closed the round itself."""
@@ -246,9 +291,12 @@ class Round:
         """Return whether the update gets the whole wait for an expiring update, which no draft can cut short."""
         if not self._ledger.is_last_round(key[1]):
             return False
-        self._expiring_keys[key] = now
+        self._add_reported_keys([key], now)
         if is_uploading:
             self._timing.expiring_progress_time = now
+        elif key not in self.broadcast_keys:
+            delay = self._settings.heartbeat_interval * len(self._roster.members) / EARLY_HEARTBEAT_PEER_COUNT
+            self._next_heartbeat_time = min(self._next_heartbeat_time, self._heartbeat_time + delay)
         has_draft = self._draft or (self._previous and self._previous.is_closed)
         # An accepted update needs no wait, and a plan that forgets it renews the wait.
         is_in_time = now < self._get_close_time() or self.admission.has_key(key)
@@ -324,7 +372,7 @@ class Round:
     def _close_by(self, time: float) -> None:
         if time < self._timing.early_close_time:
             self._timing.early_close_time = time
-            self._heartbeat_time = -math.inf  # The relays must learn of it.
+            self._next_heartbeat_time = -math.inf  # The relays must learn of it.
 
     # Transitions
 
@@ -357,7 +405,7 @@ class Round:
         interval = self._settings.heartbeat_interval
         times = (
             now + interval / 4,
-            self._heartbeat_time + interval,
+            self._next_heartbeat_time,
             self._timing.open_time,
             self._get_close_time(),
         )
@@ -398,10 +446,15 @@ class Round:
         """Forget all submissions. The senders repeat them once their holders have confirmed the chunks."""
         hubs = self.assignment.hubs
         self._plan_id = 1 + self._rng.getrandbits(31)
+        # A holder needs up to one failure timeout to respond after a failover.
+        self._wait_end_times = {
+            key: now + seconds + self._settings.failure_timeout
+            for key, seconds in self._get_remaining_waits(now).items()
+        }
         self._accepted_keys.update(filter(self.admission.has_key, self._expiring_keys))
         self._reset_admission()
         self._placements, self._holders = {}, 0
-        # The plan renews the whole wait for each remaining key, so the timeout is shorter than within a plan.
+        # The plan renews the wait for the remaining keys, so the timeout is shorter than within a plan.
         self._drop_unreported_keys(2 * self._settings.failure_timeout, now)
         if self.phase != Phase.PREPARE:  # An early close also waits for the senders.
             self._timing.early_close_time = max(
@@ -421,12 +474,17 @@ class Round:
         self._enter_phase(Phase.COLLECT, now)
 
     def _drop_unreported_keys(self, timeout: float, now: float) -> None:
-        """Forget each expiring update that no peer has reported for timeout seconds, although its owner responds."""
+        """Forget each expiring update that no peer has reported for timeout seconds, although its owner responds.
+
+        That of a silent owner stays until its entry in _wait_end_times, so a failover does not repeat the wait.
+        """
         responding_peers = self.liveness.get_live_peers(now, self._settings.failure_timeout)
+        is_overdue = now >= self._timing.min_expiry_time
         self._expiring_keys = {
             key: time
             for key, time in self._expiring_keys.items()
-            if time > now - timeout or not has_bit(responding_peers, key[0])
+            if (time > now - timeout or not has_bit(responding_peers, key[0]))
+            and not (is_overdue and now >= self._wait_end_times.get(key, math.inf))
         }
 
     def _reset_admission(self) -> None:
@@ -534,12 +592,6 @@ class Round:
             now >= self._get_close_time() or not self.get_awaited_peers(now) & ~self.admission.announced_peers
         )
 
-    def _lacks_accepted_update(self) -> bool:
-        """Return whether a close now would expire an update that had arrived before a failover."""
-        keys = self._accepted_keys.intersection(self._expiring_keys)
-        is_in_draft = bool(self._draft and self._has_unsubmitted_expiring_update(self._draft[1]))
-        return is_in_draft or not all(map(self.admission.has_key, keys))
-
     def _should_close(self, now: float) -> bool:
         timing, admission = self._timing, self.admission
         if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
@@ -547,7 +599,7 @@ class Round:
             self._on_time |= self.liveness.get_contributing(now)
         if self._is_draft_finishing(now) and not self._has_all_members():
             return False
-        is_expiring = not all(map(admission.has_key, self._expiring_keys))
+        is_expiring = bool(self._list_missing_keys())
         missing_count = (
             self.liveness.pending & self.liveness.get_live_peers(now) & ~self._get_arrived_peers()
         ).bit_count()
@@ -556,10 +608,13 @@ class Round:
         is_quorum_resending = bool(self._late_failover_count) and (
             arrived_count < self._roster.quorum_size <= arrived_count + missing_count
         )
+        resent_keys = {key for key in self._list_reported_keys(now) if not admission.has_key(key)}
         if (
             now < timing.resend_expiry_time
-            and not all(map(admission.has_key, self._list_reported_keys()))
-            and (is_quorum_resending or self._lacks_accepted_update())
+            and resent_keys
+            and (
+                is_quorum_resending or resent_keys & self._accepted_keys or self._is_any_in_draft(resent_keys)
+            )
         ):
             return False
         if now >= timing.get_close_time(
@@ -578,9 +633,11 @@ class Round:
         may_defer = self._timing.may_defer_batches or (
             self._late_failover_count and self._ledger.record.body.batches
         )
-        if may_defer and self._timing.get_spare_seconds(now) and not self._list_reported_keys():
+        arrived_keys = self._expiring_keys.keys() - self._get_remaining_waits(now)
+        would_expire = bool(arrived_keys or self._list_reported_keys(now))
+        if may_defer and self._timing.get_spare_seconds(now) and not would_expire:
             return True
-        max_count = MAX_LATE_FAILOVER_COUNT * (2 if self._list_reported_keys() else 1)
+        max_count = MAX_LATE_FAILOVER_COUNT * (2 if would_expire else 1)
         return self.phase == Phase.COLLECT and self._late_failover_count >= max_count
 
     def _close_without_batches(self, now: float) -> None:
@@ -598,7 +655,7 @@ class Round:
         timing, hubs = self._timing, self.assignment.hubs
         if keys := self.admission.return_mixed_batches(limits):
             # Their relays split them, and send them again.
-            self._expiring_keys.update((key, now) for key in keys if self._ledger.is_last_round(key[1]))
+            self._add_reported_keys((key for key in keys if self._ledger.is_last_round(key[1])), now)
             timing.plan_time = now
             timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
             self._member_ids = None
@@ -744,7 +801,7 @@ class Round:
         has_pending_quorum = quorum_age is None and self._roster.is_quorum(
             self.liveness.get_accepting(now, max_age=1.5 * interval)
         )
-        is_due = is_stepping_down or now - self._heartbeat_time >= interval - 0.002
+        is_due = is_stepping_down or now >= self._next_heartbeat_time - 0.002
         is_due |= has_pending_quorum and not (last and last.has_pending_quorum)
         if (
             last
@@ -752,8 +809,8 @@ class Round:
             and content == (last.has_quorum, last.plan_id, last.draft, last.proposal, last.separated_peers)
         ):
             return
-        self._heartbeat_time = now
-        owners = [key[0] for key in self._expiring_keys if key[1] == self._ledger.expiring_base_round]
+        self._heartbeat_time, self._next_heartbeat_time = now, now + interval
+        self.broadcast_keys, waits = frozenset(self._expiring_keys), self._get_remaining_waits(now)
         self._heartbeat = Heartbeat(
             round=self._ledger.round + 1,
             ballot=self._ballot,
@@ -777,6 +834,9 @@ class Round:
             excluded_peers=encode_bitmap(assignment.excluded_peers),
             slow_peers=encode_bitmap(assignment.slow_peers),
             late_failover_count=self._late_failover_count,
-            expiring_owners=encode_bitmap(make_bitmap(owners)),
+            commit_milliseconds=math.floor(1000 * max(0.0, now - self._timing.commit_time)),
+            arrived_updates=encode_keys(self.broadcast_keys.difference(waits)),
+            missing_updates=encode_keys(waits),
+            missing_wait_milliseconds=round(_convert_to_milliseconds(max(waits.values(), default=0.0))),
         )
         self._actions.append(self._heartbeat)

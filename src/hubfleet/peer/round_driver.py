@@ -188,10 +188,7 @@ class RoundDriver:
         return await self._require_coordinator().on_submit(request), b""
 
     async def _serve_expiring_update(self, sender: int, request: AwaitUpdate, payload: Buffer) -> Reply:
-        open_round = self._require_coordinator().round
-        if request.manifest and request.manifest.norms:
-            open_round.on_announced_batch(request.manifest, get_time())
-        return open_round.on_expiring_update(request.key, get_time(), request.is_uploading), b""
+        return await self._require_coordinator().on_expiring_update(request), b""
 
     async def _serve_change(self, sender: int, request: ProposeChange, payload: Buffer) -> Reply:
         return await self._require_coordinator().on_change(request), b""

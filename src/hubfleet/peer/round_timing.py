@@ -24,7 +24,7 @@ class RoundTiming:
     open_time: float
     """When the round first opened, or will open, under any coordinator (rule S5). Infinite while unknown."""
     commit_time: float
-    """Of the previous round, or minus infinity if this peer has not seen it."""
+    """Of the previous round, when the interval of promise P5 began. Known whenever open_time is."""
     dissemination_seconds: float | None
     """From the draft to the commit of the last round with updates, if this peer has seen one."""
     spare_deferral_count: int = 0
@@ -43,19 +43,17 @@ class RoundTiming:
     """When the upload of an update in its last round, or an earlier draft that has it, last made progress."""
 
     @property
-    def start_time(self) -> float:
-        """When the interval of promise P5 began. The previous commit was at most one round period before open_time."""
-        return max(
-            self.commit_time,
-            self.open_time - self.settings.round_period * bool(self.ledger.round),
-        )
+    def min_expiry_time(self) -> float:
+        """The end of the wait for an update in its last round, without any failover or upload."""
+        close_time = min(self.open_time + self.settings.collect_timeout, self.early_close_time)
+        return close_time + EXPIRY_TIMEOUT_FACTOR * self.settings.failure_timeout
 
     @property
     def empty_close_time(self) -> float:
         """The latest close under promise P5 for a round without batches, which needs no bulk transfer."""
         settings = self.settings
         reserve_seconds = min(COMMIT_RESERVE_SECONDS, 2 * settings.failure_timeout + settings.request_timeout)
-        return self.start_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
+        return self.commit_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
 
     @property
     def resend_expiry_time(self) -> float:
@@ -78,7 +76,7 @@ class RoundTiming:
 
     def get_spare_seconds(self, now: float) -> float:
         """Return how long the round can go on under promise P5."""
-        return min(max(0.0, self.start_time + COMMIT_INTERVAL_SECONDS - now), COMMIT_INTERVAL_SECONDS)
+        return min(max(0.0, self.commit_time + COMMIT_INTERVAL_SECONDS - now), COMMIT_INTERVAL_SECONDS)
 
     def get_close_time(
         self,
@@ -138,14 +136,12 @@ class RoundTiming:
             self.estimate_dissemination_seconds(hubs),
         )
         timeout_time = self.open_time + settings.collect_timeout
-        commit_limit = self.start_time + COMMIT_INTERVAL_SECONDS
-        min_time = self.start_time + self._min_close_seconds
+        commit_limit = self.commit_time + COMMIT_INTERVAL_SECONDS
+        min_time = self.commit_time + self._min_close_seconds
         if max(min_time + COMMIT_RESERVE_SECONDS, self.plan_time) >= commit_limit:
             return timeout_time, math.inf  # The settings rule the promise out, or it is already missed.
         reserve_seconds = self._get_reserve_seconds(hubs)
-        # Without commit_time, start_time can be one round_period early, and an early close can expire updates.
-        if self.commit_time > -math.inf:
-            timeout_time = min(timeout_time, self.start_time + self._get_max_timeout_seconds(hubs))
+        timeout_time = min(timeout_time, self.commit_time + self._get_max_timeout_seconds(hubs))
         reserve_seconds = settings.failure_timeout + (
             TRANSFER_MARGIN * dissemination_seconds if is_empty else reserve_seconds
         )
@@ -155,20 +151,11 @@ class RoundTiming:
         return max(COMMIT_RESERVE_SECONDS, TRANSFER_MARGIN * self.estimate_dissemination_seconds(hubs))
 
     def _get_max_timeout_seconds(self, hubs: Sequence[int]) -> float:
-        """Return the latest end of the collect timeout, in seconds after start_time."""
+        """Return the latest end of the collect timeout, in seconds after commit_time."""
         failover_seconds = self.estimate_resend_seconds(hubs, 1.0) + self.estimate_dissemination_seconds(hubs)
         failover_seconds = max(failover_seconds, 2 * self.vector_size / DEGRADED_BYTES_PER_SECOND)
         spare_seconds = COMMIT_INTERVAL_SECONDS - self._get_reserve_seconds(hubs) - failover_seconds
         return max(self._min_close_seconds, spare_seconds)
-
-    def infer_commit_time(self, hubs: Sequence[int], close_time: float, now: float) -> None:
-        """Set an unknown commit_time to the earliest one that allows close_time, which a plan with hubs announced.
-
-        A close_time within one resend of now may be the end of that resend, which says nothing about the commit.
-        """
-        if self.commit_time == -math.inf and close_time - now > self.estimate_resend_seconds(hubs, 1.0):
-            timeout_time = min(close_time, self.open_time + self.settings.collect_timeout)
-            self.commit_time = timeout_time - self._get_max_timeout_seconds(hubs)
 
     def estimate_resend_seconds(self, hubs: Sequence[int], share: float) -> float:
         """Return how long all sites need to send this share of their batches at once, by the stated rates."""

@@ -1,5 +1,6 @@
 """Drives one Round with scripted events and a virtual clock, in place of its coordinator and the other peers."""
 
+import math
 import random
 
 import msgspec
@@ -62,8 +63,10 @@ class RoundScript:
         ballot=BALLOT,
         open_time=0.0,
         spare_deferral_count=0,
-        commit_time=0.0,
+        is_restarted=False,
     ):
+        """If is_restarted, the coordinator learns open_time and the time of the commit from the responses."""
+        self._open_time = open_time if is_restarted else None
         self.ledger, self.now, self.ballot = ledger or create_ledger(), now, ballot
         self.settings = self.ledger.roster.settings
         self.flags = dict.fromkeys(live_peers, USUAL_FLAGS)
@@ -83,8 +86,8 @@ class RoundScript:
                 self.ledger,
                 self.settings,
                 self.ledger.record.body.model.size,
-                open_time,
-                commit_time,
+                math.inf if is_restarted else open_time,
+                math.inf if is_restarted else 0.0,
                 DISSEMINATION_SECONDS,
                 spare_deferral_count,
             ),
@@ -130,6 +133,9 @@ class RoundScript:
         entries = tuple(peer_id << FLAG_BIT_COUNT | flags for peer_id, flags in self.flags.items())
         fields = {"ballot": self.ballot, "draft_progress": self.draft_progress} | self._expiry_fields | fields
         self._expiry_fields = {name: fields[name] for name in self._expiry_fields}
+        if self._open_time is not None:
+            fields["open_milliseconds"] = math.floor(1000 * (self.now - self._open_time))
+            fields["commit_milliseconds"] = math.floor(1000 * self.now)
         self.round.on_response(HeartbeatResponse(self.ledger.round + 1, entries=entries, **fields), self.now)
         self.advance()
 

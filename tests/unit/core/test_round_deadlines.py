@@ -1,6 +1,5 @@
 """Every round ends, and no sooner than an acknowledged update in its last round allows."""
 
-import math
 from unittest.mock import Mock
 
 import pytest
@@ -148,7 +147,6 @@ def test_failover_after_the_latest_close_waits_for_the_resend_of_a_quorum_within
 
 @pytest.mark.parametrize("max_staleness", [0, 288])
 @pytest.mark.parametrize(("model_size", "collect_timeout"), [(64, 400.0), (80_000_000, 180.0)])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message has the age of the commit")
 def test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit(
     model_size, collect_timeout, max_staleness
 ):
@@ -156,9 +154,9 @@ def test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit(
         model_size, round_period=300.0, collect_timeout=collect_timeout, max_staleness=max_staleness
     )
     close_times = []
-    for commit_time in (0.0, -math.inf):
+    for is_restarted in (False, True):
         script = RoundScript(
-            commit_round(ledger), open_time=300.0, spare_deferral_count=2, commit_time=commit_time
+            commit_round(ledger), open_time=300.0, spare_deferral_count=2, is_restarted=is_restarted
         )
         script.submit(PEERS[:-1])
         close_times.append(script.run_until(lambda script=script: script.phase != Phase.COLLECT))

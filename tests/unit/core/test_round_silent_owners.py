@@ -1,12 +1,10 @@
 """A new coordinator waits for the expiring updates that its predecessor has waited for (promise P3)."""
 
-import math
-
 import pytest
 
 from hubfleet.peer.round import Phase
-from hubfleet.peer.round_timing import RoundTiming
 from tests.unit.core.round_script import PEERS, USUAL_FLAGS, RoundScript, create_ledger
+from tests.unit.core.test_extended_window import commit_empty_round
 from tests.unit.core.test_round_deadlines import commit_round
 
 
@@ -40,15 +38,16 @@ def test_successor_does_not_wait_for_a_silent_peer_without_an_update():
     assert start_successor(script).phase == Phase.REDUCE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no heartbeat has named the update yet")
 def test_successor_waits_for_an_update_that_was_awaited_just_before_the_failover():
     script = RoundScript(create_ledger(max_staleness=0))
     script.run_for(5.0)
-    is_awaited = script.round.on_expiring_update((6, 0), script.now)
-    assert not is_awaited or start_successor(script).phase == Phase.COLLECT
+    assert script.round.on_expiring_update((6, 0), script.now)
+    script.advance()
+    seconds = script.run_until(lambda: (6, 0) in script.round.broadcast_keys)  # The 202 waits for this.
+    assert seconds < script.settings.heartbeat_interval / 4
+    assert start_successor(script).phase == Phase.COLLECT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer stores the awaited updates")
 def test_coordinator_after_a_restart_of_the_majority_waits_for_an_expiring_update():
     script = RoundScript(create_ledger(max_staleness=0))
     script.respond(expiring_owners=(6,))
@@ -57,7 +56,6 @@ def test_coordinator_after_a_restart_of_the_majority_waits_for_an_expiring_updat
     assert start_successor(script).phase == Phase.COLLECT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a successor does not know the time spent")
 def test_successor_does_not_repeat_the_wait_for_the_update_of_a_dead_site():
     script = RoundScript(create_ledger(max_staleness=0))
     script.respond(expiring_owners=(6,))
@@ -82,16 +80,16 @@ def test_inherited_update_of_a_dead_site_does_not_override_the_latest_close():
     assert script.now < 590
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earliest possible commit time is assumed")
 def test_restarted_coordinator_keeps_the_wait_for_an_expiring_update():
     """The previous round committed at time 0, 200 s after it opened."""
     ledger = commit_round(create_ledger(max_staleness=0, round_period=300.0, collect_timeout=240.0))
-    timing = RoundTiming(ledger, ledger.roster.settings, 64, 100.0, -math.inf, 5.0)
-    timing.infer_commit_time([0, 1, 2], close_time=340.0, now=150.0)
-    assert timing.get_close_time([0, 1, 2], is_expiring=True) >= 340.0 + 32.5
+    script = RoundScript(ledger, now=150.0, open_time=100.0, is_restarted=True)
+    script.respond(expiring_owners=(6,))
+    script.submit(PEERS[:6])
+    script.run_until(lambda: script.phase != Phase.COLLECT)
+    assert script.now >= 340.0 + 32.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key of a silent owner is never dropped")
 def test_accepted_update_of_a_dead_hub_does_not_override_the_latest_close():
     script = RoundScript(commit_round(create_ledger(max_staleness=0, round_period=530.0)), open_time=530.0)
     script.respond(expiring_owners=tuple(PEERS[:6]))
@@ -102,3 +100,42 @@ def test_accepted_update_of_a_dead_hub_does_not_override_the_latest_close():
     script.run_to_next_plan()
     script.submit(script.flags)
     assert script.run_until(lambda: script.phase == Phase.REDUCE) <= 2 * script.settings.failure_timeout
+
+
+def test_successor_waits_for_an_update_whose_window_a_recovery_has_extended():
+    script = RoundScript(commit_empty_round(create_ledger(max_staleness=0), extends_window=True))
+    script.respond(extended_keys=((6, 0),))
+    script.run_for(5.0)
+    assert start_successor(script).phase == Phase.COLLECT
+
+
+def test_restarted_coordinator_does_not_wait_if_every_member_responds():
+    script = RoundScript(commit_round(create_ledger(max_staleness=1)), is_restarted=True)
+    script.submit()
+    assert script.phase == Phase.REDUCE
+
+
+def test_hub_failover_does_not_repeat_the_wait_for_the_update_of_a_dead_site():
+    script = RoundScript(create_ledger(max_staleness=0), PEERS[:6])
+    script.round.on_expiring_update((6, 0), script.now)
+    script.run_until(lambda: script.phase == Phase.COLLECT)
+    script.submit(PEERS[:6])
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    script.fail_shard(1)
+    script.submit(PEERS[:6])
+    assert script.run_until(lambda: script.phase == Phase.REDUCE) <= script.settings.failure_timeout + 0.5
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_successor_waits_for_a_silent_site_whose_upload_has_outlasted_the_collect_timeout(is_accepted):
+    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=10.0))
+    script.respond(expiring_owners=(6,))
+    for _ in range(20):
+        script.round.on_expiring_update((6, 0), script.now, is_uploading=True)
+        script.run_for(5.0)
+    if is_accepted:
+        script.submit()
+        script.return_shards()
+        script.report_draft(is_advancing=True)
+        script.run_for(60.0)
+    assert start_successor(script).phase == Phase.COLLECT

@@ -1,7 +1,5 @@
 """The close time of a coordinator that knows neither the previous commit nor an earlier plan."""
 
-import math
-
 from hubfleet.peer.round import Phase
 from tests.unit.core.builders import commit_round
 from tests.unit.core.round_script import PEERS, RoundScript, create_ledger
@@ -10,6 +8,6 @@ from tests.unit.core.round_script import PEERS, RoundScript, create_ledger
 def test_restarted_coordinator_without_a_known_plan_keeps_the_collect_timeout():
     """The previous round opened at -260 s, and committed at 0 s."""
     ledger = commit_round(create_ledger(round_period=300.0, collect_timeout=400.0))
-    script = RoundScript(ledger, open_time=40.0, commit_time=-math.inf)
+    script = RoundScript(ledger, open_time=40.0, is_restarted=True)
     script.submit(PEERS[:-1])
     assert script.run_until(lambda: script.phase != Phase.COLLECT) >= 400
