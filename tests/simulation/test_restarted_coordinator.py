@@ -26,3 +26,23 @@ def test_rolling_restart_moves_the_close_neither_before_the_collect_timeout_nor_
         simulation.run_until(lambda: 2 in views, 800, "round 2")
         assert 400 <= simulation.now - commit_time < 540
         assert len(views[2].updates) == 4
+
+
+def test_restarted_majority_learns_the_time_of_the_commit_from_one_peer():
+    config = create_config((Site(1, 100.0, 100.0),) * 5, settings=Settings(collect_timeout=400.0))
+    with Simulation(config) as simulation:
+        hosts, views = simulation.hosts, simulation.history.views
+        simulation.workload.fixed_training_times = dict.fromkeys(hosts, 5.0)
+        simulation.start_all()
+        simulation.run_for(5.0)
+        simulation.workload.fixed_training_times[hosts[0]] = 1e9
+        simulation.run_until(lambda: 1 in views, 60, "round 1")
+        commit_time = simulation.now
+        for restarted_hosts in (hosts[:4], hosts[1:]):
+            simulation.run_for(60.0)
+            for host in restarted_hosts:
+                host.kill()
+            simulation.start_all()
+        simulation.run_until(lambda: 2 in views, 800, "round 2")
+        assert 400 <= simulation.now - commit_time < 540
+        assert len(views[2].updates) == 4
