@@ -15,9 +15,9 @@ is reported again may override the latest close: an independent test showed a co
 for an inherited update that nobody reports any more. The larger heartbeat alone makes 2 of 6 seeds of the 280 kbit/s case in `test_slow_hubs.py` expire their
 updates, against 0 of 6. Real processes already did, so that case is now expected to fail.
 
-**Still open.** An update that no heartbeat has named to the successor yet, or that is in its last round only because a recovery extended the window.
+**Left open,** and [fixed later](expiry-wait-across-failovers.md). An update that no heartbeat has named to the successor yet, or that is in its last round only because a recovery extended the window.
 Delaying each 202 until a heartbeat has left was not tried. A restart of the majority forgets the owners too, and expired updates in 2 of 2 runs.
-The fix makes each successor repeat the wait for a dead site's update: with 6 restarts of the coordinator a round took 234 s instead of 42 s. It stays, since an
+The fix makes each successor repeat the wait for a dead site's update: with 6 restarts of the coordinator a round took 234 s instead of 42 s. It stayed, since an
 expired update is worse. The death of another hub's site still gave a gap of 635 s, since its updates were reported in that ballot.
 
 **Test.** tests/unit/core/test_round_silent_owners.py

@@ -2,12 +2,14 @@
 
 - **Found by** an independent test with a rolling restart, a box that was still training, and `--collect-timeout 400`: a gap of 700 s, or an empty round after 582 s.
 - **Cause.** Only a coordinator that had seen the previous commit shortened the collect timeout for P5.
-- **Fix.** A restarted coordinator derives a bound on that commit from the close time that its predecessor announced.
-- **What failed.** A bound from the opening time is up to one round period early. A further independent test got a close after 229 s instead of at least 400 s, and slower trainers got 422. That was undone.
-- **Open.** A coordinator that has heard no plan, as when it restarts quickly and succeeds itself, or that takes over within one resend of the close, still waits for the whole timeout.
-  Sending the age of the commit would be exact, but changes the wire format.
-- **Tests.** `tests/simulation/test_restarted_coordinator.py`, `tests/unit/core/test_unknown_commit_time.py`.
-  `test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit` is expected to fail.
-
-**A further open case.** An independent test showed that the inferred commit time can leave no wait for an update in its last round, which then expires
-(2 of 2 runs with `--collect-timeout 240 --max-staleness 0`). `test_restarted_coordinator_keeps_the_wait_for_an_expiring_update` is expected to fail.
+- **What failed.**
+  - A bound from the opening time is up to one round period early. A further independent test got a close after 229 s instead of at least 400 s, and slower trainers got 422.
+  - A bound from the close time that the predecessor had announced did not help a coordinator that had heard no plan. It could also leave no wait for an update
+    in its last round, which expired in 2 of 2 runs of an independent test with `--collect-timeout 240 --max-staleness 0`.
+- **Fix.** Heartbeats and responses carry the age of the previous commit, as they do that of the opening, and each peer keeps the earliest time that it hears.
+  So a coordinator knows both times or, after a restart of every peer, starts both anew. Both bounds and the case of an unknown commit are deleted.
+- **Result.** One run each on real processes: the three cases committed after 536, 466 and 385 s, with every update.
+- **Cost.** Wire protocol version 6, and up to 5 bytes in a heartbeat and a response.
+- **Tests.** `tests/simulation/test_restarted_coordinator.py`, `test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit`,
+  `test_restarted_coordinator_keeps_the_wait_for_an_expiring_update` and `test_unknown_commit_time.py`. The last three set up an unknown commit time directly.
+  Their scripted peers now report it, and their limits are unchanged.

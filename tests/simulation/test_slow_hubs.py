@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from hubfleet.aggregation.manifest import MAX_BLOCK_BYTES
 from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.large_fleet import scale_flow_control
@@ -79,7 +80,7 @@ def test_hub_with_a_slow_downlink_is_replaced_before_the_close(has_rates_in_rost
 
 
 EXCEEDS_LATEST_CLOSE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upload takes 640 s")
-IS_DETECTED_LATE = pytest.mark.xfail(raises=AssertionError, reason="the slow uplink can take 75 s to detect")
+IS_DETECTED_LATE = pytest.mark.xfail(raises=AssertionError, reason="blocks of 128 KiB make requests time out")
 
 
 @pytest.mark.parametrize(
@@ -104,6 +105,11 @@ def test_slow_uplink_of_a_hub_neither_expires_its_update_nor_misses_the_commit_i
         if simulation.now - start_time >= 600:  # The marks excuse only an AssertionError.
             pytest.fail("round 2 has missed the commit interval")
         assert len(simulation.history.views[2].updates) == len(simulation.hosts)
+
+
+def test_slow_uplink_of_a_hub_delivers_its_update_with_the_real_block_size(monkeypatch):
+    monkeypatch.setattr("simulator.large_fleet.BLOCK_BYTES", MAX_BLOCK_BYTES)
+    test_slow_uplink_of_a_hub_neither_expires_its_update_nor_misses_the_commit_interval(0.28)
 
 
 @pytest.mark.parametrize(("site_sizes", "model_bytes"), [((3, 3, 3, 2), 1.2e6), ((3, 3, 1), 2.4e6)])

@@ -139,3 +139,17 @@ def test_successor_waits_for_a_silent_site_whose_upload_has_outlasted_the_collec
         script.report_draft(is_advancing=True)
         script.run_for(60.0)
     assert start_successor(script).phase == Phase.COLLECT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outage and a dead site look the same")
+def test_late_failover_waits_for_the_accepted_update_of_a_site_with_an_outage():
+    script = RoundScript(commit_round(create_ledger(max_staleness=0, round_period=530.0)), open_time=530.0)
+    script.respond(expiring_owners=tuple(PEERS))
+    script.submit()
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    del script.flags[6]
+    script.respond(expiring_owners=tuple(PEERS[:6]))
+    script.fail_shard(1)
+    script.submit(PEERS[:6])
+    script.run_for(25.0)
+    assert script.phase == Phase.COLLECT
