@@ -18,6 +18,8 @@ before, since it waits for dead boxes without an update.
 
 **Cost.** Wire protocol version 6. A 202 in an update's last round takes up to one heartbeat longer. After a restart of the majority, or of a coordinator
 that succeeds itself, an absent box can keep one round open until 32.5 s after its collect timeout or early close.
+The other message sizes shift every simulated run: `capacity/sweep-70-percent` misses its throughput on 4 of 12 seeds instead of 3. On the further one, seed 0,
+an update with a large sample count now leaves its site alone, which costs a second upload.
 
 **Open.** Past the latest close, a site that is silent for 19.5 s counts as dead. With a failover at 534 s and an outage of 20 s, its updates expired
 in a round of 554 s, before and after this fix. The coordinator cannot tell that outage from a dead site, and the wait for a dead site is what missed P5.
