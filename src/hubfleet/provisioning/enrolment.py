@@ -132,4 +132,5 @@ class Enrolment:
                 path.rename(_find_unused_path(retired_directory / f"{path.name}-{former.peer_id}"))
             (self.pending_directory / path.name).rename(path)
         self.pending_directory.rmdir()
+        sync_file_system(self._output_directory)
         return paths

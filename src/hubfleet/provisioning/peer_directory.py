@@ -16,7 +16,7 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import PeerId
-from hubfleet.provisioning.files import SECRET_MODE
+from hubfleet.provisioning.files import SECRET_MODE, sync_file_system
 from hubfleet.transport.address import parse_address
 from hubfleet.transport.credentials import CertificateKeyring, Credentials, read_certificate
 
@@ -80,6 +80,18 @@ class PeerDirectory:
     def read_initial_model(self) -> bytes:
         with _translate_errors(self.initial_model_path):
             return self.initial_model_path.read_bytes()
+
+    def sync_files(self) -> None:
+        """Make the files durable that an operator has copied or moved here. Blocks.
+
+        An error is only logged, since it may concern any file of the file system, and a failing disk may still have
+        the last copy of a round or an update.
+        """
+        for path in (self.data_path, self.path):
+            try:
+                sync_file_system(path)
+            except OSError as error:
+                logger.warning("cannot sync the file system: %s", error)
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:

@@ -117,6 +117,7 @@ async def _serve_peer(
     config = directory.config
     async with AsyncExitStack() as resources:
         resources.callback(disk.close)
+        await disk.run(directory.sync_files)
         keyring = await disk.run(lambda: open_keyring(directory))
         credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
         network = await disk.run(lambda: TlsNetwork(config.listen_address, *credential_paths))
