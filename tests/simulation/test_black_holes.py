@@ -1,10 +1,13 @@
 """A path with a wrong MTU passes liveness checks and offers, but no update or model."""
 
+import io
+
 import pytest
 
+from hubfleet.ledger.roster import Settings
+from simulator import Simulation, Site
 from simulator.runner import run_seed
-
-"""The time in which the report of an acknowledged update reaches the coordinator."""
+from tests.simulation.fleets import create_config, run_to_round
 
 
 @pytest.mark.parametrize("seed", range(3_000_000, 3_000_008))
@@ -12,3 +15,25 @@ def test_random_faults_with_black_holes_violate_no_promise(seed):
     result = run_seed(seed, (5, 20), has_black_holes=True)
     assert result.violation is None
     assert "drop_large_frames" in result.faults
+
+
+@pytest.mark.parametrize("fault", ["own-pause", "remote-pause", "outage", "black-hole"])
+def test_interruption_of_a_diagnosis_is_no_black_hole(fault):
+    config, timeline = create_config((Site(1, 100.0, 100.0),) * 3, settings=Settings()), io.StringIO()
+    with Simulation(config, 0, timeline, True) as simulation:
+        run_to_round(simulation, 1)
+        host, remote, _ = simulation.hosts
+        messenger = host.peer.components.context.messenger
+        host.loop.run_callback(messenger.black_holes._start_diagnosis, remote.id, None)
+        while not any(connection.has_small_packets for connection in messenger._channels):
+            simulation.run_for(0.001)
+
+        if paused_host := {"own-pause": host, "remote-pause": remote}.get(fault):
+            paused_host.pause()
+        else:
+            simulation.partition([host], [remote], is_black_hole=fault == "black-hole")
+        simulation.run_for(7.0 if fault == "black-hole" else 5.1)
+        simulation.heal_all()
+        simulation.run_for(10.0)
+
+        assert ("check the MTU" in timeline.getvalue()) == (fault == "black-hole")

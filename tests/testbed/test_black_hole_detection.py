@@ -15,7 +15,7 @@ pytestmark = pytest.mark.usefixtures("require_namespaces")
 REQUEST_TIMEOUT = 12.0
 
 
-def is_black_hole_detected(directory, link_mtu, path_mtu, lossy_port_field=None):
+def is_black_hole_detected(directory, link_mtu, path_mtu, lossy_port_field=None, gso_max_segs=1):
     """With lossy_port_field, one direction loses every third small packet with data, as in a full queue."""
     verdicts = []
 
@@ -49,7 +49,7 @@ def is_black_hole_detected(directory, link_mtu, path_mtu, lossy_port_field=None)
             verdicts.append(await client.black_holes._drops_large_packets(control))
 
     with closing(Namespace()) as namespace, namespace.enter():
-        namespace.run_script("ip", [f"link set lo mtu {link_mtu} gso_max_segs 1 up"])
+        namespace.run_script("ip", [f"link set lo mtu {link_mtu} gso_max_segs {gso_max_segs} up"])
         diagnose_path(Fleet(directory))
     return verdicts[0]
 
@@ -62,3 +62,7 @@ def test_mismatch_is_detected_at_any_mtu(tmp_path, link_mtu, path_mtu):
 @pytest.mark.parametrize("lossy_port_field", ["dport", "sport"])
 def test_path_that_also_loses_small_packets_is_no_black_hole(tmp_path, lossy_port_field):
     assert not is_black_hole_detected(tmp_path, 1500, 1400, lossy_port_field)
+
+
+def test_mismatch_is_detected_where_the_filter_precedes_the_segmentation(tmp_path):
+    assert is_black_hole_detected(tmp_path, 1500, 1400, gso_max_segs=64)

@@ -4,9 +4,9 @@ Heartbeats pass such a path, and updates and models do not, so the failure detec
 is cut, the ordinary failover and request forwarding apply. See journal/black-holes.md.
 
 1. A stalled connection, or repeated timeouts of a dial, start a diagnosis.
-2. The peer dials twice: with small packets, and then as usual with a padded probe. It has found a black hole if only
-   the first connection works. A slow link or a busy process delays both. A full queue also favours small packets,
-   but drops some of a burst, so the first connection must have lost none.
+2. The peer dials with small packets, and then as usual with a padded probe. It has found a black hole if only the
+   first connection works, throughout the diagnosis. A slow link or a busy process delays both. A full queue also
+   favours small packets, but drops some of a burst, so the first connection must have lost none.
 3. It tells the other end and both sites. These peers then use a connection only after a padded probe has passed on it,
    until VERIFICATION_TIMEOUT_FACTOR request timeouts pass without a further finding.
 """
@@ -21,7 +21,7 @@ from typing import Annotated
 import msgspec
 
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import TaskOwner, get_time
+from hubfleet.runtime.tasks import TaskOwner, get_time, run_concurrently, run_until_first
 from hubfleet.transport.admission import MemberDirectory
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.network import SMALL_SEGMENT_BYTES
@@ -33,6 +33,9 @@ MAX_PADDING_BYTES = 9216  # Fills a jumbo frame, on a connection that sends such
 STALL_TIMEOUT_SHARE = 0.25  # Of the request timeout, without a reply, before an empty probe.
 EMPTY_PROBE_TIMEOUT_SHARE = 0.5
 CONTROL_TIMEOUT_SHARE = 0.25  # If small packets need longer, a timeout of large ones proves nothing.
+CONTROL_BURST = (bytes(450),) * 6
+"""One small segment each. With segmentation offload, a virtual link can treat a larger write as one large packet."""
+CONTROL_BURST_COUNT = 4  # Their intervals add up to one request timeout.
 VERIFICATION_TIMEOUT_FACTOR = 12
 DIAL_DIAGNOSIS_TIMEOUT_FACTOR = 24
 MAX_DIAL_DIAGNOSIS_COUNT = 4
@@ -180,17 +183,37 @@ class BlackHoleDetector:
         self._diagnosed_peers.remove(peer_id)
 
     async def _drops_large_packets(self, control: Channel) -> bool:
-        """control is a connection with small packets on the same path. Raises OSError."""
-        try:
-            async with asyncio.timeout(self._get_timeout()):
-                with closing(await self._dial_peer(control.peer_id, False)) as channel:
+        """control is a connection with small packets on the same path. Raises OSError.
+
+        The timeout of the padded probe is a number of bursts on control, not a time. A pause of either process, an
+        outage or a long round trip therefore extends it, or fails a burst.
+        """
+        interval = CONTROL_TIMEOUT_SHARE * self._get_timeout()
+
+        async def send_large_packets(delay: float) -> bool:
+            await asyncio.sleep(delay)
+            while True:
+                with (
+                    suppress(TimeoutError),
+                    closing(await self._dial_peer(control.peer_id, False)) as channel,
+                ):
                     await _verify_channel(channel)
-        except TimeoutError:
-            async with asyncio.timeout(CONTROL_TIMEOUT_SHARE * self._get_timeout()):
-                await _send_probe(control, 2 * PADDING)
+                    return False
+
+        async def send_small_packets() -> bool:
+            for _ in range(CONTROL_BURST_COUNT):
+                await asyncio.sleep(interval)
+                async with asyncio.timeout(interval):
+                    await run_concurrently(_send_probe(control, padding) for padding in CONTROL_BURST)
+                if self._count_losses(control.peer_id):
+                    return False
             loss_count, _ = await control.call(GetLossCount(), int, self._get_timeout())
-            return loss_count + self._count_losses(control.peer_id) == 0
-        return False
+            return loss_count == 0
+
+        # After two random losses, TCP's backoff can block one connection for the whole diagnosis.
+        return await run_until_first(
+            send_large_packets(0), send_large_packets(2 * interval), send_small_packets()
+        )
 
     def _count_losses(self, peer_id: int) -> int:
         stats = (item.connection.read_segment_stats() for item in self._channels if item.peer_id == peer_id)
