@@ -10,6 +10,7 @@ from hubfleet.runtime.tasks import get_time
 
 MAX_HELD_ROUND_COUNT = 2
 CONGESTED_LAN_SECONDS = 0.5
+MAX_PLAN_AGE_HEARTBEATS = 1.5
 STALL_TIMEOUT_FACTOR = 2  # In failure timeouts. By then, the holder has left its own failed hub or relay.
 
 
@@ -66,13 +67,18 @@ class StallMonitor:
 
         The timeout runs while a plan collects updates, once the vector has missed a commit. In the vector's last
         round it runs from the collect deadline, since the round stays open for it (promise P3).
+        It stops while no heartbeat confirms the plan: the site's link may be down, which stalls every holder.
         """
         context, current_plan, ledger = self._context, self._current_plan, self._context.ledger
         if count != self._count:
             self._count, self._progress_round, self._stalled_seconds = count, ledger.round, 0.0
             return True
         is_last_round = ledger.roster.get_last_round(self._base_round) == ledger.round + 1
-        if current_plan.plan and (
+        plan_age = get_time() - current_plan.publish_time
+        if plan_age > context.settings.progress_window:  # Longer than a failover. The holder must dial again.
+            self._stalled_seconds = 0.0
+        is_collecting = current_plan.plan and plan_age < MAX_PLAN_AGE_HEARTBEATS * context.heartbeat_interval
+        if is_collecting and (
             ledger.round > self._progress_round or (is_last_round and current_plan.deadline < get_time())
         ):
             self._stalled_seconds += context.heartbeat_interval

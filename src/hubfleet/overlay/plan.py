@@ -10,7 +10,7 @@ from hubfleet.integrity.checksum import Checksum
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.record import ModelManifest, RoundNumber
 from hubfleet.ledger.roster import PeerId
-from hubfleet.runtime.tasks import Signal
+from hubfleet.runtime.tasks import Signal, get_time
 
 PHASE_ONE_HEARTBEATS = 0.5  # The longest that the syncs of updates give way to the promises of a new round.
 
@@ -100,10 +100,12 @@ class CurrentPlan:
         self.plan: Plan | None = None
         self.deadline = math.inf
         """The monotonic time at which the round closes at the latest."""
+        self.publish_time = -math.inf
+        """When a heartbeat last confirmed plan."""
         self.changed = Signal()
 
     def publish(self, plan: Plan | None, deadline: float = math.inf) -> None:
-        self.deadline = deadline
+        self.deadline, self.publish_time = deadline, get_time()
         if plan != self.plan:
             self.plan = plan
             self.changed.notify()

@@ -1,0 +1,37 @@
+"""An outage of a site's link stalls every relay in it, so the owners must not leave theirs."""
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from simulator import Simulation, Site
+from tests.simulation.fleets import create_config, run_to_round
+
+MODEL_BYTES = 10**6
+
+
+@pytest.mark.parametrize("outage_seconds", [10.0, 14.0, 20.0])
+def test_site_uploads_one_batch_across_an_outage_in_its_last_round(outage_seconds):
+    config = create_config(
+        (Site(3, 100.0, 100.0), Site(3, 100.0, 100.0), Site(2, 0.2, 100.0)),
+        settings=Settings(round_period=5.0, collect_timeout=15.0, max_staleness=0, hub_count=2),
+        training_time=1.0,
+        coordinates_per_peer=MODEL_BYTES // 4 // 8,
+        chunk_count=16,
+    )
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 1)
+        slow_hosts, payload_sizes = simulation.hosts[-2:], []
+        slow_ids = {host.id for host in slow_hosts}
+
+        def record_payload(source_id, destination_id, header, payload):
+            if source_id in slow_ids and destination_id not in slow_ids:
+                payload_sizes.append(len(payload))
+
+        simulation.network.taps.append(record_payload)
+        simulation.run_for(25.0)
+        cut_id = simulation.partition(slow_hosts, simulation.list_other_hosts(slow_hosts))
+        simulation.run_for(outage_seconds)
+        simulation.heal_partition(cut_id)
+
+        assert len(run_to_round(simulation, 2).updates) == len(simulation.hosts)
+        assert 0.9 * MODEL_BYTES < sum(payload_sizes) < 1.5 * MODEL_BYTES
