@@ -8,4 +8,5 @@
   At 600 kbit/s, 0.1 s and 16 flows, 6 of 35 did, and 0 of 35 now.
 - **Also.** The probe had 1,500 bytes, so a mismatch between two larger MTUs passed it. It now fills a segment of its connection, up to 9,216 bytes.
 - **Cost.** One request per diagnosis. On a path that has a wrong MTU and also loses packets, the detection can take further diagnoses.
+- **Not enough.** See [the later false verdicts](interrupted-black-hole-diagnosis.md) and [the missed black holes](offloaded-control-burst.md).
 - **Tests.** `tests/testbed/test_black_hole_detection.py`.
