@@ -3,7 +3,7 @@
 - **Found by** the promise check's `black_hole_outbound`: no detection for 120 s, and no commit for 114 s.
 - **Cause.** The [burst on the control connection](false-black-holes.md) was one write of 3,000 bytes. With segmentation offload, a virtual link passes that to its filter as one packet.
   The filter dropped it, and the diagnosis took that loss for congestion. The tests on real sockets had turned the offload off.
-- **Fix.** The burst is six requests of one small segment each.
+- **Fix.** A connection with small packets writes each segment separately.
 - **Result.** All seven `black_hole_*` scenarios passed in one run, with commit gaps of at most 22 s. The run before had 114, 39 and 35 s in three of them.
-- **Cost.** Five more frames per burst.
+- **Cost.** Six more TLS records per burst.
 - **Test.** `test_mismatch_is_detected_where_the_filter_precedes_the_segmentation`.

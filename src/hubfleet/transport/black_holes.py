@@ -21,7 +21,7 @@ from typing import Annotated
 import msgspec
 
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.runtime.tasks import TaskOwner, get_time, run_concurrently, run_until_first
+from hubfleet.runtime.tasks import TaskOwner, get_time, run_until_first
 from hubfleet.transport.admission import MemberDirectory
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.network import SMALL_SEGMENT_BYTES
@@ -33,9 +33,7 @@ MAX_PADDING_BYTES = 9216  # Fills a jumbo frame, on a connection that sends such
 STALL_TIMEOUT_SHARE = 0.25  # Of the request timeout, without a reply, before an empty probe.
 EMPTY_PROBE_TIMEOUT_SHARE = 0.5
 CONTROL_TIMEOUT_SHARE = 0.25  # If small packets need longer, a timeout of large ones proves nothing.
-CONTROL_BURST = (bytes(450),) * 6
-"""One small segment each. With segmentation offload, a virtual link can treat a larger write as one large packet."""
-CONTROL_BURST_COUNT = 4  # Their intervals add up to one request timeout.
+CONTROL_BURST_COUNT = 4  # A full queue often passes one burst without a loss.
 VERIFICATION_TIMEOUT_FACTOR = 12
 DIAL_DIAGNOSIS_TIMEOUT_FACTOR = 24
 MAX_DIAL_DIAGNOSIS_COUNT = 4
@@ -185,13 +183,12 @@ class BlackHoleDetector:
     async def _drops_large_packets(self, control: Channel) -> bool:
         """control is a connection with small packets on the same path. Raises OSError.
 
-        The timeout of the padded probe is a number of bursts on control, not a time. A pause of either process, an
-        outage or a long round trip therefore extends it, or fails a burst.
+        The timeout of the padded probe is a number of probes on control, not a time. A pause of either process, an
+        outage or a long round trip therefore extends it, or fails one of them.
         """
         interval = CONTROL_TIMEOUT_SHARE * self._get_timeout()
 
-        async def send_large_packets(delay: float) -> bool:
-            await asyncio.sleep(delay)
+        async def send_large_packets() -> bool:
             while True:
                 with (
                     suppress(TimeoutError),
@@ -201,19 +198,19 @@ class BlackHoleDetector:
                     return False
 
         async def send_small_packets() -> bool:
-            for _ in range(CONTROL_BURST_COUNT):
+            for _ in range(round(1 / CONTROL_TIMEOUT_SHARE)):
                 await asyncio.sleep(interval)
-                async with asyncio.timeout(interval):
-                    await run_concurrently(_send_probe(control, padding) for padding in CONTROL_BURST)
-                if self._count_losses(control.peer_id):
+                if not await _is_answering(control, b"", interval):
+                    return False
+            for _ in range(CONTROL_BURST_COUNT):
+                if not await _is_answering(control, 2 * PADDING, interval) or self._count_losses(
+                    control.peer_id
+                ):
                     return False
             loss_count, _ = await control.call(GetLossCount(), int, self._get_timeout())
             return loss_count == 0
 
-        # After two random losses, TCP's backoff can block one connection for the whole diagnosis.
-        return await run_until_first(
-            send_large_packets(0), send_large_packets(2 * interval), send_small_packets()
-        )
+        return await run_until_first(send_large_packets(), send_small_packets())
 
     def _count_losses(self, peer_id: int) -> int:
         stats = (item.connection.read_segment_stats() for item in self._channels if item.peer_id == peer_id)

@@ -17,9 +17,12 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.congestion import has_long_queue, select_loss_based_algorithm, uses_bbr
 from hubfleet.transport.framing import FrameDecoder, FramingError, encode_preamble, encode_prefix
 from hubfleet.transport.keyring import Identity
-from hubfleet.transport.network import FrameHandler, SegmentStats
+from hubfleet.transport.network import SMALL_SEGMENT_BYTES, FrameHandler, SegmentStats
 
 TLS_RECORD_BYTES = 16 * 2**10
+_SMALL_RECORD_BYTES = (
+    SMALL_SEGMENT_BYTES - 64
+)  # Leaves room for the TCP options and the overhead of a TLS record.
 MAX_SEND_QUEUE_BYTES = 64 * 2**20
 _RECORDS_PER_CALLBACK = 64
 """How many TLS records one connection reads or writes before the event loop serves the others."""
@@ -45,6 +48,7 @@ class TlsConnection:
         self.peer_id, self.key_generation = identity
         self._socket = tls_socket
         self._uses_bbr = uses_bbr(tls_socket)
+        self._has_small_packets = 0 < self.read_segment_stats().max_bytes <= SMALL_SEGMENT_BYTES
         self._descriptor = tls_socket.fileno()
         self._handler = handler
         self._receive_buffer = receive_buffer
@@ -80,7 +84,10 @@ class TlsConnection:
             self._uses_bbr = False
             select_loss_based_algorithm(self._socket)
         if frame_size <= TLS_RECORD_BYTES:
-            self._enqueue(start + payload)
+            # With segmentation offload, a virtual link can treat one write as one packet.
+            frame, size = start + payload, _SMALL_RECORD_BYTES if self._has_small_packets else frame_size
+            for offset in range(0, frame_size, size):
+                self._enqueue(frame[offset : offset + size])
         else:
             self._enqueue(start)
             if payload:
