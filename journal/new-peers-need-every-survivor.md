@@ -1,21 +1,22 @@
-# The new peers of a recovery wait for every survivor
+# The new peers of a recovery waited for every survivor
 
-**Found by** an independent test of `recover --inventory` on real processes. With 2 survivors and 3 new peers, one survivor was off when the new ones
-started. Four of five peers ran, and nothing committed. The manual had said that any quorum suffices.
+**Found by** an independent test of `recover --inventory` on real processes. With 2 survivors and 3 new peers, one survivor was off, or had been moved, when the new ones
+started. A quorum ran, and nothing committed.
 
-**Cause.** An unused directory may be a re-imaged one. Until the first vote, only all survivors together know whether it has started.
+**Cause.** An unused directory may be a re-imaged one. The first registration needed any one survivor, so only all survivors together knew whether it had started.
 
-**No fix is possible.** Suppose that the new peers start with survivor A alone, and commit. Re-image them, switch A off, and start B, which has been off
-throughout. These four then have the files of the same situation with B for A, so they commit the same round again. Rule S10 forbids that for a re-imaged majority.
-Naming one survivor as the only witness would help only while that one runs, and would stall a running quorum if it failed before the first vote.
+**Fix.** The first registration and the claim each need a majority of the survivors, and the lowest id breaks a tie. Any two such sets intersect.
+That result serves only unused stores: a moved survivor may be a copy from before its write of the registry.
 
-In spec/founding.pml with 2 survivors and 2 new peers, the current rule is safe, and the mutation `ONE_SPONSOR_SUFFICES` forks.
+**The rest cannot be fixed.** Suppose that the new peers start with one set of survivors, and commit. Re-image them, switch that set off, and start the other survivors.
+If those sufficed too, the same round would be committed again. So of a set and its complement at most one can suffice, and now exactly one does.
+A moved survivor counts as absent, since an old copy of its directory has the same files.
 
-A survivor that is moved before that first vote stops the new peers too, although it runs. An old copy of its prepared directory and re-imaged new peers would have the same files.
-With a second, unmoved survivor a fix may exist: every survivor would save each new peer before its claim. That needs a write without a quorum, and was not built.
-A model check of a moved survivor was inconclusive. With 4 peers it did not finish in 400 s. With 3, the current rule fails too, by a trace in which a store
-counts as a writer before the generation has its incarnation. `Generation._get_entries` excludes such a store, and the model does not.
+**Model.** spec/founding.pml with 2 survivors and 2 new peers is safe. The mutations `ONE_SPONSOR_SUFFICES` and `ONE_SPONSOR_REGISTERS` fork.
+It has no moved survivor: an earlier search of that with 4 peers did not finish in 400 s.
 
-`status` names the absent peers and `hubfleet recover`, and the manual now states the condition.
+**Cost.** If that majority fails after the claims and before the first activation, the fleet waits, where any survivor used to suffice. This rule was first rejected for that reason,
+when the condition lasted until the [first vote](joined-peers-waited-for-a-survivor.md). `recover` now accepts that state, in which it used to answer that the fleet needs no recovery.
+A quorum read's result has one more byte, in wire protocol 6.
 
-**Test.** `test_new_peers_of_a_recovery_start_without_one_survivor` and `test_new_peers_of_a_recovery_start_with_a_moved_survivor` are expected to fail.
+**Tests.** tests/cluster/test_recovery_with_new_peers.py. `test_new_peers_of_a_recovery_start_without_the_first_of_two_survivors` is expected to fail.

@@ -17,6 +17,15 @@ That condition only withholds votes.
 **Open.** If the first contact is a member that has missed later enrolments, the founders outnumber its roster and set `has_quorum`, so both branches stop until `recover`.
 Ignoring that flag once more enrolled peers are known ends the stall in spec/branches.py, but violates `ONE_BRANCH_AFTER_GOSSIP` and `STOP_IS_PERMANENT`, so it was not built.
 
+No rule keeps both properties. Had the lagging member's roster been the latest, the founders would be the only branch with a quorum, and would have to vote.
+They receive the same messages in both cases (`test_founders_cannot_tell_a_lagging_member_from_a_minority`), so they vote here too. They can then be cut off and go on committing, so the fleet must stop once it has their gossip.
+Two weaker rules were considered, and not built:
+
+| rule | flaw |
+| --- | --- |
+| A branch that forks in round 1 never outvotes unknown peers | It misses a restored snapshot of any later round, and a second founding whose round 1 equals the first |
+| The fleet resumes once the founders have confirmed that they stopped | They may have enrolled voters meanwhile, so the fleet does not know whose confirmations it needs |
+
 **Cost.** Until the recovery, each such contact transfers a whole ledger.
 
 **Tests.** tests/simulation/test_second_founding.py. `test_reimaged_first_roster_does_not_found_the_fleet_again` is expected to fail.

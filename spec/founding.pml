@@ -49,6 +49,7 @@
 #define NO_ACTIVATION 12
 #define ONE_SPONSOR_SUFFICES 13
 #define ENTRY_COUNTS_AS_ACTIVATION 14
+#define ONE_SPONSOR_REGISTERS 15
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -61,6 +62,7 @@
 #define NO_VOTE_AFTER_MOVE 4
 #define ONE_VOTE_PER_PEER 5
 #define NO_REGISTRATION_BY_NEW_PEERS 6
+#define NO_CLAIM_WITHOUT_A_SPONSOR 7
 #ifndef PROPERTY
 #define PROPERTY ALL_SAFETY
 #endif
@@ -71,6 +73,8 @@
 #define CONTAINS(set, peer) (((set) >> (peer)) & 1)
 #define COUNT(set) (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3) + CONTAINS(set, 4))
 #define IS_QUORUM(set) (2 * COUNT(set) > PEER_COUNT)
+/* The lowest sponsor breaks a tie. */
+#define IS_SPONSOR_MAJORITY(set) (2 * COUNT((set) & SPONSORS) + (((set) & SPONSORS & ~(SPONSORS - 1)) != 0) > COUNT(SPONSORS))
 #define SELECT_PEERS(test) ((test(0) | test(1) << 1 | test(2) << 2 | test(3) << 3 | test(4) << 4) & ALL_PEERS)
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
 
@@ -158,7 +162,7 @@ inline receive_answer(peer) {
 #define ANSWERS_OF(peer) (peers[peer].intact_answers | peers[peer].other_answers)
 #define ANSWERS ANSWERS_OF(self)
 #define HAS_SPONSOR_ANSWERS \
-    (MUTATION == ONE_SPONSOR_SUFFICES -> (SPONSORS & SELF.intact_answers) != 0 : (SPONSORS & ~SELF.intact_answers) == 0)
+    (MUTATION == ONE_SPONSOR_SUFFICES -> (SPONSORS & SELF.intact_answers) != 0 : IS_SPONSOR_MAJORITY(SELF.intact_answers))
 #define HAS_ALL_ANSWERS (SPONSORS -> HAS_SPONSOR_ANSWERS : ANSWERS == ALL_PEERS)
 #define CAN_CLAIM \
     (SELF.kind <= MOVED \
@@ -170,6 +174,7 @@ inline receive_answer(peer) {
          || SELF.kind == MOVED && MUTATION == MOVED_STORE_IS_INTACT))
 
 inline claim_store() {
+    CHECK_WITNESS(NO_CLAIM_WITHOUT_A_SPONSOR, INFORMED_PEERS == 0 && (SPONSORS & ~SELF.intact_answers) != 0);
     incarnation = (SELF.kind == MOVED && MUTATION != MOVED_STORE_IS_INTACT -> DRAWN : incarnation);
     SELF.kind = CLAIMED;
     reset_quorum_read(self)
@@ -214,7 +219,8 @@ inline write_registry() {
 #define HAS_VOTED(peer) (peers[peer].vote != 0)
 #define HAS_SPONSOR \
     (!SPONSORS || has_activated_new_peer \
-     || (COUNTED_WRITERS & (SPONSORS | SELECT_PEERS(HAS_VOTED))) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR \
+     || IS_SPONSOR_MAJORITY(COUNTED_WRITERS) || MUTATION == ONE_SPONSOR_REGISTERS && (COUNTED_WRITERS & SPONSORS) != 0 \
+     || (COUNTED_WRITERS & SELECT_PEERS(HAS_VOTED)) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR \
      || MUTATION == ENTRY_COUNTS_AS_ACTIVATION && (peers[origin_peer].started & ~SPONSORS) != 0)
 
 inline clear_generation() {

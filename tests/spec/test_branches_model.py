@@ -6,7 +6,7 @@ import pytest
 
 from hubfleet.ledger import fork
 from hubfleet.ledger.roster import Epoch, FormerMember, Roster
-from spec.branches import FORK_ROUND, Peer, search_states
+from spec.branches import FORK_ROUND, Peer, find_reachable_states, search_states
 from tests.unit.core.builders import create_roster
 
 FIRST, SECOND, THIRD = b"first", b"second", b"third"
@@ -141,6 +141,19 @@ def search_second_founding_with_a_lagging_member():
 
 def test_properties_hold_with_a_lagging_member():
     assert not search_second_founding_with_a_lagging_member().violated_properties
+
+
+def test_founders_cannot_tell_a_lagging_member_from_a_minority():
+    """Every state in which they must vote against a minority is also reachable beside the larger fleet."""
+    founders, lagging = create_peers(FIRST, range(3), 3), create_peers(SECOND, (3,), 5)
+    beside_minority, _ = find_reachable_states(founders + lagging)
+    beside_fleet, _ = find_reachable_states(founders + lagging + create_peers(SECOND, range(4, 7), 7))
+
+    for founder in founders:
+        voting_states = {
+            state for state in beside_minority[founder] if state and fork.may_vote(state, founder)
+        }
+        assert voting_states and voting_states <= beside_fleet[founder]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="has_quorum is permanent")

@@ -40,6 +40,7 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
         ("MOVED_STORE_IS_INTACT", {"HAS_MOVE": 1, "MAX_REIMAGES": 0}, "AGREEMENT"),
         ("REGISTRATION_WITHOUT_SPONSOR", {"SPONSORS": make_peer_set(2), "MAX_REIMAGES": 1}, "AGREEMENT"),
         ("ONE_SPONSOR_SUFFICES", CONFIGURATIONS["two_survivors"], "AGREEMENT"),
+        ("ONE_SPONSOR_REGISTERS", CONFIGURATIONS["two_survivors"], "AGREEMENT"),
         ("ENTRY_COUNTS_AS_ACTIVATION", CONFIGURATIONS["recovery"], "AGREEMENT"),
         ("NO_ACTIVATION", CONFIGURATIONS["move"], "AGREEMENT"),
         ("NO_CONFIRMATION", CONFIGURATIONS["five_peers"], "ONE_VOTE_PER_PEER"),
@@ -71,3 +72,9 @@ def test_witness_is_reachable(negated_witness: str, configuration: str, tmp_path
     )
 
     assert result.failed_assertion == "witness_is_unreached"
+
+
+def test_new_peer_can_claim_without_the_second_survivor(tmp_path: Path) -> None:
+    defines = {**CONFIGURATIONS["two_survivors"], "MAX_REIMAGES": 0, "PROPERTY": "NO_CLAIM_WITHOUT_A_SPONSOR"}
+
+    assert search_model(defines, tmp_path, 0, MODEL_NAME).failed_assertion == "witness_is_unreached"

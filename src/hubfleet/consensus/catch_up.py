@@ -253,14 +253,14 @@ class StartupCatchUp:
     def _is_sufficient(self, result: QuorumReadResult) -> bool:
         """Rule S10: a result without a quorum serves only to found a fleet, or to claim the destination of a move."""
         context, state = self._context, self._state
+        if result.is_sponsored:
+            return state.is_unused and bool(get_sponsors(context.ledger, result.highest_round))
         if not state.is_unused:
             # All answers may be those of sources whose destinations have run.
             return bool(result.registered) or not (state.is_claim_saved or state.is_move_source)
         if result.registered:
             return has_bit(decode_bitmap(result.candidates), context.peer_id)
-        return bool(get_sponsors(context.ledger, result.highest_round)) or is_unfounded(
-            context.ledger, result.known.bitmap, result.highest_round
-        )
+        return is_unfounded(context.ledger, result.known.bitmap, result.highest_round)
 
     def _is_outdated(self, result: QuorumReadResult) -> bool:
         """Rule S6: a roster after result.roster_version may have committed rounds without any responding peer.

@@ -4,7 +4,13 @@ import enum
 from collections import Counter
 from dataclasses import dataclass, field
 
-from hubfleet.consensus.registry import Registry, get_listed_peers, get_sponsors, is_unfounded
+from hubfleet.consensus.registry import (
+    Registry,
+    get_listed_peers,
+    get_sponsors,
+    is_sponsor_majority,
+    is_unfounded,
+)
 from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import RoundNumber
@@ -48,6 +54,8 @@ class QuorumReadResult(Message, frozen=True):
     """With registered, the bitmap of the peers whose unused store that quorum has saved as a candidate."""
     running: bytes = b""
     """Bitmap of the peers with an intact answer from a process that was not waiting for its start-up read."""
+    is_sponsored: bool = False
+    """The result rests on a majority of the sponsors alone, which suffices only for an unused store."""
 
     def has_nonce(self, nonce: int) -> bool:
         """The search is not aligned to NONCE_BYTES: a false match is as improbable as a nonce collision."""
@@ -179,6 +187,7 @@ class Generation:
         is_unanimous = self._has_all_answers(ledger) and not self._has_new_nonce
         if ledger.round < self._committed_round or not (registered or is_unanimous):
             return None
+        has_sponsors = bool(get_sponsors(ledger, self._highest_round))
         # The ledger that the answers were counted against is an answer too (see spec/).
         return QuorumReadResult(
             ledger.round,
@@ -189,6 +198,7 @@ class Generation:
             ledger.roster.version,
             self.registry.candidates,
             encode_bitmap(self._running),
+            is_sponsored=has_sponsors and not registered and self._has_unused_store(ledger),
         )
 
     def _get_registered(self, ledger: Ledger) -> int:
@@ -210,19 +220,24 @@ class Generation:
         return (registry.bitmap | get_listed_peers(ledger)) & ~superseded
 
     def _is_write_quorum(self, ledger: Ledger, writers: int) -> bool:
-        """A sponsor must know that a new peer has started. The activation of one shows that a sponsor saved that."""
+        """A majority of the sponsors must know that a new peer has started. The activation of one shows that."""
         sponsors = get_sponsors(ledger, self._highest_round)
         activated = self.registry.activated_bitmap & ledger.roster.bitmap & ~sponsors
-        return ledger.roster.is_quorum(writers) and bool(writers & sponsors or activated or not sponsors)
+        return ledger.roster.is_quorum(writers) and bool(
+            not sponsors or activated or is_sponsor_majority(sponsors, writers)
+        )
+
+    def _has_unused_store(self, ledger: Ledger) -> bool:
+        return bool(self._unused & ~self._intact & ledger.roster.bitmap)
 
     def _has_all_answers(self, ledger: Ledger) -> bool:
         """Return whether all peers that could contradict the unused or moved stores have answered, and none does."""
         roster, started = ledger.roster, self.registry.bitmap | self._known.bitmap
         is_complete = not roster.bitmap & ~(self._intact | self._unused | self._moved)
-        if not self._unused & ~self._intact & roster.bitmap:
+        if not self._has_unused_store(ledger):
             return is_complete and bool(self._moved & ~self._intact)
         if sponsors := get_sponsors(ledger, self._highest_round):
-            return not sponsors & ~self._intact and not started & roster.bitmap & ~sponsors
+            return is_sponsor_majority(sponsors, self._intact) and not started & roster.bitmap & ~sponsors
         # A quorum of other peers saves a candidate before its claim, so only a quorum of old copies can hide that.
         claimants = started | ledger.started | self.registry.candidate_bitmap | self._known.candidate_bitmap
         if self._moved & ~self._intact and not self._unused & claimants:

@@ -170,11 +170,17 @@ def is_unfounded(ledger: Ledger, started: int, highest_round: int) -> bool:
 def get_sponsors(ledger: Ledger, highest_round: int) -> int:
     """Return the survivors of a recovery if they are no quorum and no vote has followed it, or else 0.
 
-    Until that vote, one of them is in the first quorum that registers a new peer, so together they know whether
-    any has started.
+    Until that vote, a majority of them is in the first quorum that registers a new peer, so any majority knows
+    whether one has started.
     """
     roster = ledger.roster
     if roster.timeline is None or max(ledger.round, highest_round) != roster.timeline.first_round:
         return 0
     survivors = roster.bitmap & (1 << roster.epochs[-2].id_count) - 1
     return 0 if roster.is_quorum(survivors) else survivors
+
+
+def is_sponsor_majority(sponsors: int, peers: int) -> bool:
+    """Half of sponsors count if they include the lowest id, so that any two majorities intersect."""
+    present, absent = sponsors & peers, sponsors & ~peers
+    return present.bit_count() + bool(present & -sponsors & sponsors) > absent.bit_count()
