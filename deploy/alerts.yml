@@ -53,7 +53,7 @@ groups:
         expr: >
           hubfleet_held_update_staleness_rounds > hubfleet_max_staleness_rounds / 2
           or job:hubfleet_round:max - on (job) group_right hubfleet_round + hubfleet_held_update_staleness_rounds
-            > hubfleet_max_staleness_rounds / 2 and hubfleet_held_updates > 0
+            > hubfleet_max_staleness_rounds / 2 and hubfleet_held_updates > 0 and hubfleet_has_quorum == 0
         for: 5m
         labels: {severity: warning, promise: P3}
         annotations:
@@ -95,11 +95,11 @@ groups:
         annotations:
           summary: No round has included an update for 10 minutes.
       - alert: HubfleetNoQuorum
-        expr: job:up:max unless max by (job) (hubfleet_heard_peers - hubfleet_quorum_peers) >= 0
+        expr: job:up:max unless max by (job) (hubfleet_has_quorum) == 1
         for: 1m
         labels: {severity: critical, promise: P5}
         annotations:
-          summary: No scraped peer hears a quorum.
+          summary: No scraped peer hears a quorum that can vote.
       - alert: HubfleetFleetDown
         expr: job:up:max == 0
         for: 2m

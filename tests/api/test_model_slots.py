@@ -2,13 +2,18 @@
 
 import asyncio
 import contextlib
+import socket
+import time
 from unittest import mock
 
+import pytest
+import uvloop
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 from prometheus_client import CollectorRegistry
 
 from hubfleet.api.routes import Routes
+from hubfleet.api.server import serve_api
 from hubfleet.api.slots import PREEMPTION_SECONDS, RequestSlots
 from hubfleet.errors import UnavailableError
 
@@ -106,3 +111,30 @@ def test_slow_client_of_one_slot_never_locks_out_a_fast_one(monkeypatch):
             assert isinstance(slow, UnavailableError) and fast is None
 
     asyncio.run(run_script())
+
+
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_download_is_aborted_only_without_progress(monkeypatch, is_stalled):
+    stall_seconds, model = 3.0, bytes(16 * 2**20)
+    monkeypatch.setattr("hubfleet.api.output_watchdog.STALL_TIMEOUT_SECONDS", stall_seconds)
+
+    def download_model(port):
+        byte_count, end_time = 0, time.monotonic() + 3 * stall_seconds
+        with socket.socket() as connection, contextlib.suppress(ConnectionResetError):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            connection.connect(("127.0.0.1", port))
+            connection.sendall(b"GET /v1/rounds/1/model HTTP/1.0\r\nAuthorization: Bearer token\r\n\r\n")
+            while chunk := connection.recv(8192):
+                byte_count += len(chunk)
+                if time.monotonic() < end_time:
+                    time.sleep(3 * stall_seconds if is_stalled else 0.1)
+        return byte_count
+
+    async def run_script():
+        peer = mock.MagicMock(get_model=mock.AsyncMock(return_value=model))
+        peer.find_record_hash.return_value = bytes(16)
+        routes = Routes(peer, lambda: None, CollectorRegistry()).list_definitions()
+        async with serve_api(routes, "token", "127.0.0.1", 0) as port:
+            return await asyncio.to_thread(download_model, port)
+
+    assert (uvloop.run(run_script()) < len(model)) == is_stalled

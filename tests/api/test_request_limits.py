@@ -1,6 +1,7 @@
 """Query strings, and the memory of failed requests."""
 
 import asyncio
+import contextlib
 import gc
 import weakref
 
@@ -63,3 +64,24 @@ def test_refused_request_releases_its_buffer_without_the_garbage_collector():
         asyncio.run(run_scenario())
     finally:
         gc.enable()
+
+
+def test_connection_with_an_unread_response_is_closed_at_the_connection_limit(monkeypatch):
+    monkeypatch.setattr("hubfleet.api.server.MAX_CONNECTIONS", 2)
+    transports = []
+
+    async def send_large_response(request):
+        transports.append(request.transport)
+        return web.Response(body=bytes(32 * 2**20))
+
+    async def run_scenario():
+        async with serve_api([web.get("/metrics", send_large_response)], "token", "127.0.0.1", 0) as port:
+            with contextlib.ExitStack() as stack:
+                for _ in range(5):
+                    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+                    stack.callback(writer.close)
+                    writer.write(b"GET /metrics HTTP/1.0\r\n\r\n")
+                    await reader.readline()
+                return sum(transport.get_write_buffer_size() > 0 for transport in transports)
+
+    assert asyncio.run(run_scenario()) == 2

@@ -33,6 +33,7 @@ HEALTHY = {
     "hubfleet_round_updates": 3,
     "hubfleet_heard_peers": 3,
     "hubfleet_quorum_peers": 3,
+    "hubfleet_has_quorum": 1,
     "hubfleet_max_staleness_rounds": 10,
     "hubfleet_held_update_staleness_rounds": 5,
     "hubfleet_certificate_renewal_due_timestamp_seconds": 31 * 86400,
@@ -43,7 +44,7 @@ HEALTHY = {
     f"hubfleet_{name}": 0
     for name in ("unarchived_rounds", "absent_sites", "fenced", "locked_out", "storage_failing", "disk_low")
 }
-ISOLATED = {"hubfleet_round": list_rounds(2), "hubfleet_heard_peers": 1}
+ISOLATED = {"hubfleet_round": list_rounds(2), "hubfleet_heard_peers": 1, "hubfleet_has_quorum": 0}
 CASES = {
     # The changes to peer a, the changes to peer b, and the alerts that fire in the last minute.
     "healthy": ({}, {}, []),
@@ -84,6 +85,12 @@ CASES = {
     "slow round": (*[{"hubfleet_round": change_at(31, 1, 2)}] * 2, []),
     "empty rounds": ({"hubfleet_round_updates": 0}, ISOLATED, ["EmptyRounds"]),
     "no quorum": (ISOLATED, ISOLATED, ["NoCommit", "NoQuorum"]),
+    "heard majority cannot vote": (*[{"hubfleet_has_quorum": 0}] * 2, ["NoQuorum"]),
+    "short rounds between two scrapes": (
+        {"hubfleet_round": list(range(0, 1230, 30)), "hubfleet_held_updates": 1},
+        {"hubfleet_round": list(range(15, 1245, 30))},
+        [],
+    ),
     "down": ({"up": 0}, {}, ["PeerDown"]),
     "total outage": (
         *[{name: ["stale"] for name in HEALTHY} | {"up": 0}] * 2,

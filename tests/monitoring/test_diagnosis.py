@@ -2,9 +2,11 @@
 
 from contextlib import contextmanager
 from functools import partial
+from unittest import mock
 
 import pytest
 
+from hubfleet.api.metrics import PeerMetrics
 from hubfleet.api.monitoring.fleet_status import FleetStatusExchange
 from hubfleet.api.monitoring.monitor import FleetMonitor
 from hubfleet.distribution.archive_space import compute_round_bytes
@@ -372,3 +374,63 @@ def test_problem_of_a_peer_that_falls_silent_is_named_until_it_is_unreachable():
         for _ in range(24):
             fleet.simulation.run_for(0.5)
             assert failing_host.name in fleet.fetch_health(fleet.hosts[0]).summary
+
+
+@pytest.mark.parametrize("commit_age", [0.0, 15.0])
+def test_expired_update_is_listed_while_the_coordinator_is_replaced(commit_age):
+    with run_fleet(3, 2, 2, round_period=40.0) as fleet:
+        simulation, first_peer = fleet.simulation, fleet.hosts[0].peer
+        for host in fleet.hosts:
+            host.loop.call_now(partial(host.peer.components.expiry_log.report_expiry, host.name))
+        last_round = first_peer.components.context.ledger.round + 2
+        while first_peer.components.context.ledger.round < last_round:
+            simulation.run_for(0.01)
+        simulation.run_for(commit_age)
+        coordinator = fleet.hosts[0].get_status().coordinator
+        next(host for host in fleet.hosts if host.name == coordinator).pause()
+        others = [host for host in fleet.hosts if host.name != coordinator]
+
+        for _ in range(10):
+            simulation.run_for(1.0)
+            expired = simulation.call_peer(
+                others[0], lambda _: fleet.monitors[others[0]].fetch_expired_updates()
+            )
+            assert {expiry.update_id for expiry in expired.updates} >= {host.name for host in others}
+
+
+@pytest.mark.parametrize(("site", "expected_value"), [("s0", 0), ("s1", 1)])
+def test_quorum_metric_counts_only_peers_that_can_vote(site, expected_value):
+    with run_fleet(4, 3) as fleet:
+        for host in fleet.list_site_hosts(site):
+            host.set_disk_full(True)
+        fleet.simulation.run_for(2 * SETTLE_SECONDS)
+        for host in fleet.hosts * 5:
+            registry = host.loop.call_now(partial(PeerMetrics, host.peer, lambda: None)).registry
+            assert (
+                host.loop.call_now(partial(registry.get_sample_value, "hubfleet_has_quorum"))
+                == expected_value
+            )
+            fleet.simulation.run_for(2.0)
+
+
+def test_peer_is_named_once_it_has_lacked_a_round_for_the_catch_up_limit(monkeypatch):
+    # The simulator's checker ends a run in which a peer lags by the real limit.
+    monkeypatch.setattr("hubfleet.api.monitoring.fleet_status.CATCH_UP_SECONDS", 20.0, raising=False)
+    with run_fleet(3, 3, 1) as fleet:
+        simulation, host = fleet.simulation, fleet.hosts[-1]
+        messenger = host.peer.components.context.messenger
+        call_peer = messenger.call
+
+        async def refuse_downloads(peer_id, request, *arguments, **options):
+            if request.has_bulk_response:
+                raise ConnectionError
+            return await call_peer(peer_id, request, *arguments, **options)
+
+        with mock.patch.object(messenger, "call", refuse_downloads):
+            simulation.run_for(15)
+            assert "behind" not in fleet.fetch_health(fleet.hosts[0]).summary
+            simulation.run_for(35)
+            for observer in (fleet.hosts[0], host):
+                assert "over 60 s behind: p6" in fleet.fetch_health(observer).problems
+        simulation.run_for(SETTLE_SECONDS)
+        assert "behind" not in fleet.fetch_health(fleet.hosts[0]).summary

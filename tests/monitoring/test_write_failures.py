@@ -1,10 +1,12 @@
 """A part of the data directory that cannot be written is reported, although the state file can be."""
 
 import errno
+from unittest import mock
 
 import pytest
 
 from hubfleet.api.metrics import PeerMetrics
+from hubfleet.service.events import EventLogger
 from tests.monitoring.test_diagnosis import SETTLE_SECONDS, run_fleet
 
 
@@ -46,3 +48,18 @@ def test_problem_of_a_peer_is_reported_across_commits_with_slow_disks():
         for index in range(200):
             simulation.run_for(0.3)
             assert "disk error: p3" in fleet.fetch_health(fleet.hosts[index % 3]).problems
+
+
+def test_storage_event_is_logged_once_and_only_after_the_repair(monkeypatch):
+    monkeypatch.setattr("hubfleet.service.events.logger", logger := mock.Mock())
+    event = mock.call("the data directory works again", extra={"event": "storage"})
+    with run_fleet(2, 2, 1) as fleet:
+        simulation, host = fleet.simulation, fleet.hosts[3]
+        host.loop.create_task(host.loop.call_now(lambda: EventLogger(host.peer, fleet.monitors[host])).run())
+        host.fail_syncs(errno.EIO, ("updates/",))
+        simulation.wait_for_round(simulation.history.latest_round + 6)
+        assert logger.info.mock_calls.count(event) == 0
+
+        host.disk.sync_fault = None
+        simulation.run_for(120)
+        assert logger.info.mock_calls.count(event) == 1

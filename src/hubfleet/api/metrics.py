@@ -87,6 +87,7 @@ class PeerMetrics(Collector):
             ("enrolled_peers", "Peers in the roster.", status.peer_count),
             ("quorum_peers", "Peers needed to commit a round.", status.quorum_size),
             ("heard_peers", "Peers that recently answered the coordinator.", status.heard_peer_count),
+            ("has_quorum", "1 if this peer hears a quorum that can vote.", self._peer.is_quorum_heard()),
             ("overlay_links", "Overlay links of this peer.", len(self._peer.get_overlay().links)),
             *self._list_ledger_gauges(),
         ):

@@ -8,7 +8,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
-from hubfleet.api.bodies import create_json_response
+from hubfleet.api.bodies import STALL_TIMEOUT_SECONDS, create_json_response
 from hubfleet.api.parameters import (
     MAX_ROUND_NUMBER,
     parse_integer,
@@ -24,7 +24,6 @@ from hubfleet.api.schema import (
     BodyTooLargeError,
     HeldUpdateList,
     HolderList,
-    RequestTimeoutError,
     Status,
 )
 from hubfleet.api.slots import RequestSlots, Slot, release_tracebacks
@@ -121,7 +120,7 @@ class Routes:
                 await response.prepare(request)
                 for start in range(0, len(model), _WRITE_CHUNK_BYTES):
                     await slot.wait_for_client(response.write(model[start : start + _WRITE_CHUNK_BYTES]))
-            except (RequestTimeoutError, UnavailableError, ConnectionError) as error:
+            except (UnavailableError, ConnectionError) as error:
                 release_tracebacks(error)
                 if request.transport is not None:
                     request.transport.abort()
@@ -184,7 +183,7 @@ class Routes:
 
 async def _read_chunk(request: web.Request, slot: Slot) -> bytes:
     try:
-        return await slot.wait_for_client(request.content.readany())
+        return await slot.wait_for_client(request.content.readany(), STALL_TIMEOUT_SECONDS)
     except (ConnectionError, web.RequestPayloadError, HttpProcessingError):
         size = request.content.total_bytes
         raise BadRequestError(f"the body is truncated or malformed after {size} bytes") from None

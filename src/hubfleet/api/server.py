@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler, Middleware
 
 from hubfleet.api.bodies import create_json_response
 from hubfleet.api.monitoring.access import OVERVIEW_PATH, STATIC_PATHS, derive_dashboard_token
+from hubfleet.api.output_watchdog import OutputWatchdog
 from hubfleet.api.parameters import read_query
 from hubfleet.api.routes import LONG_POLL_PATH, PUBLIC_PATHS
 from hubfleet.api.schema import ErrorBody, UnauthorizedError
@@ -86,21 +87,31 @@ class _Connection(web.RequestHandler):
         """Cancelled with the connection. Any other handler finishes, since its slot bounds work in threads."""
         self._server = manager
         self._first_request_timer: asyncio.TimerHandle | None = None
+        self._watchdog: OutputWatchdog | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         loop = asyncio.get_running_loop()
         self._first_request_timer = loop.call_later(FIRST_REQUEST_TIMEOUT_SECONDS, self.force_close)
+        assert self.transport is not None
+        self._watchdog = OutputWatchdog(self.transport)
         others = [
             item
             for item in self._server.connections
-            if isinstance(item, _Connection) and item.transport and item is not self
+            if isinstance(item, _Connection) and item._watchdog and item is not self
         ]
         if len(others) >= MAX_CONNECTIONS:
-            min(others, key=lambda item: (item.is_authenticated, item.request_time)).force_close()
+            min(others, key=lambda item: (item.is_authenticated, item.request_time))._abort_connection()
+
+    def _abort_connection(self) -> None:
+        """Unlike force_close, it does not wait until the client has read the pending output."""
+        watchdog, self._watchdog = self._watchdog, None
+        if watchdog:
+            watchdog.abort_transport()
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self.cancel_first_request_timer()
+        self._abort_connection()
         if self.long_poll:
             self.long_poll.cancel()
         super().connection_lost(exc)

@@ -7,7 +7,6 @@ from typing import TypeVar
 
 from aiohttp import web
 
-from hubfleet.api.bodies import STALL_TIMEOUT_SECONDS
 from hubfleet.api.schema import RequestTimeoutError
 from hubfleet.errors import UnavailableError
 from hubfleet.runtime.tasks import Signal, get_time
@@ -39,16 +38,19 @@ class Slot:
         self._timeout: asyncio.Timeout | None = None
         self._is_preempted = False
 
-    async def wait_for_client(self, operation: Awaitable[ResultT]) -> ResultT:
-        """Await a read from or a write to the client. Raises RequestTimeoutError or UnavailableError."""
+    async def wait_for_client(self, operation: Awaitable[ResultT], timeout: float | None = None) -> ResultT:
+        """Await a read from or a write to the client. Raises RequestTimeoutError or UnavailableError.
+
+        A write needs no timeout, since the server aborts a connection whose output makes no progress.
+        """
         self._wait_start_time = get_time()
         try:
-            async with asyncio.timeout(STALL_TIMEOUT_SECONDS) as self._timeout:
+            async with asyncio.timeout(timeout) as self._timeout:
                 return await operation
         except TimeoutError:
             if self._is_preempted:
                 raise UnavailableError("the body arrives slowly while other requests are queued") from None
-            raise RequestTimeoutError(f"no body bytes arrived for {STALL_TIMEOUT_SECONDS:g} s") from None
+            raise RequestTimeoutError(f"no body bytes arrived for {timeout:g} s") from None
         finally:
             self._timeout = None
             self._client_seconds += get_time() - self._wait_start_time

@@ -46,6 +46,7 @@ class Condition(enum.IntEnum):
     LOW_DISK = 4
     EXPIRED_UPDATE = 10
     FULL_DISK = 11
+    BEHIND = 12
     WRONG_RESULT = 16  # From HeartbeatResponse.faulty_peers.
 
 

@@ -131,7 +131,7 @@ class Peer:
         await catch_up.changed.wait_until(lambda: not components.state.is_unclaimed)
         while await catch_up.changed.wait_until(
             lambda: catch_up.has_read_quorum, 2 * context.settings.failure_timeout
-        ) and (catch_up.is_caught_up or self._is_quorum_heard()):
+        ) and (catch_up.is_caught_up or self.is_quorum_heard()):
             await catch_up.changed.wait(math.inf if catch_up.is_caught_up else context.heartbeat_interval / 4)
         self._has_quorum_read_timed_out = True
         self._changed.notify()
@@ -153,10 +153,10 @@ class Peer:
             self._context.is_enrolled
             and not self._context.is_stopped_by_fork
             and self.components.catch_up.has_read_quorum
-            and self._is_quorum_heard()
+            and self.is_quorum_heard()
         )
 
-    def _is_quorum_heard(self) -> bool:
+    def is_quorum_heard(self) -> bool:
         components = self.components
         return components.follower.has_voter_contact() or components.catch_up.is_quorum_read_recent()
 

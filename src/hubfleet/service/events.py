@@ -32,9 +32,10 @@ class EventLogger:
                 logger.warning("now isolated; %s", health.summary, extra={"event": "state", **fields})
             elif status.state != state:
                 logger.info("now %s", status.state, extra={"event": "state", "state": status.state})
-            if storage_error and not status.storage_error:
+            current_error = status.storage_error or self._context.write_failures.get_error()
+            if storage_error and not current_error:
                 logger.info("the data directory works again", extra={"event": "storage"})
-            state, storage_error = status.state, status.storage_error
+            state, storage_error = status.state, current_error
 
     def _log_commit(self) -> None:
         ledger = self._context.ledger

@@ -4,6 +4,8 @@ import json
 import logging
 from datetime import UTC, datetime
 
+from hubfleet.runtime.shared_stderr import shared_stderr
+
 _STANDARD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
 
@@ -30,7 +32,7 @@ class JsonFormatter(logging.Formatter):
 
 def configure_logging(peer_name: str, level: str) -> None:
     """Log hubfleet's messages from level, and those of libraries from WARNING."""
-    handler = logging.StreamHandler()
+    handler = logging.StreamHandler(shared_stderr)
     handler.setFormatter(JsonFormatter(peer_name))
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
     logging.getLogger("hubfleet").setLevel(level)

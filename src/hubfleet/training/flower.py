@@ -75,7 +75,7 @@ class FlowerTrainer:
             [array.copy() for array in parameters], dict(config)
         )
         metrics = {**evaluation_metrics, "loss": loss} if evaluated_count else {}
-        if evaluated_count and evaluation_metrics.get("loss", loss) != loss:
+        if evaluated_count and "loss" in evaluation_metrics and evaluation_metrics["loss"] != loss:
             unique_name = assign_unique_names({"loss": "loss"}, metrics, "evaluate_")["loss"]
             metrics[unique_name] = evaluation_metrics["loss"]
         metric_sample_counts = dict.fromkeys(metrics, evaluated_count)

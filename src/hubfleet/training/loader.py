@@ -3,12 +3,10 @@
 A user's module is imported only in child processes, never in a peer or in the launcher that forks peers.
 """
 
-import contextlib
 import importlib
 import importlib.machinery
 import importlib.util
 import os
-import signal
 import subprocess
 import sys
 import tempfile
@@ -18,6 +16,7 @@ from typing import Any, cast
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.files import encode_weights, validate_model
+from hubfleet.runtime.process_tree import kill_session
 from hubfleet.training.noop import NoopTrainer
 from hubfleet.training.synthetic import SyntheticTrainer, create_initial_weights
 from hubfleet.training.trainer import Trainer, TrainerFactory
@@ -102,8 +101,7 @@ def _read_custom_model(spec: str, name: str, site: str) -> bytes:
                     f"trainer {spec!r} cannot be created within {START_TIMEOUT_SECONDS} s"
                 ) from None
             finally:
-                with contextlib.suppress(ProcessLookupError):
-                    os.killpg(process.pid, signal.SIGKILL)
+                kill_session(process.pid)
         model_path, error_path = Path(directory, INITIAL_MODEL_FILE), Path(directory, INITIAL_ERROR_FILE)
         if exit_code or not model_path.exists():
             cause = error_path.read_text("utf-8") if error_path.exists() else f"exit code {exit_code}"

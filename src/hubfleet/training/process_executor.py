@@ -22,6 +22,8 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.model.arithmetic import allocate_buffer
 from hubfleet.model.layout import Layout
 from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.process_tree import kill_session
+from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.training import worker_messages as messages
 from hubfleet.training.fitting import LocalUpdate, TrainerError
 from hubfleet.training.loader import START_TIMEOUT_SECONDS, build_child_command
@@ -29,6 +31,7 @@ from hubfleet.training.trainer import FitContext
 
 MONITOR_INTERVAL_SECONDS = 0.25
 _REAP_TIMEOUT_SECONDS = 5
+_OUTPUT_TIMEOUT_SECONDS = 1
 _MFD_CLOEXEC = 1
 
 _reply_decoder: msgspec.msgpack.Decoder[messages.Reply] = msgspec.msgpack.Decoder(messages.Reply)
@@ -96,13 +99,16 @@ class _Worker:
             self._process = subprocess.Popen(
                 build_child_command("hubfleet.training.worker", *descriptors),
                 stdin=subprocess.DEVNULL,
-                stdout=2,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
                 pass_fds=(*descriptors, read_fd),
                 start_new_session=True,
             )
             _kill_group_on_hangup(read_fd, self._process.pid)
         finally:
             os.close(read_fd)
+        assert self._process.stdout
+        self._output_thread = shared_stderr.start_copying(self._process.stdout)
         self._connection = connection
         self._kill_reason: str | None = None
         self._monitor = asyncio.create_task(self._monitor_process(limits.memory_limit_mb))
@@ -129,6 +135,8 @@ class _Worker:
         del self.model_file, self.vector_file  # The traceback of a failure keeps this object alive.
         with contextlib.suppress(subprocess.TimeoutExpired):
             await asyncio.to_thread(self._process.wait, _REAP_TIMEOUT_SECONDS)
+        # The trainer's last output precedes the log entry of its failure. A daemon may keep the pipe open.
+        await asyncio.to_thread(self._output_thread.join, _OUTPUT_TIMEOUT_SECONDS)
         code = self._process.returncode
         if code is not None and code < 0:
             return self._kill_reason or f"the process was ended by signal {-code} ({signal.strsignal(-code)})"
@@ -158,8 +166,7 @@ class _Worker:
         self._connection.shutdown(socket.SHUT_RDWR)
 
     def _kill_group(self) -> None:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(self._process.pid, signal.SIGKILL)
+        kill_session(self._process.pid)
 
 
 class ProcessExecutor:

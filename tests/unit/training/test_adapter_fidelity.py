@@ -104,3 +104,11 @@ def test_missing_tensor_that_only_shares_a_buffer_is_refused(torch, adapter):
     module[0].weight.data, module[1].weight.data = buffer[:1], buffer[1:]
     with pytest.raises(RuntimeError, match="Missing key"):
         adapter.load_weights(module, {"0.weight": np.float32([[7]])})
+
+
+def test_flower_client_with_a_nan_loss_still_trains():
+    client = SimpleNamespace(
+        fit=lambda parameters, _: (parameters, 100, {}), evaluate=lambda *_: (np.nan, 10, {"accuracy": 1})
+    )
+    result = FlowerTrainer(client).fit({"parameter_0": np.zeros(1)}, CONTEXT)
+    assert (result.sample_count, result.metrics["accuracy"]) == (100, 1)

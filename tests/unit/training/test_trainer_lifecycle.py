@@ -145,3 +145,31 @@ def test_children_of_the_trainer_end_with_a_killed_peer():
     finally:
         if is_running(pid):
             os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("option", ["process_group=0", "start_new_session=True"])
+def test_child_outside_the_process_group_ends_at_the_fit_timeout(option):
+    write_trainer(
+        f"open('pid', 'w').write(str(subprocess.Popen(['sleep', '90'], {option}).pid))", "time.sleep(90)"
+    )
+    assert "fit_timeout" in run_rounds(1, fit_timeout=0.5)[1]
+    pid = int(Path("pid").read_text())
+    uvloop.run(asyncio.wait_for(wait_until(lambda: not is_running(pid)), 30))
+
+
+def test_child_outside_the_process_group_ends_with_the_creation_of_the_initial_model():
+    write_trainer("open('pid', 'w').write(str(subprocess.Popen(['sleep', '90'], process_group=0).pid))")
+    create_initial_model(SPEC, 1)
+    pid = int(Path("pid").read_text())
+    uvloop.run(asyncio.wait_for(wait_until(lambda: not is_running(pid)), 30))
+
+
+def test_log_entry_starts_a_line_after_a_progress_bar():
+    write_trainer(fit=r"print('\rstep 1', end=''); os._exit(1)")
+    script = (
+        f"import sys; sys.path.append({str(REPOSITORY_ROOT)!r}); "
+        "from hubfleet.service.logs import configure_logging; configure_logging('peer0', 'ERROR'); "
+        "from tests.unit.training.test_trainer_lifecycle import run_rounds; run_rounds(1)"
+    )
+    output = subprocess.run([sys.executable, "-c", script], capture_output=True, check=True).stderr
+    assert b'\rstep 1\n{"time"' in output

@@ -16,6 +16,7 @@ from hubfleet.ledger.bitmap import decode_bitmap, list_bits
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster
 from hubfleet.peer.views import StatusView
+from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.text import format_list
 
 MAX_COMMIT_GAP_SECONDS = 600.0  # Promise P5.
@@ -27,6 +28,7 @@ CONDITION_LABELS = {
     Condition.TRAINER_ERROR: "trainer error",
     Condition.WRONG_RESULT: "wrong results or failed reads",
     Condition.EXPIRED_UPDATE: "updates expired on",
+    Condition.BEHIND: f"over {CATCH_UP_SECONDS:g} s behind",
 }
 DISK_SPACE_CONDITIONS = (Condition.LOW_DISK, Condition.FULL_DISK)
 _STALLED_PHASES = (
@@ -291,6 +293,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
         is_explained = names == [observation.status.peer] and condition not in (
             *DISK_SPACE_CONDITIONS,
             Condition.WRONG_RESULT,
+            Condition.BEHIND,
         )
         if names and not is_explained:
             problems.append(f"{label}: {format_list(names)}")

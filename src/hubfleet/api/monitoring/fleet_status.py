@@ -7,6 +7,7 @@ answers only its own links.
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -17,6 +18,7 @@ from hubfleet.ledger.record import RoundNumber
 from hubfleet.peer.coordinator import Coordinator
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.round import Phase
+from hubfleet.provisioning.validation import CATCH_UP_SECONDS
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import get_time
 from hubfleet.transport.channel import Message, RefusedError
@@ -42,6 +44,8 @@ class FleetStatus(Message, frozen=True):
     voters: bytes = b""
     is_closed: bool = False
     is_quorum_read: bool = False
+    silent_peers: bytes = b""
+    """The live peers whose notices are unknown, since they have answered no heartbeat of the round."""
 
 
 class GetFleetStatus(Message, frozen=True):
@@ -60,9 +64,24 @@ class FleetStatusExchange:
         self._lock = asyncio.Lock()
         self._heard_counts: dict[int, int] = {}
         """From the latest heartbeat of the open round, and of the one before it."""
+        self._missing_rounds: deque[tuple[int, float]] = deque()
+        """Committed rounds that this peer may not hold yet, with the time at which it learnt of each."""
+        components.context.ledger_changed.subscribe(self._record_commit)
         components.follower.heartbeat_received.subscribe(self._record_heard_count)
         components.voter.list_notices = self._list_own_notices
         components.context.messenger.serve(GetFleetStatus, self._serve_fleet_status)
+
+    def _record_commit(self) -> None:
+        rounds, now = self._missing_rounds, get_time()
+        rounds.append((self._context.ledger.round, now))
+        while len(rounds) > 1 and now - rounds[1][1] > CATCH_UP_SECONDS:
+            rounds.popleft()
+
+    def _is_behind(self) -> bool:
+        rounds = self._missing_rounds
+        while rounds and rounds[0][0] <= self._components.disseminator.held_round:
+            rounds.popleft()
+        return bool(rounds) and get_time() - rounds[0][1] > CATCH_UP_SECONDS
 
     def _record_heard_count(self) -> None:
         if heartbeat := self._components.follower.heartbeat:
@@ -115,7 +134,9 @@ class FleetStatusExchange:
             notices = (
                 self._fleet_status.notices if self._fleet_status and self._is_fleet_status_recent() else ()
             )
-            return FleetStatus(self._context.ledger.round + 1, live_peers, live_peers, notices), 0.0
+            return FleetStatus(
+                self._context.ledger.round + 1, live_peers, live_peers, notices, silent_peers=live_peers
+            ), 0.0
         elif quorum_read.get_running_request():
             parent = quorum_read.parent
             if parent is None:
@@ -161,6 +182,7 @@ class FleetStatusExchange:
         context, follower, now = self._context, self._components.follower, get_time()
         state, liveness = coordinator.round, coordinator.round.liveness
         live_peers, healthy = liveness.get_live_peers(now), liveness.get_healthy(now)
+        silent_peers = 0
         if self._has_just_committed():
             silent_peers = context.ledger.record.live_peers & ~liveness.ever_live_peers
             live_peers, healthy = live_peers | silent_peers, healthy | silent_peers
@@ -188,6 +210,7 @@ class FleetStatusExchange:
             encode_bitmap(state.get_awaited_peers(now)),
             encode_bitmap(state.voters),
             state.phase > Phase.COLLECT,
+            silent_peers=encode_bitmap(silent_peers),
         )
 
     def _read_quorum_read_state(self) -> FleetStatus:
@@ -210,6 +233,7 @@ class FleetStatusExchange:
                 for peer_id in list_bits(peers)
             ),
             is_quorum_read=True,
+            silent_peers=encode_bitmap(live_peers),
         )
 
     def _list_own_notices(self) -> tuple[Notice, ...]:
@@ -223,6 +247,7 @@ class FleetStatusExchange:
                 (Condition.LOW_DISK, space.state.is_low and not space.is_full),
                 (Condition.FULL_DISK, space.is_full),
                 (Condition.TRAINER_ERROR, self._get_trainer_error()),
+                (Condition.BEHIND, self._is_behind()),
             )
             if cause
         ]

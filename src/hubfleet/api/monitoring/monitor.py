@@ -11,6 +11,7 @@ from hubfleet.api.monitoring.round_log import RoundLog
 from hubfleet.api.monitoring.views import Health, Overview
 from hubfleet.api.schema import ExpiredUpdateList, Status
 from hubfleet.consensus.messages import Condition
+from hubfleet.errors import UnavailableError
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import get_time
 
@@ -53,8 +54,15 @@ class FleetMonitor:
         )
 
     async def fetch_expired_updates(self) -> ExpiredUpdateList:
+        """Raises UnavailableError if no liveness check names the holders, even after the time of a failover."""
         await self._peer.wait_for_start()
-        holders = (await self._observe_fleet()).peers_by_condition[Condition.EXPIRED_UPDATE]
+        deadline = get_time() + 2 * self._context.settings.failure_timeout
+        while (observation := await self._observe_fleet()).fleet_status is None:
+            if get_time() > deadline:
+                raise UnavailableError("no coordinator has named the holders of expired updates yet; retry")
+            await asyncio.sleep(self._context.heartbeat_interval / 2)
+        holders = observation.decode_peers(observation.fleet_status.silent_peers)
+        holders |= observation.peers_by_condition[Condition.EXPIRED_UPDATE]
         return ExpiredUpdateList(await self._peer.components.expiry_log.fetch_expiries(sorted(holders)))
 
     async def _observe_fleet(self) -> Observation:

@@ -1,0 +1,9 @@
+# The list of expired updates was incomplete during a failover
+
+**Found by** an independent test of the monitoring: `updates --state rejected` omitted an update and exited with 0. So it did in a site that had restarted without a quorum.
+
+**Cause.** Only peers with a notice were asked, and unknown notices counted as none.
+
+**Fix.** The request waits for a liveness check, or answers 503. It also asks each live peer whose notices are unknown. **Cost.** At such a moment, one request to every peer.
+
+**Test.** `test_expired_update_is_listed_while_the_coordinator_is_replaced`.

@@ -1,0 +1,9 @@
+# A trainer's child in another process group survived its timeout
+
+**Found by** an independent test of the trainers, with a command under coreutils' `timeout`.
+
+**Cause.** Only the trainer's own process group was killed, also after the creation of round 0.
+
+**Fix.** Every group in its session and in the sessions of its descendants is killed. When the peer itself is killed, the kernel still ends only the one group. **Cost.** One scan of `/proc` per stop.
+
+**Test.** `test_child_outside_the_process_group_ends_at_the_fit_timeout`, `test_child_outside_the_process_group_ends_with_the_creation_of_the_initial_model`.
