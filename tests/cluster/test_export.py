@@ -1,6 +1,6 @@
 """`hubfleet export` replaces a file only if the fleet still stores its content."""
 
-from tests.cluster.admin_commands import run_through_peer
+from tests.cluster.admin_commands import run_as_admin, run_through_peer
 from tests.cluster.workload import NO_COLLECT_TIMEOUT
 
 
@@ -19,3 +19,24 @@ def test_old_export_without_the_round_attribute_is_replaced(create_workload, tmp
     path.write_bytes(old_model)
     assert run_through_peer(fleet, name, "export", "--output", path).returncode == 0
     assert path.read_bytes() == fleet.clients[name].get_model_file(last_round)
+
+
+def test_export_is_not_replaced_through_a_peer_that_has_missed_its_pruning(create_workload, tmp_path):
+    workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet, path = workload.fleet, tmp_path / "saved.safetensors"
+    stale_name, *other_names = fleet.names
+    last_round = workload.run_rounds(4)
+    workload.wait_for_round(last_round, stale_name)
+    assert run_through_peer(fleet, stale_name, "export", "--round", 2, "--output", path).returncode == 0
+    content = path.read_bytes()
+    fleet.kill(stale_name)
+    assert run_as_admin(fleet, other_names[0], "prune", "--keep", 1, "--yes").returncode == 0
+    for name in other_names:
+        fleet.kill(name)
+    fleet.start(stale_name)
+    workload.wait_for_round(last_round, stale_name)
+
+    result = run_through_peer(fleet, stale_name, "export", "--output", path)
+
+    assert path.read_bytes() == content
+    assert result.returncode == 1 and "may have been pruned" in result.stderr

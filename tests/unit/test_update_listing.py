@@ -1,10 +1,14 @@
 """`hubfleet updates` while a round commits."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from hubfleet.cli import history
 from hubfleet.cli.history import _fetch_updates
+from hubfleet.errors import UnavailableError
+from hubfleet.peer.views import RejectedUpdate, RoundView
 
 
 class CommittingClient:
@@ -38,4 +42,29 @@ class CommittingClient:
 
 @pytest.mark.parametrize("request_count", range(6))
 def test_update_that_commits_during_the_command_is_listed_once(request_count):
-    assert [row[0] for row in _fetch_updates(CommittingClient(request_count), None, None, None)] == ["id"]
+    assert [row[0] for row in _fetch_updates(CommittingClient(request_count), None, None, None, [])] == ["id"]
+
+
+@pytest.mark.parametrize("command", [history.list_rounds, history.list_updates])
+@pytest.mark.parametrize("as_json", [False, True])
+def test_missing_round_is_an_error_after_the_other_rounds_are_listed(command, as_json, monkeypatch, capsys):
+    def get_round(number):
+        if number == 2:
+            raise UnavailableError("no holder")
+        fields = dict.fromkeys(RoundView.__struct_fields__, ())
+        rejected = [RejectedUpdate(f"marker{number}", "reason")]
+        fields |= {"round": number, "model_hash": f"marker{number}", "metrics": {}, "rejected": rejected}
+        return RoundView(**fields)
+
+    client = Mock(get_round=get_round, list_held_updates=list, list_expired_updates=list)
+    client.get_status.return_value = SimpleNamespace(round=3, oldest_round=1)
+    client.get_ledger().roster.all_by_id = {0: SimpleNamespace(name="a", site="a")}
+    monkeypatch.setattr(history.Client, "from_peer_directory", lambda path: client)
+    monkeypatch.setattr(history, "parse_update_key", lambda update_id: (0, 0))
+
+    with pytest.raises(UnavailableError) as caught:
+        command(as_json=as_json)
+
+    output = capsys.readouterr().out
+    assert "marker1" in output and "marker3" in output
+    assert str(caught.value).endswith("unavailable rounds: 2")

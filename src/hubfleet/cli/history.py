@@ -15,11 +15,25 @@ import typer
 from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client import Client
 from hubfleet.api.probing_client import ProbingClient
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, format_metrics, print_json, print_table
-from hubfleet.errors import ConfigurationError, NotFoundError, PrunedError, UnavailableError
+from hubfleet.cli.common import (
+    JsonOption,
+    PeerDirectoryOption,
+    escape_text,
+    format_metrics,
+    print_json,
+    print_table,
+)
+from hubfleet.errors import (
+    ApiConnectionError,
+    ConfigurationError,
+    NotFoundError,
+    PrunedError,
+    UnavailableError,
+)
 from hubfleet.ledger.record import parse_update_key
 from hubfleet.peer.views import IncludedUpdate, RoundView
 from hubfleet.provisioning.files import sync_path
+from hubfleet.runtime.text import format_list
 
 DEFAULT_ROUND_COUNT = 20
 ROUND_ATTRIBUTE = "user.hubfleet.round"
@@ -65,11 +79,18 @@ def list_rounds(
     as_json: JsonOption = False,
 ) -> None:
     """List committed rounds with their hubs and metrics."""
-    views = _fetch_rounds(ProbingClient.from_peer_directory(peer_directory), first_round, last_round)
+    client = ProbingClient.from_peer_directory(peer_directory)
+    missing_rounds: list[int] = []
+    views = _fetch_rounds(client, first_round, last_round, missing_rounds)
     if as_json:
         for view in views:
             print_json(view)
-        return
+    else:
+        _print_round_table(views)
+    _check_listing_complete(missing_rounds)
+
+
+def _print_round_table(views: Iterator[RoundView]) -> None:
     rows = [
         (
             view.round,
@@ -103,7 +124,8 @@ def list_updates(
     if site is not None and all(member.site != site for member in members.values()):
         raise NotFoundError(f"the fleet has no site {site!r}")
     rows = []
-    for update_id, view, included in _fetch_updates(client, state, first_round, last_round):
+    missing_rounds: list[int] = []
+    for update_id, view, included in _fetch_updates(client, state, first_round, last_round, missing_rounds):
         key = parse_update_key(update_id)
         assert key is not None
         if key[0] not in members:  # It has joined since this command started.
@@ -131,6 +153,12 @@ def list_updates(
         print_table(
             [[name.upper() for name in UpdateRow.__struct_fields__], *map(msgspec.structs.astuple, rows)]
         )
+    _check_listing_complete(missing_rounds)
+
+
+def _check_listing_complete(missing_rounds: list[int]) -> None:
+    if missing_rounds:
+        raise UnavailableError(f"the listing omits the unavailable rounds: {format_list(missing_rounds)}")
 
 
 def export_model(
@@ -154,7 +182,7 @@ def export_model(
         raise ConfigurationError(f"--output must be a regular file in an existing directory, got {output}")
     model_file = client.get_model_file(view.round, view.model_hash)
     if output.exists() and not overwrite:
-        _check_replaceable(client, output, view, len(model_file))
+        _check_replaceable(AdminClient.from_peer_directory(peer_directory), output, view, len(model_file))
     partial_path = output.with_name(f".{output.name}.{os.getpid()}.partial")
     try:
         with partial_path.open("xb") as partial_file:
@@ -173,20 +201,31 @@ def export_model(
         print(f"Wrote round {view.round} to {output} (SHA-256 {view.model_hash})")
 
 
-def _check_replaceable(client: Client, path: Path, view: RoundView, model_size: int) -> None:
-    """Raise ConfigurationError unless path is empty, or has the model of a round that the fleet still stores."""
+def _check_replaceable(client: AdminClient, path: Path, view: RoundView, model_size: int) -> None:
+    """Raise ConfigurationError unless path is empty, or has the model of a round that the fleet still stores.
+
+    Raises UnavailableError unless a quorum confirms that the peer knows of every pruning.
+    """
     with path.open("rb") as file:
         file_hash = hashlib.file_digest(file, "sha256").hexdigest()
     if file_hash == view.model_hash or not path.stat().st_size:
         return
+    status = client.get_status()
     rounds: list[int] = []
     if path.stat().st_size == model_size:  # Every round's model has the same size.
-        rounds += range(_get_latest_round(client), client.get_status().oldest_round - 1, -1)
+        rounds += range(_get_latest_round(client), status.oldest_round - 1, -1)
     with suppress(OSError, ValueError):
         rounds.insert(0, int(os.getxattr(path, ROUND_ATTRIBUTE)))
     for round_number in rounds:
         with suppress(NotFoundError, PrunedError):
             if client.get_round(round_number).model_hash == file_hash and client.get_holders(round_number):
+                try:
+                    client.confirm_roster(status.roster_version)
+                except UnavailableError as error:
+                    raise UnavailableError(
+                        f"{path} has round {round_number}, which may have been pruned ({error}); "
+                        "choose another --output, or add --overwrite"
+                    ) from error
                 return
     raise ConfigurationError(
         f"replacing {path} would lose its content (SHA-256 {file_hash}), which is not known to be a stored "
@@ -203,7 +242,10 @@ def _get_latest_round(client: Client) -> int:
     return status.round
 
 
-def _fetch_rounds(client: Client, first_round: int | None, last_round: int | None) -> Iterator[RoundView]:
+def _fetch_rounds(
+    client: Client, first_round: int | None, last_round: int | None, missing_rounds: list[int]
+) -> Iterator[RoundView]:
+    """Yield the rounds whose record the peer can obtain, and append the others to missing_rounds."""
     latest_round, oldest_round = _get_latest_round(client), client.get_status().oldest_round
     last_round = latest_round if last_round is None else min(last_round, latest_round)
     if first_round is None:
@@ -213,11 +255,22 @@ def _fetch_rounds(client: Client, first_round: int | None, last_round: int | Non
         first_round = oldest_round
     if first_round > last_round:
         raise ConfigurationError(f"--first-round {first_round} is after the last round, {last_round}")
-    return map(client.get_round, range(first_round, last_round + 1))
+    for round_number in range(first_round, last_round + 1):
+        try:
+            yield client.get_round(round_number)
+        except ApiConnectionError:
+            raise
+        except UnavailableError as error:
+            print(f"note: skipping round {round_number}: {escape_text(str(error))}", file=sys.stderr)
+            missing_rounds.append(round_number)
 
 
 def _fetch_updates(
-    client: AdminClient, state: UpdateState | None, first_round: int | None, last_round: int | None
+    client: AdminClient,
+    state: UpdateState | None,
+    first_round: int | None,
+    last_round: int | None,
+    missing_rounds: list[int],
 ) -> Iterator[tuple[str, UpdateOutcome, IncludedUpdate | None]]:
     """Yield the id, the state and the entry in its round, if any, of at least the updates in state."""
     # These come first, so that an update which is settled meanwhile is in a round that is read afterwards.
@@ -227,7 +280,7 @@ def _fetch_updates(
         if client.get_update_status(update_id).state == "deferred"
     }
     if state != UpdateState.DEFERRED:
-        for view in _fetch_rounds(client, first_round, last_round):
+        for view in _fetch_rounds(client, first_round, last_round, missing_rounds):
             for update in view.updates:
                 deferred_ids.pop(update.update_id, None)
                 yield update.update_id, UpdateOutcome(UpdateState.COMMITTED, view.round), update
