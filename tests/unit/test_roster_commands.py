@@ -1,5 +1,9 @@
 """The commands that change the roster refuse unusable settings, and report no outcome that they do not know."""
 
+import errno
+import json
+import os
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -112,7 +116,38 @@ def test_directories_with_the_same_name_and_id_are_all_retired(tmp_path):
         certificates.add((output_directory / "p0" / "peer.crt").read_bytes())
         enrolment = Enrolment(admin, ledger, edit.added, output_directory)
         enrolment.write_directories(edit.build_members())
-        enrolment.publish_directories()
+        enrolment.publish_directories(pytest.fail)
 
     assert {path.read_bytes() for path in output_directory.glob(".retired/*/peer.crt")} == certificates
     assert len(certificates) == 4
+
+
+@pytest.mark.parametrize("successful_rename_count", range(4))
+def test_committed_change_reports_the_directories_that_cannot_be_renamed(
+    successful_rename_count, tmp_path, monkeypatch, capsys
+):
+    rows = [InventoryRow(f"p{index}", "a", f"host{index}:7000") for index in range(5)]
+    create_fleet(rows, MODEL, Settings(), tmp_path / "fleet")
+    admin = AdminDirectory(tmp_path / "fleet" / "admin")
+    ledger = Ledger.from_genesis(admin.read_genesis())
+    edit = RosterEdit(ledger.roster)
+    for row in rows[:2]:
+        edit.remove_member(row.name)
+        edit.add_member(row)
+    original_rename, calls = os.rename, []
+
+    def rename_until_full(*arguments):
+        if len(calls) == successful_rename_count:
+            raise OSError(errno.ENOSPC, "No space left")
+        calls.append(original_rename(*arguments))
+
+    monkeypatch.setattr("hubfleet.cli.roster_operation.commit_change", Mock(return_value=1))
+    monkeypatch.setattr("hubfleet.provisioning.enrolment.sync_file_system", Mock())
+    monkeypatch.setattr(os, "rename", rename_until_full)
+
+    members.RosterOperation(None, admin, ledger, edit, timeout=1, as_json=True).commit()
+
+    output = capsys.readouterr()
+    paths = json.loads(output.out)["directories"]
+    assert [PeerDirectory(Path(path)).config.peer_id for path in paths] == [5, 6]
+    assert "No space left" in output.err

@@ -1,5 +1,6 @@
 """Options and output that several commands share."""
 
+import sys
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, TypeAlias
@@ -43,3 +44,7 @@ def escape_text(text: str) -> str:
 
 def format_metrics(metrics: Mapping[str, float]) -> str:
     return "  ".join(f"{escape_text(name)} {value:.4f}" for name, value in sorted(metrics.items()))
+
+
+def print_warning(warning: str) -> None:
+    print(f"Warning: {warning}.", file=sys.stderr)

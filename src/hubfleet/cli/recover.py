@@ -10,7 +10,7 @@ import typer
 from hubfleet.api.parameters import MAX_ROUND_NUMBER
 from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.cli.changes import AdminDirectoryOption, OutputOption, open_admin_directory
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json, print_warning
 from hubfleet.ledger.roster import Roster, compute_quorum_size
 from hubfleet.peer.recovery_plan import ForkPlan
 from hubfleet.peer.rejoin import ABANDONED_DIRECTORY
@@ -93,7 +93,7 @@ def _run_recovery(
                 file=sys.stderr,
             )
         raise
-    return draft, enrolment.publish_directories() if enrolment else []
+    return draft, enrolment.publish_directories(print_warning) if enrolment else []
 
 
 def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequence[Path]) -> dict[str, object]:

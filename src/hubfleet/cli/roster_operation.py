@@ -12,6 +12,7 @@ from hubfleet.cli.changes import (
 )
 from hubfleet.cli.common import (
     print_json,
+    print_warning,
 )
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
@@ -89,7 +90,9 @@ class RosterOperation:
                 print(message, file=sys.stderr)
             raise
         updated = [member.name for member in members if member.id not in edit.added]
-        self._print_result(round_number, updated, enrolment.publish_directories() if enrolment else [])
+        self._print_result(
+            round_number, updated, enrolment.publish_directories(print_warning) if enrolment else []
+        )
 
     def _print_result(self, round_number: int | None, updated: list[str], directories: list[Path]) -> None:
         edit, roster = self.edit, self.ledger.roster
@@ -103,7 +106,7 @@ class RosterOperation:
         known_warnings = set(iterate_warnings(roster, layout.model_size, layout.vector_size))
         for warning in iterate_warnings(edit.build_roster(), layout.model_size, layout.vector_size):
             if warning not in known_warnings and (edit.added or updated or edit.get_changed_settings()):
-                print(f"Warning: {warning}.", file=sys.stderr)
+                print_warning(warning)
         if self.as_json:
             paths = list(map(str, directories))
             print_json({"round": round_number, "roster_version": version, **names, "directories": paths})

@@ -6,7 +6,7 @@ import itertools
 import os
 import shutil
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -121,16 +121,30 @@ class Enrolment:
     def discard_directories(self) -> None:
         shutil.rmtree(self.pending_directory)
 
-    def publish_directories(self) -> list[Path]:
-        """Move each directory to its name, and that of an earlier member to RETIRED_DIRECTORY."""
-        paths = [self._output_directory / config.name for config in self._configs]
-        for path in paths:
-            if former := self._former_configs.get(path.name):
-                retired_directory = self._output_directory / RETIRED_DIRECTORY
-                retired_directory.mkdir(mode=0o700, exist_ok=True)
-                # A recovery that abandons an enrolment issues its id again.
-                path.rename(_find_unused_path(retired_directory / f"{path.name}-{former.peer_id}"))
-            (self.pending_directory / path.name).rename(path)
-        self.pending_directory.rmdir()
-        sync_file_system(self._output_directory)
+    def publish_directories(self, on_warning: Callable[[str], None]) -> list[Path]:
+        """Move each directory to its name, and return where each one is.
+
+        The change has committed and the directories are usable in pending_directory, so an OSError is only a warning.
+        """
+        paths = [self.pending_directory / config.name for config in self._configs]
+        try:
+            for index, path in enumerate(paths):
+                self._retire_directory(path.name)
+                paths[index] = path.rename(self._output_directory / path.name)
+            self.pending_directory.rmdir()
+            sync_file_system(self._output_directory)
+        except OSError as error:
+            on_warning(
+                f"the change has committed, but moving the new directories out of {self.pending_directory} "
+                f"failed: {error}"
+            )
         return paths
+
+    def _retire_directory(self, name: str) -> None:
+        """Move the directory of an earlier member of this name, if any, to RETIRED_DIRECTORY."""
+        if former := self._former_configs.get(name):
+            retired_directory = self._output_directory / RETIRED_DIRECTORY
+            retired_directory.mkdir(mode=0o700, exist_ok=True)
+            # A recovery that abandons an enrolment issues its id again.
+            retired_path = _find_unused_path(retired_directory / f"{name}-{former.peer_id}")
+            (self._output_directory / name).rename(retired_path)
