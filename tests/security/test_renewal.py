@@ -157,3 +157,17 @@ def test_fleet_of_the_first_release_is_renewed_with_its_own_admin_directory(tmp_
             fleet.wait_for_round(base_round + 1)
         assert json.loads(renewal.result().stdout)["renewed"] == list(SITE_BY_PEER)
         assert read_metric(client, DUE_METRIC) > time.time()
+
+
+def test_repetition_renews_a_member_with_a_recent_certificate_that_was_off():
+    with run_fleet("noop", peers=5, round_period=0.1) as fleet:
+        path, absent_name = fleet.paths[0], fleet.paths[4].name
+        wait_for_full_round(fleet, 5)
+        assert run_renewal(path).returncode == 0
+        fleet.group.stop(absent_name)
+        assert absent_name in json.loads(run_renewal(path, "--older-than", "0", "--json").stdout)["failed"]
+        fleet.group.start(absent_name)
+        wait_for_full_round(fleet, 5)
+
+        assert json.loads(run_renewal(path, "--json").stdout)["renewed"] == [absent_name]
+        assert "Renewed 0 of 0" in run_renewal(path).stdout

@@ -4,6 +4,7 @@ import math
 import sys
 import time
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -16,9 +17,10 @@ from hubfleet.cli.changes import (
     commit_change,
     open_admin_directory,
 )
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table, print_warning
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.roster import Member, Roster
+from hubfleet.provisioning.pending_renewals import read_pending_ids, write_selection
 from hubfleet.provisioning.renewal import SECONDS_PER_DAY, Outcome, RenewCertificate, renew_members
 
 group = typer.Typer(no_args_is_help=True)
@@ -39,7 +41,7 @@ def renew_certificates(
     """Give members new keys while they train, and revoke the old ones. Run it again for those that were off."""
     client = CertificateClient.from_peer_directory(peer_directory)
     admin, roster = open_admin_directory(admin_directory, peer_directory), client.get_ledger().roster
-    members = _select_members(roster, names or [], older_than)
+    members = _select_members(roster, names or [], older_than, admin_directory)
     installed_count = 0
 
     def send_requests(requests: Sequence[RenewCertificate]) -> list[Outcome]:
@@ -52,6 +54,11 @@ def renew_certificates(
         return client.send_renewal_requests(requests)
 
     accepted_generations = {member.id: roster.get_key_generation(member.id) for member in members}
+    if members and not names:
+        try:
+            write_selection(admin_directory, accepted_generations)
+        except OSError as error:  # A read-only admin directory must not prevent a revocation.
+            print_warning(f"cannot record the selected members ({error}), so a repetition must name them")
     result = renew_members(admin.authority, accepted_generations, send_requests)
     ledger = client.get_ledger()  # The roster may have changed meanwhile.
     key_generations = {
@@ -79,7 +86,9 @@ def renew_certificates(
         )
 
 
-def _select_members(roster: Roster, names: Sequence[str], older_than_days: float) -> list[Member]:
+def _select_members(
+    roster: Roster, names: Sequence[str], older_than_days: float, admin_directory: Path
+) -> list[Member]:
     if not (math.isfinite(older_than_days) and older_than_days >= 0):
         raise ConfigurationError(f"--older-than must be finite and at least 0, not {older_than_days:g}")
     for name in names:
@@ -87,9 +96,12 @@ def _select_members(roster: Roster, names: Sequence[str], older_than_days: float
             raise ConfigurationError(f"no member is named {name!r}")
     if names:
         return [roster.by_name[name] for name in dict.fromkeys(names)]
+    pending_ids = read_pending_ids(admin_directory, roster)
     cutoff_generation = 1000 * (time.time() - older_than_days * SECONDS_PER_DAY)
     return [
         member
         for member in roster.members
-        if not older_than_days or roster.get_key_generation(member.id) <= max(0, cutoff_generation)
+        if not older_than_days
+        or member.id in pending_ids
+        or roster.get_key_generation(member.id) <= max(0, cutoff_generation)
     ]
