@@ -249,3 +249,16 @@ def test_warnings_name_the_limits_of_the_promises(uplink_mbit, round_period, exp
     )
     warnings = list(iterate_warnings(Roster(members, Settings(round_period)), 1000))
     assert [expected in warning for warning in warnings] == ([True] if expected else [])
+
+
+@pytest.mark.parametrize("error", [OSError(errno.EIO, "Input/output error"), KeyboardInterrupt()])
+def test_init_leaves_no_fleet_if_its_sync_fails(tmp_path, monkeypatch, error):
+    def fail_sync(directory):
+        raise error
+
+    monkeypatch.setattr("hubfleet.cli.init.sync_file_system", fail_sync)
+    (model := tmp_path / "initial.safetensors").write_bytes(MODEL)
+    (inventory := tmp_path / "peers.csv").write_text("name,site,address\na,s,h:1\nb,s,h:2\nc,s,h:3\n")
+    with pytest.raises(ConfigurationError if isinstance(error, OSError) else KeyboardInterrupt):
+        init_fleet(inventory, model, tmp_path / "fleet")
+    assert not (tmp_path / "fleet").exists()

@@ -60,11 +60,8 @@ def init_fleet(
         model_data = model.read_bytes()
     except OSError as error:
         raise ConfigurationError(f"cannot read the model {model}: {error.strerror}") from error
-    create_fleet(rows, model_data, settings, output_directory)
-    try:
-        sync_file_system(output_directory)  # The CA key cannot be regenerated.
-    except OSError as error:
-        raise ConfigurationError(f"cannot sync the fleet in {output_directory}: {error.strerror}") from error
+    # The sync protects the CA key, which cannot be regenerated.
+    create_fleet(rows, model_data, settings, output_directory, sync_file_system)
     typer.echo(f"Created a fleet in {output_directory} (peers: {len(rows)}, sites: {len(roster.by_site)}).")
     layout, free_bytes = Layout(extract_header(model_data)), shutil.disk_usage(output_directory).free
     typer.echo(

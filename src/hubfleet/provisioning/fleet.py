@@ -5,7 +5,7 @@ import itertools
 import os
 import secrets
 import shutil
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -27,11 +27,16 @@ _API_PORT_RANGES = (range(20000, 32768), range(1024, 20000), range(32768, 65536)
 
 
 def create_fleet(
-    rows: Sequence[InventoryRow], model: bytes, settings: Settings, output_directory: Path
+    rows: Sequence[InventoryRow],
+    model: bytes,
+    settings: Settings,
+    output_directory: Path,
+    sync_directory: Callable[[Path], None] = lambda directory: None,
 ) -> None:
     """Provision one peer per row, with the row's index as its id and model as round 0.
 
     output_directory must be missing or empty. A failure raises ConfigurationError and leaves no fleet.
+    That includes a failure of the last step, sync_directory(output_directory).
     """
     roster = build_roster(rows, settings)
     validate_model(model)
@@ -39,7 +44,7 @@ def create_fleet(
     genesis = Genesis.create(secrets.token_bytes(_FLEET_ID_BYTES), roster, model)
     genesis = msgspec.structs.replace(genesis, statistics=find_statistics(genesis.model_header, model))
     try:
-        with _stage_fleet(output_directory) as staging_directory:
+        with _stage_fleet(output_directory, sync_directory) as staging_directory:
             admin = AdminDirectory(staging_directory / "admin")
             admin.create(genesis, model)
             for config in configs:
@@ -105,7 +110,7 @@ def _choose_listen_address(address: str) -> str:
 
 
 @contextlib.contextmanager
-def _stage_fleet(output_directory: Path) -> Iterator[Path]:
+def _stage_fleet(output_directory: Path, sync_directory: Callable[[Path], None]) -> Iterator[Path]:
     """Yield a directory whose content moves to output_directory on success and is removed on failure.
 
     It is inside output_directory, which may be a mount point. Creating it excludes a concurrent init.
@@ -129,6 +134,7 @@ def _stage_fleet(output_directory: Path) -> Iterator[Path]:
             (staging_directory / name).rename(output_directory / name)
             rollback.callback(shutil.rmtree, output_directory / name, ignore_errors=True)
         staging_directory.rmdir()
+        sync_directory(output_directory)
         rollback.pop_all()
 
 
