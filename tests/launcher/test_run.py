@@ -1,6 +1,7 @@
 """`hubfleet run`, `cluster start` and `prepare-move` on provisioned peers."""
 
 import json
+import os
 import shutil
 import signal
 import socket
@@ -97,3 +98,13 @@ def test_shares_form_one_fleet_and_a_prepared_move_is_not_fenced(paths, tmp_path
             assert client.wait_for_round(stopped_round + 3, TIMEOUT_SECONDS).fence_reason is None
         share.terminate()
         assert share.wait(TIMEOUT_SECONDS) == 0
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_stop_signal_before_the_event_loop_starts_exits_with_0(tmp_path, signal_number):
+    os.mkfifo(tmp_path / "peer.toml")
+    # Opening the FIFO returns once the peer reads its configuration.
+    with start_command("run", tmp_path) as peer:
+        with (tmp_path / "peer.toml").open("wb"):
+            peer.send_signal(signal_number)
+        assert peer.wait(TIMEOUT_SECONDS) == 0

@@ -1,5 +1,6 @@
 """The entry point: registers the commands and turns errors into one line on stderr."""
 
+import logging
 import os
 import signal
 import sys
@@ -40,7 +41,16 @@ COMMANDS = {
 }
 
 
+def _exit_before_start(signal_number: int, frame: object) -> None:
+    """Stop a peer whose event loop handles no signals yet. An import in progress could swallow SystemExit."""
+    logging.getLogger(__name__).info("stopped")
+    os._exit(0)
+
+
 def main() -> None:
+    if sys.argv[1:2] == ["run"]:  # Before its imports, which take most of the start-up time.
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(signal_number, _exit_before_start)
     # OpenBLAS starts one thread per core when NumPy is imported, so the commands are imported after this.
     os.environ.setdefault(BLAS_THREAD_VARIABLE, "1")
     try:
