@@ -23,6 +23,7 @@ from hubfleet.transport.pacer import MAX_REQUEST_BYTES
 MAX_BLOCK_BYTES = 32 * 2**10
 MIN_BLOCK_COUNT = 8
 USUAL_CHUNK_COUNT = 128
+MAX_METRIC_NAME_LENGTH = 64
 MAX_METRIC_COUNT = 64
 """Of an update, and of a round."""
 MAX_BATCH_METRIC_COUNT = 1024

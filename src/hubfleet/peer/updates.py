@@ -4,7 +4,14 @@ import asyncio
 import contextlib
 import math
 
-from hubfleet.aggregation.manifest import MAX_METRIC_COUNT, Manifest, Metrics, Norms, compute_update_digest
+from hubfleet.aggregation.manifest import (
+    MAX_METRIC_COUNT,
+    MAX_METRIC_NAME_LENGTH,
+    Manifest,
+    Metrics,
+    Norms,
+    compute_update_digest,
+)
 from hubfleet.aggregation.upload import AwaitUpdate
 from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
@@ -16,7 +23,6 @@ from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import get_time
 
 MAX_PENDING_COUNT = 8
-MAX_METRIC_NAME_LENGTH = 64
 ACKNOWLEDGE_TIMEOUT_FACTOR = 3  # In request timeouts, plus the time to copy one update over the uplink.
 MAX_RENEWAL_COUNT = 2  # Of that timeout, while the copy makes progress.
 

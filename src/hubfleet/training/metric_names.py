@@ -1,6 +1,9 @@
 """Gives the metrics of an adapter's evaluation and training distinct names."""
 
+import zlib
 from collections.abc import Collection, Mapping
+
+from hubfleet.aggregation.manifest import MAX_METRIC_NAME_LENGTH
 
 TRAINING_PREFIX = "train_"
 
@@ -15,9 +18,17 @@ def assign_unique_names(
     names: dict[str, str] = {}
     used_names = set(reserved_names)
     for key in sorted(preferred_names, key=lambda key: (preferred_names[key] != key, str(key))):
-        name = preferred_names[key]
-        while name in used_names:
-            name = prefix + name
+        full_name = preferred_names[key]
+        while (name := key if full_name == key else _shorten_name(full_name)) in used_names:
+            full_name = prefix + full_name
         names[key] = name
         used_names.add(name)
     return names
+
+
+def _shorten_name(name: str) -> str:
+    """Replace the end of a name that exceeds MAX_METRIC_NAME_LENGTH with a checksum of the whole name."""
+    if len(name) <= MAX_METRIC_NAME_LENGTH:
+        return name
+    suffix = f"_{zlib.crc32(name.encode()):08x}"
+    return name[: MAX_METRIC_NAME_LENGTH - len(suffix)] + suffix
