@@ -138,3 +138,22 @@ def test_download_is_aborted_only_without_progress(monkeypatch, is_stalled):
             return await asyncio.to_thread(download_model, port)
 
     assert (uvloop.run(run_script()) < len(model)) == is_stalled
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="each retry preempts the other client")
+def test_two_slow_clients_finish_beside_three_long_transfers(monkeypatch):
+    monkeypatch.setattr("hubfleet.api.slots.PREEMPTION_SECONDS", 0.02)
+
+    async def run_script():
+        slots = RequestSlots(4)
+
+        async def transfer_with_retries():
+            for _ in range(20):
+                with contextlib.suppress(UnavailableError):
+                    async with slots.acquire(mock.Mock()) as slot:
+                        return await slot.wait_for_client(asyncio.sleep(0.5, "done"))
+
+        async with slots.acquire(mock.Mock()), slots.acquire(mock.Mock()), slots.acquire(mock.Mock()):
+            return await asyncio.gather(transfer_with_retries(), transfer_with_retries())
+
+    assert asyncio.run(run_script()) == ["done", "done"]

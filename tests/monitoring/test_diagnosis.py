@@ -434,3 +434,20 @@ def test_peer_is_named_once_it_has_lacked_a_round_for_the_catch_up_limit(monkeyp
                 assert "over 60 s behind: p6" in fleet.fetch_health(observer).problems
         simulation.run_for(SETTLE_SECONDS)
         assert "behind" not in fleet.fetch_health(fleet.hosts[0]).summary
+
+
+def test_site_that_restarts_without_a_quorum_reports_the_problems_of_its_peers():
+    with run_fleet(3, 2, 2) as fleet:
+        observer, *others = fleet.boot_site_alone("s0")
+        fleet.trainer_errors[others[0]] = "camera offline"
+        others[1].loop.call_now(partial(others[1].peer.components.expiry_log.report_expiry, "update"))
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        assert {"trainer error: p1", "updates expired on: p2"} <= set(fleet.fetch_health(observer).problems)
+        expired = fleet.simulation.call_peer(
+            observer, lambda _: fleet.monitors[observer].fetch_expired_updates()
+        )
+        assert [expiry.update_id for expiry in expired.updates] == ["update"]
+
+        fleet.trainer_errors.clear()
+        fleet.simulation.run_for(SETTLE_SECONDS)
+        assert "trainer error: p1" not in fleet.fetch_health(observer).problems

@@ -19,6 +19,7 @@ from typing import Any
 import msgspec
 
 from hubfleet.consensus.liveness import FreshSet
+from hubfleet.consensus.messages import Notice
 from hubfleet.consensus.quorum_read_tally import (
     Answer,
     Generation,
@@ -69,6 +70,7 @@ class QuorumRead:
         self._is_answer_due = False
         self._intact_generations: set[tuple[int, int]] = set()
         """The read id and the number of the latest two generations that this process has answered as intact."""
+        self.list_notices: Callable[[], tuple[Notice, ...]] = lambda: ()
         self._next_nonces: set[int] = set()
         self._progress = Signal(context.ledger_changed)
         self._convergecast = Convergecast(merge_read_responses, self._count_response)
@@ -79,6 +81,7 @@ class QuorumRead:
     def _reset_live_peers(self) -> None:
         self.live_peers = FreshSet(self._context.settings.failure_timeout)
         """At the origin, the peers that respond. Only for monitoring: it never counts towards a quorum."""
+        self.notice_times: dict[Notice, float] = {}
         self.fenced = FreshSet(self._context.settings.failure_timeout)
         self.failing = FreshSet(self._context.settings.failure_timeout)
         self.intact = FreshSet(self._context.settings.failure_timeout)
@@ -238,7 +241,12 @@ class QuorumRead:
                 fields["starting"] = (self._context.peer_id,)
             self._intact_generations.add((request.id, request.generation))
         response = QuorumReadResponse(
-            request.id, request.generation, self._list_waiting_nonces(), known, **fields
+            request.id,
+            request.generation,
+            self._list_waiting_nonces(),
+            known,
+            notices=self.list_notices(),
+            **fields,
         )
         self._convergecast.add(response, RESPONSE_DELAY)
 
@@ -254,6 +262,7 @@ class QuorumRead:
         if (response.id, response.generation) == (self._own_id, generation.number):
             peer_ids = response.intact + response.unused + response.moved + response.fenced + response.failing
             self.live_peers.add(make_bitmap(peer_ids), get_time())
+            self.notice_times.update(dict.fromkeys(response.notices, get_time()))
             self.fenced.add(make_bitmap(response.fenced), get_time())
             self.failing.add(make_bitmap(response.failing), get_time())
             self.intact.add(make_bitmap(response.intact), get_time())

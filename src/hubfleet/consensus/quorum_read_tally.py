@@ -4,6 +4,7 @@ import enum
 from collections import Counter
 from dataclasses import dataclass, field
 
+from hubfleet.consensus.messages import Notice
 from hubfleet.consensus.registry import (
     Registry,
     get_listed_peers,
@@ -93,6 +94,7 @@ class QuorumReadResponse(Message, frozen=True):
     """One for each entry of intact whose process waits for its start-up read."""
     failing: tuple[PeerId, ...] = ()
     """Like fenced, for the peers that cannot save what an intact answer needs."""
+    notices: tuple[Notice, ...] = ()
 
 
 def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) -> QuorumReadResponse:
@@ -112,6 +114,7 @@ def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) 
         first.confirming + second.confirming,
         first.starting + second.starting,
         first.failing + second.failing,
+        first.notices + second.notices,
     )
 
 

@@ -69,6 +69,7 @@ class FleetStatusExchange:
         components.context.ledger_changed.subscribe(self._record_commit)
         components.follower.heartbeat_received.subscribe(self._record_heard_count)
         components.voter.list_notices = self._list_own_notices
+        components.catch_up.quorum_read.list_notices = self._list_own_problems
         components.context.messenger.serve(GetFleetStatus, self._serve_fleet_status)
 
     def _record_commit(self) -> None:
@@ -231,12 +232,16 @@ class FleetStatusExchange:
                 (peer_id, condition, 0)
                 for condition, peers in ((Condition.FENCED, fenced), (Condition.STORAGE_ERROR, failing))
                 for peer_id in list_bits(peers)
+            )
+            + tuple(
+                notice
+                for notice, time in quorum_read.notice_times.items()
+                if now - time <= self._context.settings.failure_timeout
             ),
             is_quorum_read=True,
-            silent_peers=encode_bitmap(live_peers),
         )
 
-    def _list_own_notices(self) -> tuple[Notice, ...]:
+    def _list_own_problems(self) -> tuple[Notice, ...]:
         context, state, space = self._context, self._components.state, self._components.archive.space
         notices: list[Notice] = [
             (context.peer_id, condition, 0)
@@ -251,6 +256,10 @@ class FleetStatusExchange:
             )
             if cause
         ]
+        return tuple(notices)
+
+    def _list_own_notices(self) -> tuple[Notice, ...]:
+        context, notices = self._context, list(self._list_own_problems())
         base_rounds = sorted(entry.manifest.base_round for entry in self._components.replicator.list_own())
         notices += [
             (context.peer_id, Condition.DEFERRED_UPDATE, base_round)
