@@ -1,5 +1,6 @@
 """Opens the store, and fences it if it is missing, damaged or restored (rule S7)."""
 
+import asyncio
 import logging
 from collections.abc import Callable
 
@@ -19,6 +20,7 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
     An intact store opens on a read-only disk, since it may have the last copy of a round or an update.
     """
     context, state = components.context, components.state
+    context.tasks.spawn(_listen_during_slow_start(components))
     must_save = await state.load()
     await finish_abandonment(components)
     await components.store.load()
@@ -37,6 +39,12 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
     components.store.remember_commit(context.ledger.commit)
     state.add_commit(context.ledger.commit)
     await _replay_records(components)
+
+
+async def _listen_during_slow_start(components: PeerComponents) -> None:
+    """Without a handshake, `hubfleet recover` would take a peer that waits for its disk for a lost one."""
+    await asyncio.sleep(components.context.heartbeat_interval)
+    await components.context.messenger.open_listener()
 
 
 async def _sync_rounds(components: PeerComponents) -> None:

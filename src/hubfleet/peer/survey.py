@@ -54,7 +54,8 @@ def check_all_running_answered(context: PeerContext, unanswered: Collection[int]
     """Raise ConflictError if unanswered has a member, since it may hold a later history."""
     if unanswered:
         cause = (
-            context.messenger.admission.denial_reason or "they may run another release, or their disks hang"
+            context.messenger.admission.denial_reason
+            or "they may run another release, or their disks hang or refuse writes"
         )
         raise ConflictError(
             f"these members are running, but sent this peer no report ({cause}): "

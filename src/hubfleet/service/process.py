@@ -134,7 +134,7 @@ async def _serve_peer(
         buffer_bytes = max(peer.layout.model_size, peer.layout.vector_size)
         transfer_count = count_transfer_slots(list_memory_limits(), buffer_bytes)
         context = peer.components.context
-        network.on_accept = context.messenger.get_channel
+        network.on_accept = context.messenger.accept_connection
         certificates = CertificateService(context, directory, keyring, network)
         runner = None
         if trainer_spec is not None:

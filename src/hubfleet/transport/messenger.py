@@ -95,6 +95,8 @@ class Messenger:
         self._peer_id = peer_id
         self._network = network
         self._tasks = tasks
+        self._listen_lock = asyncio.Lock()
+        self._has_listener = False
         self._get_address = directory.get_address
         self._channels: dict[Connection, Channel] = {}
         self._pool: dict[int, Channel] = {}
@@ -135,8 +137,15 @@ class Messenger:
             msgspec.msgpack.Decoder(request_type), handler, slot_count, sheds_load
         )
 
+    async def open_listener(self) -> None:
+        """Complete handshakes, which shows that this peer runs. Until start, each connection is then closed."""
+        async with self._listen_lock:
+            if not self._has_listener:
+                await self._network.listen(self)
+                self._has_listener = True
+
     async def start(self) -> None:
-        await self._network.listen(self)
+        await self.open_listener()
         self.is_started = True
         self._tasks.spawn(self._close_idle_channels())
 
@@ -155,8 +164,16 @@ class Messenger:
 
     # Receiving
 
+    def accept_connection(self, connection: Connection) -> Channel | None:
+        """Before start, the roster is not loaded, so no connection reaches the admission."""
+        if self.is_started:
+            return self.get_channel(connection)
+        connection.close()
+        return None
+
     def on_frame(self, connection: Connection, header: Buffer, payload: Buffer) -> None:
-        channel = self.get_channel(connection)
+        if (channel := self.accept_connection(connection)) is None:
+            return
         is_member = self.admission.check_channel(channel)
         if not channel.is_open:
             return

@@ -1,0 +1,78 @@
+"""Survivors that are blocked in their start, or that fail during the installation of a recovery."""
+
+import pytest
+
+from hubfleet.errors import ConflictError
+from hubfleet.peer.recovery_status import install_recovery
+from simulator.keyring import sign_as_admin
+from tests.simulation.test_recovery import (
+    freeze_survivors,
+    get_vote,
+    open_simulation,
+    recover_fleet,
+    verify_history,
+)
+from tests.simulation.test_recovery_survivors import commit_without, restart_survivors
+
+
+@pytest.mark.parametrize("is_hung", [False, True], ids=["full disk", "hung disk"])
+def test_survivor_that_cannot_open_its_store_is_not_taken_for_lost(is_hung):
+    with open_simulation(*[1] * 7) as simulation:
+        *stale, blocked = survivors = simulation.hosts[:4]
+        last_round = commit_without(simulation, stale, 5)
+        restart_survivors(simulation, stale)
+        blocked.restore_disk(blocked.disk.files.copy_files())
+        blocked.set_disk_full(not is_hung)
+        blocked.set_extra_disk_latency(200.0 * is_hung)
+        blocked.start()
+        simulation.run_for(10.0)
+
+        with pytest.raises(ConflictError, match=f"running, but .*{blocked.name}"):
+            recover_fleet(simulation, stale[0])
+
+        blocked.set_disk_full(False)
+        blocked.set_extra_disk_latency(0.0)
+        simulation.run_for(300.0)
+        draft = recover_fleet(simulation, stale[0])
+        assert draft.parent.round >= last_round and draft.edit.removed == [4, 5, 6]
+        verify_history(simulation, survivors, draft)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_returning_majority_does_not_adopt_the_voted_round_of_an_unfinished_recovery(seed):
+    with open_simulation(*[1] * 7, seed=seed) as simulation:
+        hosts = simulation.hosts
+
+        def cut_power_after_first_vote(host):
+            if host.peer.components.state.saved.acceptor.vote and not voters:
+                voters.append(host)
+                simulation.scheduler.call_later(0, lambda: [item.lose_power() for item in hosts])
+
+        voters = []
+        simulation.run_until(
+            lambda: not any(host.peer.components.state.saved.acceptor.vote for host in hosts), 60, "a commit"
+        )
+        for host in hosts:
+            host.peer.components.state.changed.subscribe(lambda host=host: cut_power_after_first_vote(host))
+        simulation.run_until(lambda: voters and not voters[0].is_running, 600, "the first vote")
+        source, *others = [*voters, *simulation.list_other_hosts(voters)]
+        restart_survivors(simulation, [source, *others[:2]])
+        assert get_vote(source)
+        draft, order = freeze_survivors(simulation, source)
+        state, voted_round = source.peer.components.state, draft.parent.round
+
+        def cut_power_after_parent():
+            if state.saved.acceptor.round > voted_round:
+                simulation.scheduler.call_later(0, source.lose_power)
+
+        state.changed.subscribe(cut_power_after_parent)
+        installation = draft.create_installation(order, sign_as_admin, {})
+        simulation.operator._on_roster_changed = lambda host: None
+        source.loop.spawn_task(install_recovery(source.peer.components, installation), "installation")
+        simulation.run_for(10.0)
+        returning = others[2]
+        restart_survivors(simulation, [source, returning])
+        simulation.run_for(30.0)
+
+        assert source.ledger.round == voted_round
+        assert returning.ledger.round == voted_round - 1
