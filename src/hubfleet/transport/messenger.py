@@ -165,11 +165,11 @@ class Messenger:
     # Receiving
 
     def accept_connection(self, connection: Connection) -> Channel | None:
-        """Before start, the roster is not loaded, so no connection reaches the admission."""
-        if self.is_started:
-            return self.get_channel(connection)
-        connection.close()
-        return None
+        """Between open_listener and start, the roster is not loaded, so no connection reaches the admission."""
+        if self._has_listener and not self.is_started:
+            connection.close()
+            return None
+        return self.get_channel(connection)
 
     def on_frame(self, connection: Connection, header: Buffer, payload: Buffer) -> None:
         if (channel := self.accept_connection(connection)) is None:
