@@ -9,6 +9,7 @@ import asyncio
 import logging
 from collections.abc import AsyncGenerator, Collection, Iterable
 from contextlib import aclosing, suppress
+from dataclasses import replace
 from functools import partial
 from itertools import chain
 
@@ -61,6 +62,7 @@ class ReplicaRepair:
         """Return a peer outside excluded that has entry on disk, after copying it there if none had and may_copy.
 
         Return None if no peer takes it now, or if another peer knows the update to be settled.
+        excluded is empty unless the copy is for a removal.
         """
         context, update = self._context, entry.manifest.updates[0]
         known_holders = [update.peer] if entry.other_holder is None else [entry.other_holder, update.peer]
@@ -68,6 +70,7 @@ class ReplicaRepair:
             [item for item in group if item != context.peer_id and item not in excluded]
             for group in (known_holders, *self._routes.list_standby_groups(*update.key, excluded))
         ]
+        copy_to_first = partial(self._copy_to_first, entry, is_for_removal=bool(excluded))
         is_standby = has_owner_answered = False
         failed: dict[int, None] = {}
         async with aclosing(self._query_groups(groups, update.id)) as answers:
@@ -79,16 +82,16 @@ class ReplicaRepair:
                 if holder is None and may_copy and is_standby:
                     # An owner does not relay its own update, so a copy there would add no path to the hubs.
                     candidates = [item for item in states if item != update.peer]
-                    holder = await self._copy_to_first(entry, candidates)
+                    holder = await copy_to_first(candidates)
                     failed |= dict.fromkeys(candidates)
                 if holder is not None:
                     entry.other_holder = holder
                     return holder
                 is_standby = True
         # A forwarded copy crosses several links, so it comes after every direct one.
-        holder = await self._copy_to_first(entry, list(failed), may_forward=True)
+        holder = await copy_to_first(list(failed), may_forward=True)
         if holder is None and may_copy and has_owner_answered:  # That adds no path, but a second disk.
-            holder = await self._copy_to_first(entry, [update.peer])
+            holder = await copy_to_first([update.peer])
         if holder is not None:
             entry.other_holder = holder
         return holder
@@ -125,9 +128,10 @@ class ReplicaRepair:
             yield {item: states[item] for item in group if item in states}
 
     async def _copy_to_first(
-        self, entry: Entry, peer_ids: list[int], may_forward: bool = False
+        self, entry: Entry, peer_ids: list[int], is_for_removal: bool, may_forward: bool = False
     ) -> int | None:
-        update_id, vector = entry.manifest.updates[0].id, Vector.from_entries([entry])
+        update_id = entry.manifest.updates[0].id
+        vector = replace(Vector.from_entries([entry]), is_for_removal=is_for_removal)
         for index, peer_id in enumerate(peer_ids):
             try:
                 if may_forward:

@@ -5,7 +5,7 @@ import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import msgspec
 
@@ -41,6 +41,8 @@ class Offer(Message, frozen=True):
     branch_id: bytes | None = None
     """The sender's Ledger.find_branch_id of the base round. A shard has none, since its plan shows the branch."""
     is_sender_drained: bool = False
+    is_for_removal: bool = False
+    """The copy is for a change that keeps the receiver. If that commits, the receiver's own removal does not."""
 
 
 class OfferReply(Message, frozen=True):
@@ -79,6 +81,7 @@ class Transfers:
         self.find_conflicts: Callable[[Manifest], list[UpdateKey]] = lambda manifest: []
         self.wait_for_download: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self.takes_updates: Callable[[], bool] = lambda: True
+        self.is_leaving: Callable[[], bool] = lambda: False
         self.is_drained: Callable[[], bool] = lambda: False
         self.geometry = vector_store.geometry
         self.measured_wan_seconds: float | None = None
@@ -106,6 +109,8 @@ class Transfers:
         self._disk_changed = disk_changed
         self._signed_targets: WeakKeyDictionary[Vector, int] = WeakKeyDictionary()
         """The peer that last accepted the signatures of each vector."""
+        self._removal_copies: WeakSet[Entry] = WeakSet()
+        """The updates that this peer has accepted while leaving. Their owners must not acknowledge with them."""
         context.messenger.serve(Offer, self._serve_offer)
         context.messenger.serve(WriteBlocks, self._serve_blocks)
         context.messenger.serve(GetIntakeRate, self._serve_intake_rate)
@@ -306,7 +311,9 @@ class Transfers:
         manifest = await self.build_sent_manifest(vector, may_quantize=is_shard)
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
-            offer = Offer(manifest, kind, self._is_fenced(), branch_id, self.is_drained())
+            offer = Offer(
+                manifest, kind, self._is_fenced(), branch_id, self.is_drained(), vector.is_for_removal
+            )
             reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward)
             self.progress.holder_counts[manifest.base_round][target] = reply.progress_count
             return reply
@@ -354,9 +361,10 @@ class Transfers:
             raise RefusedError("an update of this batch is already settled")
         manifest = offer.manifest
         known = self._vector_store.entries.get((manifest.id, offer.kind))
-        if offer.kind == VectorKind.UPDATE and not known:
+        is_new_update = offer.kind == VectorKind.UPDATE and (not known or known in self._removal_copies)
+        if is_new_update:
             # A removal would miss this copy, with which sender would acknowledge the update.
-            if not self.takes_updates():
+            if not self.takes_updates() or (self.is_leaving() and not offer.is_for_removal):
                 raise RefusedError("this peer has not joined the fleet yet, or is being removed")
             if self.is_drained() and not offer.is_sender_drained and manifest.updates[0].peer == sender:
                 raise RefusedError("an operator is lowering max_staleness, and has not seen this update")
@@ -373,6 +381,10 @@ class Transfers:
             raise RefusedError("the batch has no valid checksum")
         entry = self._vector_store.open_entry(manifest, offer.kind)
         entry.other_holder = sender
+        if is_new_update and self.is_leaving():
+            self._removal_copies.add(entry)
+        else:
+            self._removal_copies.discard(entry)
         if entry.is_complete and await self._run_while_writable(self._vector_store.is_stored(entry)):
             # The count also grows for a vector of the same base round that left before the disk hung.
             is_hung = self._vector_store.has_overdue_operation()

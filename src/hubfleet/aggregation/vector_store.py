@@ -118,6 +118,8 @@ class Vector:
 
     manifest: Manifest
     terms: Sequence[tuple[float, Entry]]
+    is_for_removal: bool = False
+    """For Offer.is_for_removal."""
 
     @classmethod
     def from_entries(cls, entries: Sequence[Entry]) -> Self:

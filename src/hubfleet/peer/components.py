@@ -148,7 +148,8 @@ class PeerComponents:
         # Circular dependencies: each callee is constructed after its caller.
         routes.get_ineligible_neighbours = elevator.get_ineligible_neighbours
         transfers.wait_for_download = disseminator.wait_for_download
-        transfers.takes_updates = lambda: catch_up.has_joined and not self.drain.is_leaving
+        transfers.takes_updates = lambda: catch_up.has_joined
+        transfers.is_leaving = lambda: self.drain.is_leaving
         transfers.is_drained = lambda: self.drain.is_active
         links.throttle.is_lagging = lambda: disseminator.is_lagging
 
