@@ -36,6 +36,7 @@ class VirtualConnection:
 
     remote: "VirtualConnection"
     key_generation = 0
+    is_provisional = False
     has_small_packets = False
 
     def __init__(self, interface: "NetworkInterface", peer_id: int) -> None:

@@ -15,7 +15,7 @@ from hubfleet.runtime.tasks import Signal, TaskOwner
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.write_failures import WriteFailures
 from hubfleet.transport.admission import MAX_PROOF_BYTES, Access
-from hubfleet.transport.keyring import Keyring
+from hubfleet.transport.keyring import Keyring, is_generation_accepted
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.network import Network
 from hubfleet.transport.transfer_engine import TransferEngine
@@ -88,7 +88,14 @@ class PeerContext:
 
     @property
     def is_enrolled(self) -> bool:
-        return self.peer_id in self.ledger.roster.by_id
+        return self.peer_id in self.ledger.roster.by_id and not self._is_id_taken
+
+    @property
+    def _is_id_taken(self) -> bool:
+        """Whether peer_id was enrolled for another name. The certificate of an earlier release does not show that."""
+        if not (joining := self._joining.get(self.peer_id)):
+            return False
+        return self.ledger.roster.all_by_id.get(self.peer_id, joining).name != joining.name
 
     @property
     def is_removed(self) -> bool:
@@ -151,12 +158,17 @@ class PeerContext:
         self.settings = self.roster.settings.clamp_heartbeat_interval(self._min_heartbeat_interval)
         self.messenger.request_timeout = self.settings.request_timeout
 
-    def get_access(self, peer_id: int, key_generation: int) -> Access:
+    def get_access(self, peer_id: int, key_generation: int, is_provisional: bool = False) -> Access:
         roster = self.ledger.roster
         if self.is_halted:
             return Access.UNKNOWN  # A wiped member could not tell this peer's ledger from the fleet's.
+        if self._is_id_taken:
+            return Access.UNKNOWN  # The other end would take this peer's answers for those of the member.
         if peer_id in roster.by_id:
-            return Access.MEMBER if key_generation >= roster.get_key_generation(peer_id) else Access.DENIED
+            is_accepted = is_generation_accepted(
+                key_generation, is_provisional, roster.get_key_generation(peer_id)
+            )
+            return Access.MEMBER if is_accepted else Access.DENIED
         return Access.DENIED if peer_id < roster.id_count else Access.UNKNOWN
 
     def get_name(self, peer_id: int) -> str:
@@ -177,4 +189,4 @@ class PeerContext:
 
     def get_address(self, peer_id: int) -> str | None:
         member = self.roster.by_id.get(peer_id)
-        return member.address if member else None
+        return member.address if member and not self._is_id_taken else None

@@ -44,7 +44,7 @@ class Node(PermissiveDirectory):
         addresses = {endpoint.peer_id: endpoint.address for endpoint in self._fleet.endpoints}
         return addresses[peer_id] if peer_id in self.accepted_generations else None
 
-    def get_access(self, peer_id, key_generation):
+    def get_access(self, peer_id, key_generation, is_provisional=False):
         if peer_id >= self.id_count:
             return Access.UNKNOWN
         is_accepted = key_generation >= self.accepted_generations.get(peer_id, float("inf"))

@@ -43,7 +43,7 @@ class PermissiveDirectory:
     def __init__(self, address):
         self.address = address
 
-    def get_access(self, peer_id, key_generation):
+    def get_access(self, peer_id, key_generation, is_provisional=False):
         return Access.MEMBER
 
     def get_address(self, peer_id):

@@ -79,7 +79,7 @@ def commit_change(
     drain_states: set[str] = set()
     unknown_outcome = (
         "the open round may still commit it, which `hubfleet members` then shows as roster version "
-        f"{ledger.roster.version + 1}"
+        f"{ledger.roster.version + 1}, unless another change takes that version"
     )
     while (remaining_seconds := deadline - time.monotonic()) > 0:
         try:

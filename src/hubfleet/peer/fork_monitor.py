@@ -29,6 +29,7 @@ from hubfleet.runtime.tasks import Debouncer
 from hubfleet.runtime.text import format_list
 from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import Channel, Message
+from hubfleet.transport.keyring import is_generation_accepted
 
 logger = logging.getLogger(__name__)
 
@@ -126,8 +127,10 @@ class ForkMonitor:
         except (ValueError, RecursionError) as error:
             logger.debug("cannot compare records with peer %d: %s", channel.peer_id, error)
             return
-        is_enrolled = channel.peer_id in other.roster.by_id and (
-            channel.connection.key_generation >= other.roster.get_key_generation(channel.peer_id)
+        is_enrolled = channel.peer_id in other.roster.by_id and is_generation_accepted(
+            channel.connection.key_generation,
+            channel.connection.is_provisional,
+            other.roster.get_key_generation(channel.peer_id),
         )
         if not is_enrolled or context.ledger.timeline_id not in (b"", *other.recoveries):
             return

@@ -61,11 +61,14 @@ class AdminDirectory:
     ) -> None:
         """Create path with new credentials and an unused store. It is not synced. Raises OSError.
 
+        key_generation is that of the change which is to enrol the peer, and makes the certificate provisional.
         genesis replaces that of the fleet, for a peer that starts from a checkpoint.
         """
         peer = PeerDirectory(path)
         credentials = self.authority.issue_credentials(
-            config.peer_id, choose_key_generation() if key_generation is None else key_generation
+            config.peer_id,
+            choose_key_generation() if key_generation is None else key_generation,
+            is_provisional=key_generation is not None,
         )
         os.makedirs(path, mode=0o700)
         write_file(peer.config_path, tomli_w.dumps(msgspec.to_builtins(config)).encode(), PUBLIC_MODE)

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from hubfleet.transport.credentials import Credentials, generate_key
-from hubfleet.transport.tls_identity import format_common_name
+from hubfleet.transport.tls_identity import PROVISIONAL_UNIT, format_common_name
 
 # Valid at any clock reading: a box may boot at 1970. RFC 5280 reserves this end date for "no expiry".
 _NOT_BEFORE = datetime.datetime(1950, 1, 1, tzinfo=datetime.UTC)
@@ -33,17 +33,27 @@ class CertificateAuthority(Credentials):
         builder = _start_certificate(name, name, key.public_key(), is_authority=True)
         return cls(builder.sign(key, hashes.SHA256()), key)
 
-    def issue_credentials(self, peer_id: int, key_generation: int = 0) -> Credentials:
+    def issue_credentials(
+        self, peer_id: int, key_generation: int = 0, is_provisional: bool = False
+    ) -> Credentials:
         key = generate_key()
-        return Credentials(self.issue_certificate(peer_id, key_generation, key.public_key()), key)
+        return Credentials(
+            self.issue_certificate(peer_id, key_generation, key.public_key(), is_provisional), key
+        )
 
     def issue_certificate(
-        self, peer_id: int, key_generation: int, public_key: ec.EllipticCurvePublicKey
+        self,
+        peer_id: int,
+        key_generation: int,
+        public_key: ec.EllipticCurvePublicKey,
+        is_provisional: bool = False,
     ) -> x509.Certificate:
+        unit = x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, PROVISIONAL_UNIT)
         subject = x509.Name(
             [
                 x509.NameAttribute(NameOID.COMMON_NAME, format_common_name(peer_id)),
                 x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(key_generation)),
+                *([unit] if is_provisional else []),
             ]
         )
         purposes = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])

@@ -20,7 +20,7 @@ from hubfleet.ledger.roster import PeerId
 from hubfleet.provisioning.credentials import CertificateAuthority, choose_key_generation
 from hubfleet.transport.channel import Message
 from hubfleet.transport.credentials import CertificateKeyring
-from hubfleet.transport.keyring import MAX_CERTIFICATE_BYTES, Signature
+from hubfleet.transport.keyring import MAX_CERTIFICATE_BYTES, Signature, is_generation_accepted
 
 SIGNATURE_PURPOSE = "renewal"
 MAX_BATCH_SIZE = 256
@@ -80,7 +80,11 @@ def renew_members(
             data = encode_reply_data(generation, reply.public_key)
             signer = keyring.find_signer(SIGNATURE_PURPOSE, data, reply.signature)
             min_generation = generation if request.certificate else accepted_generations[peer_id]
-            if signer and signer.peer_id == peer_id and signer.key_generation >= min_generation:
+            if (
+                signer
+                and signer.peer_id == peer_id
+                and is_generation_accepted(signer.key_generation, signer.is_provisional, min_generation)
+            ):
                 if (
                     not request.certificate and signer.key_generation >= generation
                 ):  # Issued by a clock ahead.

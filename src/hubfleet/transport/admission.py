@@ -34,7 +34,7 @@ class Access(enum.Enum):
     UNKNOWN = enum.auto()
     """The id may belong to a later roster. The peer is served nothing, but can be asked for that roster."""
     DENIED = enum.auto()
-    """The peer was removed, or its certificate was superseded."""
+    """The peer was removed, or its certificate was superseded or never enrolled."""
 
 
 class Denied(Message, frozen=True):
@@ -51,7 +51,7 @@ class Denied(Message, frozen=True):
 class MemberDirectory(Protocol):
     """The transport's view of the current roster."""
 
-    def get_access(self, peer_id: int, key_generation: int) -> Access:
+    def get_access(self, peer_id: int, key_generation: int, is_provisional: bool = False) -> Access:
         """Called for every frame, with the identity in the sender's certificate."""
 
     def get_address(self, peer_id: int) -> str | None:
@@ -133,7 +133,9 @@ class Admission:
         A denial has the signed removal only with is_new, since a proof delays the close and so keeps queued data.
         """
         key_generation = channel.connection.key_generation
-        access = self._directory.get_access(channel.peer_id, key_generation)
+        access = self._directory.get_access(
+            channel.peer_id, key_generation, channel.connection.is_provisional
+        )
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open
         ask = self.fetch_halt_proof if self.lacks_halt_proof() else self.on_unknown_peer
@@ -151,10 +153,12 @@ class Admission:
     def _deny_channel(self, channel: Channel, key_generation: int, includes_removal: bool) -> None:
         self.denied_connection_count += 1
         peer_id = channel.peer_id
-        if self._directory.get_address(peer_id) is not None:
-            reason = "this peer's certificate was superseded by a later one"
-        else:
+        if self._directory.get_address(peer_id) is None:
             reason = "this peer was removed from the roster"
+        elif channel.connection.is_provisional:
+            reason = "no committed change has enrolled this peer's certificate, or it was superseded by a later one"
+        else:
+            reason = "this peer's certificate was superseded by a later one"
         proof = self._get_proof(peer_id, includes_removal)
         denied = Denied(reason, key_generation, proof, self.get_removal_branch(peer_id))
         self._send_denial(channel, denied)

@@ -90,7 +90,11 @@ def _verify_signature(public_key: object, purpose: str, data: bytes, signature: 
 def get_identity(certificate: x509.Certificate) -> Identity:
     """Raises ValueError if certificate is not a peer's."""
     values = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
-    return parse_identity(values.get(NameOID.COMMON_NAME, ""), values.get(NameOID.GENERATION_QUALIFIER))
+    return parse_identity(
+        values.get(NameOID.COMMON_NAME, ""),
+        values.get(NameOID.GENERATION_QUALIFIER),
+        values.get(NameOID.ORGANIZATIONAL_UNIT_NAME),
+    )
 
 
 def generate_key() -> ec.EllipticCurvePrivateKey:

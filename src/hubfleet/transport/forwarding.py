@@ -35,7 +35,9 @@ class ForwardReply(Message, frozen=True):
 class ForwardSigner:
     """The verify methods raise RefusedError."""
 
-    def __init__(self, peer_id: int, keyring: Keyring, get_access: Callable[[int, int], Access]) -> None:
+    def __init__(
+        self, peer_id: int, keyring: Keyring, get_access: Callable[[int, int, bool], Access]
+    ) -> None:
         self._peer_id = peer_id
         self._keyring = keyring
         self._get_access = get_access

@@ -14,6 +14,13 @@ class Identity(NamedTuple):
     peer_id: int
     key_generation: int
     """Higher in each later certificate of the peer. The roster names the lowest one that it accepts."""
+    is_provisional: bool = False
+    """The certificate was issued before the change that enrols it, so another change may have taken peer_id."""
+
+
+def is_generation_accepted(key_generation: int, is_provisional: bool, roster_generation: int) -> bool:
+    """A renewed certificate is valid before its change commits, since only the member itself has the key."""
+    return key_generation == roster_generation if is_provisional else key_generation >= roster_generation
 
 
 class Signature(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -36,6 +36,10 @@ class Connection(Protocol):
     def key_generation(self) -> int:
         """The generation in the certificate of the other end."""
 
+    @property
+    def is_provisional(self) -> bool:
+        """Identity.is_provisional of the certificate of the other end."""
+
     def send(self, header: bytes, payload: Buffer = b"") -> None:
         """Queue one frame. Never raises: a closed or overflowing connection reports on_close.
 

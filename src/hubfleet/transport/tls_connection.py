@@ -45,7 +45,7 @@ class TlsConnection:
         receive_buffer: memoryview,
         on_release: Callable[["TlsConnection"], None],
     ) -> None:
-        self.peer_id, self.key_generation = identity
+        self.peer_id, self.key_generation, self.is_provisional = identity
         self._socket = tls_socket
         self._uses_bbr = uses_bbr(tls_socket)
         self._has_small_packets = 0 < self.read_segment_stats().max_bytes <= SMALL_SEGMENT_BYTES

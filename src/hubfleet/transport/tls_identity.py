@@ -10,6 +10,8 @@ from hubfleet.transport.keyring import Identity
 
 HAS_POST_QUANTUM_GROUPS = ssl.OPENSSL_VERSION_INFO >= (3, 5)
 """From this version on, naming a key exchange group would turn the post-quantum default off."""
+PROVISIONAL_UNIT = "provisional"
+"""The organizational unit in the subject of a certificate with Identity.is_provisional."""
 _COMMON_NAME_PATTERN = re.compile(r"peer-(0|[1-9][0-9]{0,4})")
 
 
@@ -17,12 +19,12 @@ def format_common_name(peer_id: int) -> str:
     return f"peer-{peer_id}"
 
 
-def parse_identity(common_name: str, generation_qualifier: str | None) -> Identity:
+def parse_identity(common_name: str, generation_qualifier: str | None, unit: str | None) -> Identity:
     """Raises ValueError. generation_qualifier is None in a certificate provisioned with store version 1."""
     match = _COMMON_NAME_PATTERN.fullmatch(common_name)
     if not match:
         raise ValueError(f"the certificate's common name {common_name!r} is not a peer id")
-    return Identity(int(match[1]), int(generation_qualifier or 0))
+    return Identity(int(match[1]), int(generation_qualifier or 0), unit == PROVISIONAL_UNIT)
 
 
 def get_remote_identity(tls_socket: ssl.SSLSocket) -> Identity:
@@ -30,7 +32,11 @@ def get_remote_identity(tls_socket: ssl.SSLSocket) -> Identity:
     certificate: Any = tls_socket.getpeercert() or {}
     attributes = dict(attribute for name in certificate.get("subject", ()) for attribute in name)
     try:
-        return parse_identity(attributes.get("commonName", ""), attributes.get("generationQualifier"))
+        return parse_identity(
+            attributes.get("commonName", ""),
+            attributes.get("generationQualifier"),
+            attributes.get("organizationalUnitName"),
+        )
     except ValueError as error:
         raise ConnectionError(str(error)) from error
 

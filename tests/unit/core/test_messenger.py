@@ -19,6 +19,7 @@ class Read(Message, frozen=True):
 
 class BlockedConnection:
     key_generation = 0
+    is_provisional = False
 
     def __init__(self, peer_id, sent_kinds):
         self.peer_id = peer_id
