@@ -63,7 +63,7 @@ def test_only_the_admin_key_of_this_fleet_signs_as_admin():
 
 def test_signature_names_its_signer_and_no_other():
     signature = create_keyring(7, 3).sign("update", b"data")
-    assert KEYRING.find_signer("update", b"data", signature) == (7, 3)
+    assert KEYRING.find_signer("update", b"data", signature) == (7, 3, False)
     for forged in (
         Signature(signature.certificate, KEYRING.sign("update", b"data").value),
         create_keyring(7, 3, OTHER_AUTHORITY).sign("update", b"data"),

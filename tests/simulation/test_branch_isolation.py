@@ -5,7 +5,7 @@ from unittest import mock
 import msgspec
 import pytest
 
-from hubfleet.aggregation.vector_store import VectorKind
+from hubfleet.aggregation.vector_store import Vector, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.round_ranges import parse_ranges
@@ -66,7 +66,7 @@ def test_update_does_not_pass_to_a_peer_that_has_not_noticed_the_fork():
             simulation.call_peer(
                 minority[0],
                 lambda _: sender.replicator._transfers._send_offer(
-                    entry, majority[0].id, VectorKind.UPDATE, False
+                    Vector.from_entries([entry]), majority[0].id, VectorKind.UPDATE, False
                 ),
             )
 
