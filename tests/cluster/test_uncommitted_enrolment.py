@@ -58,9 +58,9 @@ def assert_locked_out(fleet, name):
     assert status.membership != "member" and not status.is_voter
     directory = fleet.get_peer_directory(name)
     assert "locked out" in fleet.run_script(f"hubfleet status --peer-directory {directory} || true")
+    base_round = fleet.clients["north-1"].get_status().round
     with pytest.raises(HubfleetError):
-        base_round = fleet.clients["north-1"].get_status().round
-        client.submit_update(create_tensors(1), base_round=base_round, sample_count=1)
+        client.submit_update(create_tensors(1), base_round=base_round, sample_count=1, timeout=3.0)
 
 
 @pytest.mark.parametrize("is_earlier_release", [False, True])
