@@ -41,7 +41,9 @@ class Offer(Message, frozen=True):
     branch_id: bytes | None = None
     """The sender's Ledger.find_branch_id of the base round. A shard has none, since its plan shows the branch."""
     is_sender_drained: bool = False
-    is_for_removal: bool = False
+
+
+class RemovalOffer(Offer, frozen=True):
     """The copy is for a change that keeps the receiver. If that commits, the receiver's own removal does not."""
 
 
@@ -112,6 +114,7 @@ class Transfers:
         self._removal_copies: WeakSet[Entry] = WeakSet()
         """The updates that this peer has accepted while leaving. Their owners must not acknowledge with them."""
         context.messenger.serve(Offer, self._serve_offer)
+        context.messenger.serve(RemovalOffer, self._serve_offer)
         context.messenger.serve(WriteBlocks, self._serve_blocks)
         context.messenger.serve(GetIntakeRate, self._serve_intake_rate)
 
@@ -311,9 +314,8 @@ class Transfers:
         manifest = await self.build_sent_manifest(vector, may_quantize=is_shard)
 
         async def offer_manifest(manifest: Manifest) -> OfferReply:
-            offer = Offer(
-                manifest, kind, self._is_fenced(), branch_id, self.is_drained(), vector.is_for_removal
-            )
+            offer_type = RemovalOffer if vector.is_for_removal else Offer
+            offer = offer_type(manifest, kind, self._is_fenced(), branch_id, self.is_drained())
             reply, _ = await self._context.messenger.call(target, offer, OfferReply, may_forward=may_forward)
             self.progress.holder_counts[manifest.base_round][target] = reply.progress_count
             return reply
@@ -364,7 +366,7 @@ class Transfers:
         is_new_update = offer.kind == VectorKind.UPDATE and (not known or known in self._removal_copies)
         if is_new_update:
             # A removal would miss this copy, with which sender would acknowledge the update.
-            if not self.takes_updates() or (self.is_leaving() and not offer.is_for_removal):
+            if not self.takes_updates() or (self.is_leaving() and not isinstance(offer, RemovalOffer)):
                 raise RefusedError("this peer has not joined the fleet yet, or is being removed")
             if self.is_drained() and not offer.is_sender_drained and manifest.updates[0].peer == sender:
                 raise RefusedError("an operator is lowering max_staleness, and has not seen this update")

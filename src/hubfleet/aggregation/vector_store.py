@@ -119,7 +119,7 @@ class Vector:
     manifest: Manifest
     terms: Sequence[tuple[float, Entry]]
     is_for_removal: bool = False
-    """For Offer.is_for_removal."""
+    """Whether it is sent with a RemovalOffer."""
 
     @classmethod
     def from_entries(cls, entries: Sequence[Entry]) -> Self:
