@@ -5,14 +5,16 @@ from dataclasses import dataclass
 import msgspec
 
 from hubfleet.aggregation.site_tree import SiteTree
-from hubfleet.aggregation.transfer import Offer, WriteBlocks
+from hubfleet.aggregation.transfer import Offer, RemovalOffer, WriteBlocks
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.channel import Envelope, Kind
 from hubfleet.transport.messenger import Forward
 from simulator.fleet import Fleet
 from simulator.host import Host
 
-_REQUEST_TYPES = {request_type.__name__: request_type for request_type in (Offer, WriteBlocks, Forward)}
+_REQUEST_TYPES = {
+    request_type.__name__: request_type for request_type in (Offer, RemovalOffer, WriteBlocks, Forward)
+}
 
 
 @dataclass(frozen=True)
