@@ -182,6 +182,8 @@ class DurableState:
         self.changed = Signal()
         self._context = context
         self._store = store
+        # After a storage error, the next state write may need the space of the rounds in between.
+        store.get_published_round = lambda: self.held_round if self.storage_error else self.saved_held_round
         self._fleet_id = fleet_id
         self._held: Commit | None = None
         self._unsaved_commits: list[Commit] = []
@@ -389,8 +391,8 @@ class DurableState:
                 timer.cancel()
 
     async def _save_commits(self, commits: list[Commit]) -> None:
+        await self._store.save_commits(commits)
         for commit in commits:
-            await self._store.save_commit(commit)
             self._unsaved_commits = [item for item in self._unsaved_commits if item is not commit]
 
     async def _write(self) -> None:

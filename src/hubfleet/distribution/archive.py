@@ -280,6 +280,7 @@ class Archive:
             and self._holders.has_quorum_contact()
             and self._context.awaited_timeline_id is None
             and round_number not in self._store.archived_rounds
+            and round_number < self._store.get_published_round()
             and not self._disseminator.server.is_being_served(round_number)
         )
 

@@ -15,8 +15,8 @@ import itertools
 import logging
 import math
 import re
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -94,6 +94,8 @@ class RoundStore:
         self.write_error_time = -math.inf
         """The time of the latest write error other than a lack of space."""
         self.get_held_round: Callable[[], int] = lambda: -1
+        self.get_published_round: Callable[[], int] = lambda: -1
+        """Returns the oldest round that the stable path may still need. It trails the held one on a slow disk."""
         self.pinned_round: int | None = None
         """The round whose commit stays in the cache, however many rounds commit during its download."""
         self.model_lost_callbacks: list[Callable[[int, bytes], None]] = []
@@ -394,7 +396,10 @@ class RoundStore:
             return None
 
     async def _write(
-        self, lock: asyncio.Lock, function: Callable[[], None], on_success: Callable[[], None]
+        self,
+        lock: AbstractAsyncContextManager[None],
+        function: Callable[[], None],
+        on_success: Callable[[], None],
     ) -> None:
         """Run one change. The callers are long-lived tasks, so none is cancelled while function runs."""
         async with lock:
@@ -420,8 +425,18 @@ class RoundStore:
             raise
 
     async def save_commit(self, commit: Commit) -> None:
-        if commit.round in self._records:
-            return
+        await self.save_commits([commit])
+
+    async def save_commits(self, commits: Sequence[Commit]) -> None:
+        """Write the records concurrently, since one write can take longer than a round. Raises the first error."""
+        if unsaved := {commit.round: commit for commit in commits if commit.round not in self._records}:
+            async with self._record_lock:  # Held until all writes have ended, also after an error.
+                writes = map(self._write_record, unsaved.values())
+                errors = await asyncio.gather(*writes, return_exceptions=True)
+            if error := next(filter(None, errors), None):
+                raise error
+
+    async def _write_record(self, commit: Commit) -> None:
         path = f"{RECENT_DIRECTORY}/{_format_record_name(commit.round)}"
         content = encode_with_checksum(StoredCommit.from_commit(commit))
 
@@ -430,9 +445,7 @@ class RoundStore:
             self.recent_rounds[commit.round] = None
 
         with self._index_failed_write(commit.round):
-            await self._write(
-                self._record_lock, lambda: replace_file(self._disk, path, content), add_to_index
-            )
+            await self._write(nullcontext(), lambda: replace_file(self._disk, path, content), add_to_index)
 
     async def save_model(self, round_number: int, sha256: bytes, model: Buffer) -> None:
         """Store a verified model durably."""
