@@ -17,6 +17,7 @@ from hubfleet.transport.channel import BusyError, Message
 from hubfleet.transport.pacer import TARGET_DELAY, Pacer, Priority
 
 MAX_REQUESTS_PER_SOURCE = 2
+MAX_PROBE_HEARTBEATS = 2
 BUSY_RETRY_DELAY = 0.05
 SLOW_SOURCE_TIMEOUT_FACTOR = 12
 MAX_CHUNK_SECONDS = 25.0
@@ -130,7 +131,9 @@ class Download:
         if not set(neighbours).isdisjoint(policy.predecessors):
             policy.stopped_predecessor_count = 0
         elif policy.predecessors and needs_probe and now >= self._next_probe_time:
-            self._next_probe_time = now + policy.step_seconds
+            # The probes stay in the site, so a slow downlink must not delay them as it does step_seconds.
+            max_interval = MAX_PROBE_HEARTBEATS * context.settings.catch_up_heartbeat_interval
+            self._next_probe_time = now + min(policy.step_seconds, max_interval)
             context.tasks.spawn(count_stopped())
 
     def request_chunks(self, sources: dict[int, int], pacer: Pacer) -> None:
