@@ -1,8 +1,11 @@
-"""An outage of a site's link stalls every relay in it, so the owners must not leave theirs."""
+"""Uploads across an outage of the site's link, and behind its queue."""
+
+import asyncio
 
 import pytest
 
 from hubfleet.ledger.roster import Settings
+from hubfleet.transport.messenger import Messenger
 from simulator import Simulation, Site
 from tests.simulation.fleets import create_config, run_to_round
 
@@ -35,3 +38,27 @@ def test_site_uploads_one_batch_across_an_outage_in_its_last_round(outage_second
 
         assert len(run_to_round(simulation, 2).updates) == len(simulation.hosts)
         assert 0.9 * MODEL_BYTES < sum(payload_sizes) < 1.5 * MODEL_BYTES
+
+
+def test_uploaded_batch_enters_a_round_that_is_shorter_than_two_requests(monkeypatch):
+    config = create_config(
+        (Site(3, 100.0, 100.0), Site(3, 100.0, 100.0), Site(2, 10.0, 100.0)),
+        settings=Settings(round_period=1.0, collect_timeout=2.0, hub_count=2),
+        training_time=0.1,
+    )
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 2)
+        slow_hosts, call_peer = simulation.hosts[-2:], Messenger.call
+        slow_ids = {host.id for host in slow_hosts}
+
+        async def call_behind_queue(messenger, peer_id, *arguments, **options):
+            if messenger._peer_id in slow_ids and peer_id not in slow_ids:
+                await asyncio.sleep(1.3)
+            return await call_peer(messenger, peer_id, *arguments, **options)
+
+        monkeypatch.setattr(Messenger, "call", call_behind_queue)
+        views = [run_to_round(simulation, number) for number in range(5, 20)]
+
+        assert {update.peer for view in views for update in view.updates} >= {
+            host.name for host in slow_hosts
+        }

@@ -11,6 +11,8 @@ import math
 from collections.abc import Callable, Iterable
 from typing import NoReturn
 
+import msgspec
+
 from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.manifest import Manifest, encode_placement
 from hubfleet.aggregation.transfer import Transfers
@@ -59,6 +61,8 @@ class Upload:
         """Those for which any request has failed."""
         self._is_link_bound = False
         """Whether the duration of the upload measures the uplink: no holder has failed or left it idle."""
+        self._last_submission: tuple[Submit, int, float] | None = None
+        """With its round, and the time at which the holders had confirmed every chunk."""
         self._expected_seconds = 0.0
         self._busy_time = get_time()
         self._changed = Signal()
@@ -82,19 +86,45 @@ class Upload:
             start_time = get_time()
             try:
                 plan = await run_until_first(
-                    self._place_chunks(), self._forward_plan_changes(), self._report_progress()
+                    self._place_chunks(),
+                    self._forward_plan_changes(),
+                    self._report_progress(),
+                    self._resubmit_early(),
                 )
             finally:
                 for task, _ in self._senders.values():
                     task.cancel()
                 self._senders.clear()
             request = Submit(plan.id, manifest, encode_placement(self._holders), get_time() - start_time)
+            self._last_submission = request, plan.round, get_time()
             on_delivered()
             with transfers.progress.count_as_progress(manifest.base_round):
                 if conflicts := await run_until_first(
                     self._submit(plan, request), self._wait_for_change(plan)
                 ):
                     return conflicts
+
+    async def _resubmit_early(self) -> NoReturn:
+        """Submit a recently confirmed placement to each new round, while its holders confirm it again.
+
+        Behind a full uplink, a short round closes before an offer and a submission have passed in turn.
+        A further plan of one round may be due to a lost chunk, so it waits for the holders.
+        """
+        context, current_plan = self._context, self._current_plan
+        while True:
+            await current_plan.changed.wait_until(
+                lambda: (
+                    (last := self._last_submission) and (plan := current_plan.plan) and plan.round > last[1]
+                )
+            )
+            assert self._last_submission and current_plan.plan
+            plan, (request, _, confirmed_time) = current_plan.plan, self._last_submission
+            self._last_submission = request, plan.round, confirmed_time
+            is_recent = get_time() - confirmed_time < context.settings.progress_window
+            if is_recent and not any(has_bit(plan.excluded_peers, holder) for holder, _ in request.placement):
+                request = msgspec.structs.replace(request, plan_id=plan.id, upload_seconds=0.0)
+                with contextlib.suppress(OSError):  # _submit follows, and handles errors and conflicts.
+                    await context.messenger.call(plan.coordinator, request, list[UpdateKey], may_forward=True)
 
     async def _forward_plan_changes(self) -> Plan:
         while True:
@@ -194,6 +224,7 @@ class Upload:
                 is_owner_usable = owners[index] in usable or not usable
                 self._holders[index] = owners[index] if is_owner_usable else usable[holder % len(usable)]
                 self._unconfirmed.add(index)
+                self._last_submission = None
                 self._is_link_bound &= holder in slow_holders and not has_idle_link
         for holder, (task, _) in list(self._senders.items()):
             if not task.done() and not self._list_unconfirmed(holder):
@@ -267,7 +298,9 @@ class Upload:
         def update_chunks(chunks: Iterable[int], are_held: bool) -> None:
             self._failing_holders.discard(holder)
             update = self._unconfirmed.difference_update if are_held else self._unconfirmed.update
-            update([index for index in chunks if self._holders[index] == holder])
+            update(indexes := [index for index in chunks if self._holders[index] == holder])
+            if indexes and not are_held:
+                self._last_submission = None
             progress.set_remaining_count(len(self._list_unconfirmed(holder)), get_time())
 
         mismatch_count = 0
@@ -277,6 +310,7 @@ class Upload:
                 await self._transfers.push_chunks(self._vector, holder, chunks, update_chunks)
             except OSError as error:
                 logger.debug("peer %d does not take a shard: %s", holder, error)
+                self._last_submission = None
                 self._failing_holders.add(holder)
                 self._failed_holders.add(holder)
                 mismatch_count += str(error) == CHECKSUM_ERROR_REASON
