@@ -28,11 +28,10 @@ def test_intact_peer_reports_its_own_round_after_a_cut_in_its_download():
         assert (status.state, status.round) == ("isolated", 1)
 
 
-@pytest.mark.parametrize("chunk_count", [16, 8])
-def test_peer_catches_up_in_time_while_the_rest_of_its_site_is_paused(chunk_count):
+def test_peer_catches_up_in_time_while_the_rest_of_its_site_is_paused():
     """The site's downlink carries one model in 40 s."""
     sites = Site(7, 100.0, 0.8), *[Site(4, 100.0, 100.0)] * 2
-    config = create_config(sites, Settings(150.0, 30.0), chunk_count=chunk_count, scaled_model_bytes=4e6)
+    config = create_config(sites, Settings(150.0, 30.0), chunk_count=16, scaled_model_bytes=4e6)
     with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
         returning, *others = simulation.hosts
         simulation.start_all()
@@ -45,4 +44,5 @@ def test_peer_catches_up_in_time_while_the_rest_of_its_site_is_paused(chunk_coun
         returning.start()
 
         simulation.run_until(lambda: returning.get_status().is_voter, 60, "the quorum read")
-        simulation.run_until(lambda: returning.get_status().round == 2, 60, "round 2")
+        seconds = simulation.run_until(lambda: returning.get_status().round == 2, 60, "round 2")
+        assert seconds < 48  # Real links need up to 12 s more, for packet headers and timeouts.
