@@ -431,6 +431,8 @@ class RoundStore:
         """Write the records concurrently, since one write can take longer than a round. Raises the first error."""
         if unsaved := {commit.round: commit for commit in commits if commit.round not in self._records}:
             async with self._record_lock:  # Held until all writes have ended, also after an error.
+                if len(commits) == 1:  # The usual case needs no task.
+                    return await self._write_record(commits[0])
                 writes = map(self._write_record, unsaved.values())
                 errors = await asyncio.gather(*writes, return_exceptions=True)
             if error := next(filter(None, errors), None):
