@@ -4,7 +4,8 @@
 
 **Cause.** A box leaves the import to the peers that rank before it, unless a port probe shows that they have stopped. A paused process still listens.
 
-**Fix.** From the second probe on, a peer that listens must also finish a handshake. The case then took 59.5 s, in one run on a loaded machine, so the margin is thin.
+**Fix.** From the second probe on, a peer that listens must also finish a handshake. The case then took 59.5 s, in one run on a loaded machine, so the margin was thin: three later runs took 58 to 62 s.
+The second probe waited for a whole step, which is 12 s on that link. It now follows within two heartbeats, and three runs took 52 to 55 s.
 
 **Cost.** Handshakes inside a site that has supplied nothing for a whole step. A peer that is too busy for one causes a second import.
 

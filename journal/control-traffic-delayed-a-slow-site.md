@@ -22,3 +22,16 @@ notice after up to 60 heartbeats, which is about the interval at the default per
 **Test.** `test_control_traffic_of_short_rounds_leaves_a_slow_site_time_to_catch_up`. Its lags were just within the limit before, so it now bounds both counts too.
 `test_slow_site_catches_up_in_time_with_the_packet_overhead_of_control_traffic` is expected to fail. It is harsher than the real case: with 12 peers on 0.4 Mbit/s, the site
 loses its quorum contact, and it broke P4 before these fixes too. With the real case's sizes, the simulator shows only 47 s (51.5 s before). Its links have no queues.
+
+## Further attempts
+
+None was kept. The figures are the longest lags of the real case, on a loaded machine. Without a change, one run had 67 s.
+
+| attempt | result |
+| --- | --- |
+| A peer stops offering a delta that it has abandoned | 65, 69 and 78 s |
+| Two gateways instead of six, if the stated downlink is low for the round period | 91 s, and 87 and 91 s with the first attempt. In the test, inbound control traffic fell from 130 to 12 KB/s, but all 5 seeds still missed P4 |
+| The first, and heartbeats and caches on only one link of each lagging peer | 77 and 91 s, with half as many heartbeats |
+
+A download with a single importer takes 23 to 34 s instead of 19. A request then takes about as long as the step of 6.7 s after which the next peer imports too,
+and the traces of the longest lags show up to five importers at once.

@@ -5,6 +5,6 @@
   The filter dropped it, and the diagnosis took that loss for congestion. The tests on real sockets had turned the offload off.
 - **Fix.** A connection with small packets writes each segment separately.
 - **What failed.** Six small requests instead: the simulator's links let small frames pass their queues, so a busy link looked like a black hole.
-- **Result.** All seven `black_hole_*` scenarios passed in one run, with commit gaps of at most 22 s. The run before had 114, 39 and 35 s in three of them.
+- **Result.** All seven `black_hole_*` scenarios passed in one run, with commit gaps of 43 s in `black_hole_staleness`, and at most 22 s in the others. `black_hole_outbound` had 3 s.
 - **Cost.** Six more TLS records per burst.
 - **Test.** `test_mismatch_is_detected_where_the_filter_precedes_the_segmentation`.
