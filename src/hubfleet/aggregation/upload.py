@@ -81,6 +81,7 @@ class Upload:
     async def _submit_under_each_plan(self, on_delivered: Callable[[], None]) -> list[UpdateKey]:
         current_plan, transfers = self._current_plan, self._transfers
         manifest = await transfers.build_sent_manifest(self._vector, may_quantize=True)
+        first_round: int | None = None
         while True:
             await current_plan.changed.wait_until(lambda: current_plan.plan)
             start_time = get_time()
@@ -96,7 +97,9 @@ class Upload:
                     task.cancel()
                 self._senders.clear()
             request = Submit(plan.id, manifest, encode_placement(self._holders), get_time() - start_time)
-            self._last_submission = request, plan.round, get_time()
+            first_round = first_round or plan.round
+            if plan.round > first_round:  # One missed close is ordinary, and needs no duplicate submission.
+                self._last_submission = request, plan.round, get_time()
             on_delivered()
             with transfers.progress.count_as_progress(manifest.base_round):
                 if conflicts := await run_until_first(
