@@ -14,4 +14,8 @@ the one connection that would succeed. It was not kept. A limit of 1,000 was [bu
 **Why no order of probes helps.** A failed probe says nothing about another pair, so in the worst case every pair needs a packet, from either end, over the site's link.
 Even in the full 60 s, that is 6,200 packets a second, or 3.7 Mbit/s at 74 bytes each. Links down to 128 kbit/s are supported.
 
+**The bound.** A site of S peers has S × M pairs with M other members, and one flow tests one pair. In 60 s it may open 15,000 flows, so among 4,000
+members no schedule covers a site of 4 or more. The test has 20 × 140 = 2,800 pairs and 600 flows: any schedule misses at least 78% of the possible paths.
+Probes from the other members would use the same link and router table. Even with a second limit of that size for them, 57% are missed.
+
 **Test.** `test_large_site_finds_its_only_path_in_time_at_the_probe_rate_of_a_large_fleet`, expected to fail. It scales the limit to 160 peers.

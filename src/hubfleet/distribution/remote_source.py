@@ -72,7 +72,8 @@ class RemoteSourceSearch:
         context, source = self._context, None
         while True:
             if source not in self._list_useful_sources():
-                source = self._draw_source() if self._links.has_quorum_contact() else None
+                may_dial = self._links.has_quorum_contact() and not self._links.is_backing_off()
+                source = self._draw_source() if may_dial else None
             adverts: dict[int, Advert] = {}
             if source is not None:
                 with suppress(OSError):

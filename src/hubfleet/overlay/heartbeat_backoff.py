@@ -52,6 +52,8 @@ class HeartbeatBackoff:
         return interval < min(handshake_seconds / SLOW_HANDSHAKE_HEARTBEATS, BACKOFF_INTERVALS[-1])
 
     def _on_dial_ended(self, peer_id: int, seconds: float) -> None:
+        if not self._context.is_in_site(peer_id):
+            self._links.start_backoff(seconds)
         monitored = self._handshake_seconds
         if self._is_slow(seconds) and peer_id not in monitored and len(monitored) < MAX_MONITORED_PEER_COUNT:
             monitored[peer_id] = 0.0

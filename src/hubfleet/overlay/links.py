@@ -11,7 +11,7 @@ from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.overlay.gateways import GATEWAY_COUNT, select_gateways
 from hubfleet.overlay.partition import PartitionGossip, PartitionMembership
-from hubfleet.overlay.reachability import ReachabilityScan
+from hubfleet.overlay.reachability import SITE_HANDSHAKE_COUNT, ReachabilityScan, draw_dial_backoff
 from hubfleet.overlay.search import PeerSearch
 from hubfleet.overlay.throttle import LinkThrottle
 from hubfleet.runtime.tasks import Signal, get_time
@@ -27,6 +27,7 @@ REDRAW_HEARTBEATS = 60
 RANDOM_DRAW_ATTEMPTS = 16
 SEARCH_HEARTBEATS = 8
 SEARCH_WIDTH = 3
+SOURCE_COST_FACTOR = 4  # In dials. A new source takes a link, a pooled connection and duplicate chunks.
 
 
 class Link(Message, frozen=True):
@@ -59,11 +60,12 @@ class Links:
         self._retry_times: dict[int, float] = {}
         self.search = PeerSearch(context)
         self._partition = PartitionMembership(context, self.broadcast)
-        self._scan = ReachabilityScan(
-            context, self._partition, lambda peer_id: self._dial_in_turn([peer_id], 1)
-        )
+        self._scan = ReachabilityScan(context, self._partition, self._dial_probed_member)
+        self._needs_test_dial = False
+        """No counted dial to another site has succeeded since the latest isolation."""
         self._has_remote_dial_failed = False
         """The outcome of the latest dial to another site that counted towards the number of links."""
+        self._backoff_end_time = -math.inf
         self._changed = Signal()
         self._start_time = math.inf
         self._isolated_round: int | None = None
@@ -73,6 +75,7 @@ class Links:
         context.messenger.subscribe(Link, self._on_link)
         context.messenger.subscribe(PartitionGossip, self._on_gossip)
         context.messenger.subscribe(Unlink, self._on_unlink)
+        context.messenger.may_redial = self._may_redial
         context.messenger.close_callbacks.append(self._remove)
 
     def get_peer_ids(self) -> list[int]:
@@ -89,8 +92,8 @@ class Links:
         return self._isolated_round is not None or context.peer_id in gateways
 
     def may_have_only_path(self) -> bool:
-        """Return whether this peer was recently isolated, and its dials to other sites still fail."""
-        return self._isolated_round is not None and self._has_remote_dial_failed
+        """Return whether this peer was recently isolated, and its dials to other sites may still fail."""
+        return self._isolated_round is not None and self._is_path_unverified()
 
     def broadcast(self, message: Message, skipped: Channel | None = None) -> None:
         header = encode_header(Kind.NOTIFICATION, 0, message)
@@ -98,8 +101,24 @@ class Links:
             if channel is not skipped:
                 channel.send(message, header)
 
+    def is_backing_off(self) -> bool:
+        """Return whether to dial no further source. On a congested link, every peer of the site wants one."""
+        has_site_link = len(self.list_remote()) < len(self.channels)
+        return self._isolated_round is not None and has_site_link and get_time() < self._backoff_end_time
+
+    def start_backoff(self, dial_seconds: float) -> None:
+        """Call this after a dial to another site that took dial_seconds."""
+        if self._isolated_round is not None:
+            cost_seconds = SOURCE_COST_FACTOR * dial_seconds
+            limit = (
+                math.inf if self._scan.is_standby_gateway() else cost_seconds
+            )  # A selected one must import.
+            self._backoff_end_time = get_time() + min(limit, draw_dial_backoff(self._context, cost_seconds))
+
     def add_link(self, peer_id: int) -> None:
         """Dial peer_id unless it is a neighbour. As in a redraw, the oldest dialled link is then retired."""
+        if self.is_backing_off():
+            return
         self._request_time = get_time()
         if peer_id not in self._dialling and peer_id not in self.get_peer_ids():
             self._spawn_dial(peer_id, is_counted=True)
@@ -107,6 +126,11 @@ class Links:
     def _spawn_dial(self, peer_id: int, is_counted: bool) -> None:
         self._dialling[peer_id] = is_counted
         self._context.tasks.spawn(self._dial(peer_id))
+
+    async def _dial_probed_member(self, peer_id: int) -> None:
+        if peer_id not in (self._context.peer_id, *self._dialling, *self.get_peer_ids()):
+            self._request_time, self._dialling[peer_id] = get_time(), False
+            await self._dial(peer_id)
 
     async def run(self) -> None:
         context = self._context
@@ -129,7 +153,7 @@ class Links:
             heartbeat_count = 1 if self._is_isolated() else REDRAW_HEARTBEATS
             if get_time() - redraw_time > heartbeat_count * redraw_jitter * context.heartbeat_interval:
                 redraw_time = get_time()
-                self._start_dial(is_in_site=context.rng.random() < 0.25 or not targets[False][0])
+                self._start_dial(context.rng.random() < 0.25 or not targets[False][0], is_redraw=True)
             if get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval:
                 search_time = get_time()
                 self._dial_in_turn(self.search.list_absent_peers(), SEARCH_WIDTH)
@@ -143,11 +167,30 @@ class Links:
     def _dial_in_turn(self, peer_ids: Iterable[int], count: int) -> None:
         """Dial the count of peer_ids that were dialled longest ago."""
         excluded = {self._context.peer_id, *self._dialling, *self.get_peer_ids()}
-        candidates = [peer_id for peer_id in peer_ids if peer_id not in excluded]
+        candidates = [peer_id for peer_id in peer_ids if peer_id not in excluded and self._may_dial(peer_id)]
         self._context.rng.shuffle(candidates)
         for peer_id in sorted(candidates, key=lambda item: self._retry_times.get(item, -math.inf))[:count]:
             self._request_time = get_time()
             self._spawn_dial(peer_id, is_counted=False)
+
+    def _may_dial(self, peer_id: int, is_redraw: bool = False) -> bool:
+        """During a scan, a redraw searches outside the partition, and such dials share the site's probe rate."""
+        if not self._scan.is_running or self._context.is_in_site(peer_id):
+            return True
+        return not is_redraw if has_bit(self._partition.members, peer_id) else self._scan.has_spare_rate()
+
+    def _may_redial(self, peer_id: int) -> bool:
+        """The requests of a large isolated site leave it to the scan to find out when peer_id is reachable again."""
+        context = self._context
+        is_limited = self._scan.is_running and len(context.site_peer_ids) > SITE_HANDSHAKE_COUNT
+        is_reachable = has_bit(self._scan.known_members, peer_id) or peer_id in self.get_peer_ids()
+        return not is_limited or is_reachable or context.is_in_site(peer_id)
+
+    def _has_handshake_slot(self) -> bool:
+        """After an isolation all gateways of the site dial at once, so they divide SITE_HANDSHAKE_COUNT."""
+        gateway_count = min(GATEWAY_COUNT, len(self._context.site_peer_ids))
+        pending_count = gateway_count * self._count_dialling(is_in_site=False)
+        return self._isolated_round is None or pending_count < SITE_HANDSHAKE_COUNT
 
     def _is_isolated(self) -> bool:
         is_starting = get_time() - self._start_time < self._context.settings.failure_timeout
@@ -161,14 +204,20 @@ class Links:
         context = self._context
         self._scan.set_running(self._is_isolated())
         if self._is_isolated():
-            self._isolated_round = context.ledger.round
+            self._isolated_round, self._needs_test_dial = context.ledger.round, True
+            self.start_backoff(context.settings.request_timeout)
         elif (
             self._isolated_round is not None
             and context.ledger.round >= self._isolated_round + ISOLATED_ROUND_COUNT
             and has_bit(context.ledger.record.live_peers, context.peer_id)
-            and not self._has_remote_dial_failed
+            and not self._is_path_unverified()
         ):
             self._isolated_round = None
+
+    def _is_path_unverified(self) -> bool:
+        """Return whether a dial must still show that this peer's links to other sites are replaceable."""
+        is_untested = self._needs_test_dial and self._scan.is_standby_gateway() and bool(self.list_remote())
+        return self._has_remote_dial_failed or is_untested
 
     def _get_target_counts(self) -> dict[bool, tuple[int, int]]:
         """Return the least and the most links to dial, by whether they are in the site."""
@@ -179,7 +228,13 @@ class Links:
             return {True: (INTERIOR_LINK_COUNT, INTERIOR_LINK_COUNT), False: (0, int(is_needed))}
         most = min(DIALLED_LINK_COUNT - min(DIALLED_SITE_LINK_COUNT, len(site) - 1), remote_peer_count)
         site_count, least = DIALLED_LINK_COUNT - most, most
-        if not self._is_isolated():
+        if remote_peer_count and self._scan.is_standby_gateway():
+            # It keeps the links that its scan has found. One random dial shows whether they are the only path.
+            is_testing = self._is_path_unverified() and not self._is_isolated()
+            is_testing &= not (self._has_remote_dial_failed and self.is_backing_off())
+            least = len(self._list_dialled(is_in_site=False)) + 1 if is_testing else 0
+            most = most if self._needs_test_dial or self._has_remote_dial_failed else 1
+        elif not self._is_isolated():
             spare_count = REMOTE_DEGREE - sum(
                 not is_dialled and not context.is_in_site(channel.peer_id)
                 for channel, is_dialled in self.channels.items()
@@ -218,13 +273,15 @@ class Links:
                 if len(self.channels) > 1:
                     self.retire(channel)
 
-    def _start_dial(self, is_in_site: bool) -> bool:
+    def _start_dial(self, is_in_site: bool, is_redraw: bool = False) -> bool:
         """Dial a random peer that is not yet a neighbour. Return False if none was found."""
         context, now = self._context, get_time()
         excluded = {context.peer_id, *self._dialling, *self.get_peer_ids()}
         site = context.site_peer_ids
         if is_in_site:
             candidates = site
+        elif not self._has_handshake_slot():
+            return False
         elif not self._is_isolated():
             candidates = self._draw_gateways()
         elif 2 * len(site) > len(context.roster.members):
@@ -238,6 +295,7 @@ class Links:
             if peer_id not in excluded
             and self._retry_times.get(peer_id, now) <= now
             and context.is_in_site(peer_id) == is_in_site
+            and self._may_dial(peer_id, is_redraw)
         ]
         if candidates:
             self._spawn_dial(context.rng.choice(candidates), is_counted=True)
@@ -268,6 +326,7 @@ class Links:
         self._retry_times[peer_id] = get_time() + context.heartbeat_interval
         if self._dialling.pop(peer_id) and not context.is_in_site(peer_id):
             self._has_remote_dial_failed = channel is None
+            self._needs_test_dial &= channel is None
         self._changed.notify()
 
     def _on_link(self, channel: Channel, message: Link) -> None:

@@ -7,32 +7,52 @@ is bounded for each site. See journal/catch-up.md.
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
+from hubfleet.overlay.gateways import select_gateways
 from hubfleet.overlay.partition import PartitionMembership
-from hubfleet.runtime.tasks import run_concurrently
+from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
 
 SCAN_HEARTBEATS = 8
 BATCH_COUNT = 64
 SITE_PROBES_PER_SECOND = 250
 """Each probe takes an entry in the router's connection table. 4,000 members need this rate for one scan."""
+SCAN_RATE_SHARE = 0.95  # Of SITE_PROBES_PER_SECOND. The rest is left for dials.
 MAX_PENDING_PROBE_COUNT = 250
 DIALS_PER_HEARTBEAT = 4
 MAX_QUEUED_DIAL_COUNT = 32
+SITE_HANDSHAKE_COUNT = 6
+"""The concurrent handshakes of a reconnecting site. At 128 kbit/s, they take about 1 s."""
+CONGESTED_PROBE_SECONDS = 0.8  # A probe that is answered later was queued or retransmitted.
+STANDBY_DELAY_HEARTBEATS = (2, 6)  # The range of the time that a standby gateway leaves to the selected ones.
+
+
+def draw_dial_backoff(context: PeerContext, dial_seconds: float) -> float:
+    """Return a delay after a dial with which the site has SITE_HANDSHAKE_COUNT dials in progress on average.
+
+    dial_seconds grows with the link's queue, so the site's dial rate follows the link without a stated rate.
+    """
+    mean_seconds = dial_seconds * (len(context.site_peer_ids) / SITE_HANDSHAKE_COUNT - 1)
+    return context.rng.uniform(0, 2 * mean_seconds) if mean_seconds > 0 else 0.0
 
 
 class ReachabilityScan:
     def __init__(
-        self, context: PeerContext, partition: PartitionMembership, dial: Callable[[int], None]
+        self, context: PeerContext, partition: PartitionMembership, dial: Callable[[int], Awaitable[None]]
     ) -> None:
+        self._members = 0
+        """partition.members at the start of the latest scan, when the gossip had converged."""
         self._context = context
         self._partition = partition
         self._dial = dial
         self._task: asyncio.Task[None] | None = None
         self._reachable: list[int] = []
         """The members that have answered a probe, and have not been dialled since."""
+        self._probe_answered = Signal()
+        self._is_congested = False
+        """A probe has exceeded CONGESTED_PROBE_SECONDS since _reachable was last empty. It suspends the probes."""
         self._roster = context.roster
         context.roster_changed.subscribe(self._probe_changed_members)
 
@@ -41,12 +61,31 @@ class ReachabilityScan:
         return self._task is not None
 
     @property
+    def known_members(self) -> int:
+        """Bitmap of the partition's members. It stays complete while a new generation converges."""
+        return self._members | self._partition.members
+
+    @property
     def _heartbeat_interval(self) -> float:
         return self._context.settings.catch_up_heartbeat_interval
+
+    def is_standby_gateway(self) -> bool:
+        """Return whether other peers of the site are selected, both among the live and among the isolated peers."""
+        context = self._context
+        return context.peer_id in context.site_peer_ids and not any(
+            context.peer_id in select_gateways(context.site_peer_ids, peers)
+            for peers in (context.ledger.record.live_peers, self._members)
+        )
+
+    def has_spare_rate(self) -> bool:
+        """Return whether the site's probes leave half of SITE_PROBES_PER_SECOND for dials to unprobed members."""
+        pair_count = len(self._context.site_peer_ids) * len(self._context.roster.members)
+        return 2 * pair_count <= SITE_PROBES_PER_SECOND * SCAN_HEARTBEATS * self._heartbeat_interval
 
     def set_running(self, is_running: bool) -> None:
         if is_running and self._task is None:
             self._reachable.clear()
+            self._is_congested = False
             # A generation above 0 would restart the scans of the peers that were isolated earlier.
             self._partition.start_generation(0)
             self._task = self._context.tasks.spawn(self._run())
@@ -73,12 +112,14 @@ class ReachabilityScan:
                 await asyncio.sleep(self._heartbeat_interval)
                 if scan:
                     scan.cancel()
+                self._members = partition.members
                 generation, peer_ids = partition.generation, list(self._context.roster.by_id)
-                seconds = max(
-                    SCAN_HEARTBEATS * self._heartbeat_interval, len(peer_ids) / SITE_PROBES_PER_SECOND
-                )
+                min_seconds = SCAN_HEARTBEATS * self._heartbeat_interval
+                seconds = max(min_seconds, len(peer_ids) / (SCAN_RATE_SHARE * SITE_PROBES_PER_SECOND))
                 scan = self._context.tasks.spawn(self._probe_members(peer_ids, generation, seconds))
-                await partition.generation_changed.wait(seconds)
+                await partition.generation_changed.wait(
+                    max(min_seconds, seconds - self._heartbeat_interval / 2)
+                )
                 if partition.generation == generation:
                     partition.start_generation(generation + 1)
         finally:
@@ -90,8 +131,10 @@ class ReachabilityScan:
         context, batch_size = self._context, math.ceil(len(peer_ids) / BATCH_COUNT)
         timeout = min(context.settings.request_timeout, MAX_PENDING_PROBE_COUNT * seconds / len(peer_ids))
         for index in range(0, len(peer_ids), batch_size):
-            for peer_id in self._select_share(peer_ids[index : index + batch_size], generation, seconds):
-                context.tasks.spawn(self._probe_member(peer_id, timeout))
+            batch = peer_ids[index : index + batch_size]
+            for peer_id in [] if self._is_congested else self._select_share(batch, generation, seconds):
+                delay = seconds * batch.index(peer_id) / len(peer_ids)
+                context.tasks.spawn(self._probe_member(peer_id, timeout, delay))
             await asyncio.sleep(seconds * batch_size / len(peer_ids))
 
     def _select_share(self, peer_ids: list[int], generation: int, seconds: float) -> list[int]:
@@ -99,22 +142,43 @@ class ReachabilityScan:
 
         Otherwise the peers of each site take shares, which rotate, so that each pair is tried eventually.
         """
-        context, members = self._context, self._partition.members
+        context, members = self._context, self.known_members
         site = [peer_id for peer_id in context.site_peer_ids if has_bit(members, peer_id)]
         pair_count = members.bit_count() * (context.roster.bitmap & ~members).bit_count()
-        share_count = max(1, min(len(site), math.ceil(pair_count / SITE_PROBES_PER_SECOND / seconds)))
+        # The probes follow the roster's order, so the members that are skipped do not lower the peak rate.
+        rate = max(pair_count, len(site) * len(context.roster.members)) / seconds
+        share_count = max(1, min(len(site), math.ceil(rate / (SCAN_RATE_SHARE * SITE_PROBES_PER_SECOND))))
         share_index = (sum(peer_id < context.peer_id for peer_id in site) + generation) % share_count
         return [item for item in peer_ids if item % share_count == share_index and not has_bit(members, item)]
 
-    async def _probe_member(self, peer_id: int, timeout: float) -> None:
+    async def _probe_member(self, peer_id: int, timeout: float, delay: float = 0.0) -> None:
+        await asyncio.sleep(delay)
+        start_time = get_time()
         is_reachable = await self._context.messenger.is_listening(peer_id, timeout)
         if is_reachable and len(self._reachable) < MAX_QUEUED_DIAL_COUNT:
             self._reachable.append(peer_id)
+            self._is_congested |= get_time() - start_time > CONGESTED_PROBE_SECONDS
+            self._probe_answered.notify()
 
     async def _dial_reachable(self) -> None:
-        """Limit the handshakes to DIALS_PER_HEARTBEAT, since every probe succeeds once a partition heals."""
+        """Limit the rate and the concurrency of handshakes, since every probe succeeds once a partition heals."""
+        context = self._context
+        slots = asyncio.Semaphore(math.ceil(SITE_HANDSHAKE_COUNT / max(1, len(context.site_peer_ids))))
         while True:
+            if not self._reachable:
+                self._is_congested = False
+                await self._probe_answered.wait()
             await asyncio.sleep(self._heartbeat_interval / DIALS_PER_HEARTBEAT)
+            # A single prompt answer may be the only path. Otherwise the selected gateways probably have one too.
+            if (self._is_congested or len(self._reachable) > 1) and self.is_standby_gateway():
+                await asyncio.sleep(context.rng.uniform(*STANDBY_DELAY_HEARTBEATS) * self._heartbeat_interval)
             self._reachable = [item for item in self._reachable if not has_bit(self._partition.members, item)]
-            if self._reachable:
-                self._dial(self._reachable.pop(0))
+            if self._reachable and not slots.locked():
+                await slots.acquire()
+                context.tasks.spawn(self._dial_member(self._reachable.pop(0), slots))
+
+    async def _dial_member(self, peer_id: int, slots: asyncio.Semaphore) -> None:
+        start_time = get_time()
+        await self._dial(peer_id)
+        await asyncio.sleep(draw_dial_backoff(self._context, get_time() - start_time))
+        slots.release()

@@ -89,6 +89,8 @@ class Messenger:
         self.find_next_hop: Callable[[int], int | None] = lambda target: None
         self.on_dial_ended: Callable[[int, float], None] = lambda peer_id, seconds: None
         """Receives the duration of each open_channel call that succeeds or times out."""
+        self.may_redial: Callable[[int], bool] = lambda peer_id: True
+        """Returns whether a request may dial a peer whose latest dial has failed."""
         self.accepts_unknown_sender: Callable[[Channel, str], bool] = lambda channel, type_name: False
         """Returns whether a message of type_name is handled although the roster lacks the peer of channel."""
         self.close_callbacks: list[Callable[[Channel], None]] = []
@@ -390,6 +392,10 @@ class Messenger:
 
     async def _dial(self, peer_id: int) -> Channel | None:
         try:
+            if peer_id in self._failed_dials and not self.may_redial(peer_id):
+                await asyncio.sleep(self.request_timeout / 10)  # Bounds the rate of the caller's retries.
+                if not self.may_redial(peer_id):
+                    return None
             channel = self._pool[peer_id] = await self.open_channel(peer_id)
         except OSError:
             self._unreachable.add(peer_id)

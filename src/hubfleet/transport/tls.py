@@ -28,6 +28,9 @@ FAILED_HANDSHAKE_BURST_SIZE = 200
 """For each remote host. Successful handshakes are not counted, since a whole site may share one address."""
 _NEXT_ADDRESS_TIMEOUT_SECONDS = 2.0
 """How long one address of a host name is tried while it has further addresses."""
+_MIN_RETAINED_DIAL_SECONDS = 4.0
+"""A dial that is cancelled earlier is closed. HeartbeatBackoff measures new handshakes to raise such a timeout."""
+_RETENTION_SECONDS = 5.0
 _ACCEPT_RETRY_SECONDS = 1.0
 _WARNING_INTERVAL_SECONDS = 10.0
 _LISTEN_BACKLOG = 1024
@@ -75,6 +78,8 @@ class TlsNetwork:
         self._failure_limiter = RateLimiter(FAILED_HANDSHAKES_PER_SECOND, FAILED_HANDSHAKE_BURST_SIZE)
         self._inbound: set[TlsConnection] = set()
         self._outbound: set[TlsConnection] = set()
+        self._retained: dict[tuple[str, bool], ssl.SSLSocket] = {}
+        """The unfinished handshakes of cancelled dials, by address and has_small_packets."""
         self._resolver = Resolver()
         self._next_warning_time = 0.0
         self._is_closed = False
@@ -101,7 +106,10 @@ class TlsNetwork:
             raise ConfigurationError(f"cannot listen on {self._listen_address}: {error}") from error
 
     async def connect(self, peer_id: int, address: str, has_small_packets: bool = False) -> Connection:
-        tls_socket = self._client_context.wrap_socket(
+        """Resume the handshake of a dial that has just timed out: behind a full queue, a new one would too."""
+        key, start_time = (address, has_small_packets), self._loop.time()
+        tls_socket = retained = self._retained.pop(key, None)
+        tls_socket = tls_socket or self._client_context.wrap_socket(
             await self._dial_address(address, has_small_packets),
             do_handshake_on_connect=False,
         )
@@ -114,10 +122,25 @@ class TlsNetwork:
                 )
             return self._add_connection(tls_socket, identity, self._outbound)
         except BaseException as error:
-            tls_socket.close()
+            is_slow = self._loop.time() - start_time >= _MIN_RETAINED_DIAL_SECONDS
+            # A handshake is resumed once, since TCP's backoff can block it long after an outage.
+            if isinstance(error, asyncio.CancelledError) and is_slow and not (retained or self._is_closed):
+                self._retain_handshake(key, tls_socket)
+            else:
+                tls_socket.close()
             if isinstance(error, ssl.SSLCertVerificationError):
                 self._log_warning(f"{address} does not belong to this fleet: {error}")
             raise
+
+    def _retain_handshake(self, key: tuple[str, bool], tls_socket: ssl.SSLSocket) -> None:
+        def expire_handshake() -> None:
+            if self._retained.get(key) is tls_socket:
+                self._retained.pop(key).close()
+
+        if replaced := self._retained.get(key):
+            replaced.close()
+        self._retained[key] = tls_socket
+        self._loop.call_later(_RETENTION_SECONDS, expire_handshake)
 
     async def probe_port(self, peer_id: int, address: str) -> None:
         (await self._dial_address(address, is_probe=True)).close()
@@ -128,6 +151,8 @@ class TlsNetwork:
             listener = self._listeners.pop()
             self._loop.remove_reader(listener.fileno())
             listener.close()
+        while self._retained:
+            self._retained.popitem()[1].close()
         for task in self._handshakes:
             task.cancel()
         for connection in (*self._inbound, *self._outbound):

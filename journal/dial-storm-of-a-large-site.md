@@ -1,0 +1,33 @@
+# The dials of a large site congest its slow link (fixed up to 20 peers at 128 kbit/s)
+
+**Found by** an independent test of link outages on real processes.
+
+**How it showed.** After an outage of 25 s, 13 peers behind 128 kbit/s stayed isolated, and opened 20 to 45 connections a second.
+Three such sites committed nothing for 11 minutes.
+
+**Cause.** Every limit on dials was per peer. Each isolated peer became a gateway, redrew a link in every heartbeat and dialled each member that
+answered a probe. Requests redialled at once too. Behind the full queue, a handshake took longer than its timeout of 5 s, and was replaced by a new one.
+
+**Fix.** None of it uses a stated rate.
+
+- Only the selected gateways dial at random, and they share 6 handshakes. They are selected among the live peers and among the isolated ones.
+- The other peers are standby gateways. They dial only members that answered a probe, after the gateways if several did, and keep one link.
+- The scan's dials, and dials for further download sources, back off in proportion to the site's size and the latest dial's duration.
+- A slow answer suspends the probes. In an isolated site of over 6 peers, requests do not redial a failed peer outside the partition.
+- The next dial to an address resumes a handshake that has just timed out, once.
+
+| case, at 128 kbit/s on real processes, one run each | before | after |
+| --- | --- | --- |
+| 13 peers | isolated after 121 s | caught up within 21 s |
+| 20 peers | isolated after 111 s, in one run without any outage | within 42 s |
+| 32 peers | not measured | within 86 s |
+
+**Still open.** A site of 32 at that rate misses the 60 s. Uploads, downloads and black hole diagnoses still dial without a limit for the site once it has quorum contact.
+
+**Cost.** A path that only standby gateways have is dialled 2 to 6 heartbeats later if it leads to several members, or answers after over 0.8 s.
+After an isolation, a gateway of a site of 6 or more dials its links one at a time.
+
+**Failed attempt.** Limiting only the overlay's dials fixed 13 peers. With 20, the redials of model reads kept the link full.
+
+**Tests.** `tests/simulation/test_reconnection.py`, with 32 peers expected to fail, and `tests/unit/test_slow_handshakes.py`.
+The simulated handshakes stop using the link when they are cancelled. With an unbounded queue that keeps their bytes, even 13 peers still fail.

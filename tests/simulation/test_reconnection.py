@@ -1,0 +1,118 @@
+"""The dials of an isolated site must neither congest its link nor exceed its flow limit."""
+
+import asyncio
+import bisect
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from hubfleet.overlay import reachability
+from hubfleet.overlay.links import Links
+from simulator import FleetConfig, Simulation, create_sites
+from simulator.config import Site
+from simulator.network import NetworkInterface
+from tests.simulation.test_search import run_regular_fleet
+
+HANDSHAKE_BYTES = 3000  # In each direction, with packet headers.
+
+
+@pytest.fixture
+def charge_handshakes(monkeypatch):
+    """Make each handshake use link time until it ends or is cancelled."""
+    connect = NetworkInterface.connect
+
+    async def connect_with_traffic(interface, peer_id, address, has_small_packets=False):
+        await interface.probe_port(peer_id, address)
+        for pair in ((interface.peer_id, peer_id), (peer_id, interface.peer_id)):
+            for link in interface.network.get_links(*pair):
+                transmitted = asyncio.Event()
+                link.transmit(HANDSHAKE_BYTES, transmitted.set)
+                try:
+                    await transmitted.wait()
+                finally:
+                    link.cancel_transfer(transmitted.set)
+        return await connect(interface, peer_id, address, has_small_packets)
+
+    monkeypatch.setattr(NetworkInterface, "connect", connect_with_traffic)
+
+
+@pytest.mark.usefixtures("charge_handshakes")
+@pytest.mark.parametrize("has_rates_in_roster", [True, False])
+@pytest.mark.parametrize(
+    "site_size",
+    [
+        13,
+        20,
+        pytest.param(
+            32,
+            marks=pytest.mark.xfail(
+                raises=AssertionError,
+                strict=False,
+                reason="requests of a connected site have no shared dial limit",
+            ),
+        ),
+    ],
+)
+def test_site_on_a_slow_link_catches_up_after_an_outage(site_size, has_rates_in_roster):
+    config = FleetConfig(
+        (Site(site_size, 0.128, 0.128), *create_sites(*[site_size // 3 + 2] * 3)),
+        Settings(round_period=60.0),
+        irregular_update_probability=0.0,
+        coordinates_per_peer=8,
+        has_rates_in_roster=has_rates_in_roster,
+    )
+    with Simulation(config) as simulation:
+        site, others = simulation.hosts[:site_size], simulation.hosts[site_size:]
+        simulation.start_all()
+        simulation.wait_for_round(1, simulation.hosts)
+        cut_id = simulation.partition(site, others)
+        simulation.wait_for_round(2, others)
+        simulation.heal_partition(cut_id)
+
+        assert simulation.wait_for_round(2, site) < 60
+        for _ in range(30):
+            simulation.run_for(2)
+            assert all(host.get_status().state == "active" for host in site)
+
+
+def test_dials_of_an_isolated_site_do_not_grow_with_its_size(monkeypatch):
+    dial_targets, connect = [], NetworkInterface.connect
+
+    async def record_dial(interface, peer_id, *arguments):
+        if interface.peer_id < 20 <= peer_id:
+            dial_targets.append(peer_id)
+        return await connect(interface, peer_id, *arguments)
+
+    with run_regular_fleet(20, 8, 8, 8) as simulation:
+        simulation.partition(simulation.hosts[:20], simulation.hosts[20:])
+        simulation.run_for(30)
+        monkeypatch.setattr(NetworkInterface, "connect", record_dial)
+        simulation.run_for(30)
+
+        assert 0 < len(dial_targets) * HANDSHAKE_BYTES / 30 < 128_000 / 8
+
+
+def test_refused_dials_and_probes_share_the_flow_limit_of_a_site(monkeypatch):
+    monkeypatch.setattr(reachability, "SITE_PROBES_PER_SECOND", 48 / 16)  # One roster per scan.
+    flow_times = []
+
+    def record_flows(owner, name):
+        original = getattr(owner, name)
+
+        async def open_flow(instance, peer_id, *arguments):
+            if peer_id >= 12:
+                flow_times.append(simulation.network.scheduler.now)
+            return await original(instance, peer_id, *arguments)
+
+        monkeypatch.setattr(owner, name, open_flow)
+
+    with run_regular_fleet(*[12] * 4) as simulation:
+        for host in simulation.hosts[12:]:
+            host.kill()
+        simulation.run_for(40)
+        record_flows(NetworkInterface, "probe_port")
+        record_flows(Links, "_dial")
+        simulation.run_for(60)
+
+        counts = [bisect.bisect(flow_times, time + 4.9) - index for index, time in enumerate(flow_times)]
+        assert 0 < max(counts) <= 5 * reachability.SITE_PROBES_PER_SECOND
