@@ -11,5 +11,6 @@
   The freeze order has a new field, in wire protocol 6.
 - **Rejected.** A range of `max_staleness` rounds would lock the readers of the stable path out for a day. A `Client` that names its latest download would be misled by an evaluation during the training.
 - **Impossible.** Without the hash, the request is that of a correct trainer once another program on the box has downloaded the current model, or has submitted an update in an earlier round.
-  The same holds for a store that was rolled back without a trace, or wiped after the recovery.
-- **Tests.** tests/simulation/test_abandoned_deltas.py, whose last test is expected to fail, and `test_client_names_the_abandoned_model_that_it_trained_on`.
+  The same holds for a store that was rolled back without a trace, or wiped after the recovery. An independent test showed the former on real processes.
+  Such a store has the files of any lagging survivor, so a refusal would also hit the correct programs of every restarted survivor. That was not built.
+- **Tests.** tests/simulation/test_abandoned_deltas.py, of which two cases are expected to fail, and `test_client_names_the_abandoned_model_that_it_trained_on`.

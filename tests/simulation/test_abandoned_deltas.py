@@ -5,6 +5,7 @@ import pytest
 from hubfleet.errors import InvalidUpdateError
 from simulator import store
 from tests.simulation.test_branch_isolation import submit_zeros
+from tests.simulation.test_forks import take_snapshot
 from tests.simulation.test_recovery import open_simulation, recover_fleet, wait_for_rounds
 from tests.simulation.test_recovery_survivors import commit_without, list_model_paths, restart_survivors
 
@@ -22,13 +23,16 @@ def move_later_rounds(host, first_round):
     )
 
 
-def reuse_round_number(simulation, is_wiped):
+def reuse_round_number(simulation, is_wiped, is_rolled_back=False):
     """Return a survivor, a round that it had before the recovery and has again, and its former record hash."""
     host, *stale = survivors = simulation.hosts[:3]
+    restore_snapshot = take_snapshot(host) if is_rolled_back else None
     base_round = commit_without(simulation, stale, 6)
     abandoned_hash = host.ledger.find_record_hash(base_round)
     host.kill()
-    if is_wiped:
+    if restore_snapshot:
+        restore_snapshot()
+    elif is_wiped:
         host.wipe_disk()
     else:
         move_later_rounds(host, stale[0].ledger.round + 1)
@@ -98,3 +102,23 @@ def test_delta_without_a_hash_is_refused_after_another_program_has_downloaded_th
 
         with pytest.raises(InvalidUpdateError, match="abandoned"):
             submit_zeros(simulation, host, base_round)
+
+
+@pytest.mark.parametrize(
+    "has_hash",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the store looks intact"
+            ),
+        ),
+    ],
+)
+def test_survivor_restored_from_a_snapshot_refuses_a_delta_for_an_abandoned_round(has_hash):
+    with open_simulation(*[1] * 7) as simulation:
+        host, base_round, abandoned_hash = reuse_round_number(simulation, is_wiped=False, is_rolled_back=True)
+
+        with pytest.raises(InvalidUpdateError, match="abandoned"):
+            submit_with_hash(simulation, host, base_round, abandoned_hash if has_hash else None)
