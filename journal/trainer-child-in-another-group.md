@@ -6,4 +6,8 @@
 
 **Fix.** Every group in its session and in the sessions of its descendants is killed. When the peer itself is killed, the kernel still ends only the one group. **Cost.** One scan of `/proc` per stop.
 
+**Regression of the first version.** A test of the fix found that the scan's EMFILE ended the peer. The trainer's own group is now killed regardless (`test_trainer_is_killed_without_a_free_descriptor`).
+
+**Open.** A child in a session of its own survives if the trainer ends first. `test_child_in_another_session_ends_after_a_crash_of_the_trainer` is expected to fail.
+
 **Test.** `test_child_outside_the_process_group_ends_at_the_fit_timeout`, `test_child_outside_the_process_group_ends_with_the_creation_of_the_initial_model`.

@@ -9,6 +9,13 @@ import psutil
 
 def kill_session(leader_pid: int) -> None:
     """Kill each process group in the session of leader_pid, and in the sessions of its descendants."""
+    with contextlib.suppress(OSError):  # Unlike the signal below, the search needs a free file descriptor.
+        _kill_related_groups(leader_pid)
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(leader_pid, signal.SIGKILL)
+
+
+def _kill_related_groups(leader_pid: int) -> None:
     session_ids = {leader_pid}
     with contextlib.suppress(psutil.Error):
         for child in psutil.Process(leader_pid).children(recursive=True):

@@ -1,17 +1,21 @@
 """A box returns to training by itself, and ordinary trainer modules start."""
 
 import asyncio
+import errno
 import gc
 import os
 import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import uvloop
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.runtime import shared_stderr
 from hubfleet.training import runner as runner_module
 from hubfleet.training.loader import create_initial_model
 from tests.unit.training.test_runner import (
@@ -173,3 +177,45 @@ def test_log_entry_starts_a_line_after_a_progress_bar():
     )
     output = subprocess.run([sys.executable, "-c", script], capture_output=True, check=True).stderr
     assert b'\rstep 1\n{"time"' in output
+
+
+def test_trainer_is_killed_without_a_free_descriptor():
+    write_trainer("open('pid', 'w').write(str(os.getpid()))", "time.sleep(90)")
+    fail_call = mock.Mock(side_effect=OSError(errno.EMFILE, "Too many open files"))
+    with mock.patch.multiple("psutil", pids=fail_call, Process=fail_call):
+        assert "fit_timeout" in run_rounds(1, fit_timeout=0.5)[1]
+    assert not is_running(int(Path("pid").read_text()))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the child is orphaned before the peer looks")
+def test_child_in_another_session_ends_after_a_crash_of_the_trainer():
+    write_trainer(
+        "os.system('setsid sleep 90 & echo $! > pid; sleep 1')",
+        "os._exit(1)",
+    )
+    run_rounds(1)
+    pid = int(Path("pid").read_text())
+    if has_survived := is_running(pid):
+        os.kill(pid, signal.SIGKILL)
+    assert not has_survived
+
+
+def test_log_entry_does_not_wait_for_a_blocked_write_of_trainer_output(monkeypatch, capsys):
+    is_writing, may_finish, stream = threading.Event(), threading.Event(), shared_stderr.SharedStderr()
+
+    def write_slowly(descriptor, data):
+        is_writing.set()
+        may_finish.wait(30)
+        is_writing.clear()
+        return len(data)
+
+    monkeypatch.setattr(shared_stderr, "os", mock.Mock(read=os.read, write=write_slowly))
+    Path("output").write_text("step 1")
+    with open("output", "rb") as output:
+        thread = stream.start_copying(output)
+        is_writing.wait()
+        stream.write("entry\n")
+        assert is_writing.is_set()
+        may_finish.set()
+        thread.join()
+    assert capsys.readouterr().err == "\nentry\n"
