@@ -50,16 +50,30 @@ def test_problem_of_a_peer_is_reported_across_commits_with_slow_disks():
             assert "disk error: p3" in fleet.fetch_health(fleet.hosts[index % 3]).problems
 
 
-def test_storage_event_is_logged_once_and_only_after_the_repair(monkeypatch):
+@pytest.mark.parametrize("prefix", ["updates/", "rounds/"])
+def test_storage_event_is_logged_once_and_only_after_the_repair(monkeypatch, prefix):
     monkeypatch.setattr("hubfleet.service.events.logger", logger := mock.Mock())
     event = mock.call("the data directory works again", extra={"event": "storage"})
     with run_fleet(2, 2, 1) as fleet:
         simulation, host = fleet.simulation, fleet.hosts[3]
         host.loop.create_task(host.loop.call_now(lambda: EventLogger(host.peer, fleet.monitors[host])).run())
-        host.fail_syncs(errno.EIO, ("updates/",))
+        host.fail_syncs(errno.EIO, (prefix,))
         simulation.wait_for_round(simulation.history.latest_round + 6)
         assert logger.info.mock_calls.count(event) == 0
 
         host.disk.sync_fault = None
         simulation.run_for(120)
         assert logger.info.mock_calls.count(event) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="such peers promise between their failed writes"
+)
+def test_majority_that_cannot_store_a_model_is_no_quorum():
+    with run_fleet(2, 2, 1) as fleet:
+        for host in fleet.hosts[:3]:
+            host.fail_syncs(errno.EIO, ("rounds/",))
+        fleet.simulation.run_for(2 * SETTLE_SECONDS)
+        for _ in range(30):
+            assert not fleet.hosts[4].loop.call_now(fleet.hosts[4].peer.is_quorum_heard)
+            fleet.simulation.run_for(2.0)
