@@ -1,7 +1,6 @@
 """The certificates commands: give running members new keys, and revoke the old ones."""
 
 import math
-import sys
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -17,7 +16,14 @@ from hubfleet.cli.changes import (
     commit_change,
     open_admin_directory,
 )
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_json, print_table, print_warning
+from hubfleet.cli.common import (
+    JsonOption,
+    PeerDirectoryOption,
+    print_diagnostic,
+    print_json,
+    print_table,
+    print_warning,
+)
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.roster import Member, Roster
 from hubfleet.provisioning.pending_renewals import read_pending_ids, write_selection
@@ -48,9 +54,7 @@ def renew_certificates(
         nonlocal installed_count
         if requests[0].certificate:
             installed_count += len(requests)
-            print(
-                f"Installing certificates: {installed_count} of {len(members)}", file=sys.stderr, flush=True
-            )
+            print_diagnostic(f"Installing certificates: {installed_count} of {len(members)}")
         return client.send_renewal_requests(requests)
 
     accepted_generations = {member.id: roster.get_key_generation(member.id) for member in members}

@@ -1,7 +1,6 @@
 """What the commands that change the roster share: signing a change, and waiting for its commit."""
 
 import math
-import sys
 import time
 from pathlib import Path
 from typing import Annotated, Any, TypeAlias
@@ -9,7 +8,7 @@ from typing import Annotated, Any, TypeAlias
 import typer
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.cli.common import escape_text
+from hubfleet.cli.common import escape_text, print_diagnostic
 from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
@@ -103,7 +102,7 @@ def commit_change(
             drain_states.add(waiting_for)
             deadline = time.monotonic() + timeout
         if waiting_for != shown:
-            print(f"Waiting for {escape_text(waiting_for)}", file=sys.stderr, flush=True)
+            print_diagnostic(f"Waiting for {escape_text(waiting_for)}")
             shown = waiting_for
     raise UnavailableError(
         f"the change is not committed after {timeout:g} s, waiting for {shown}; {unknown_outcome}"

@@ -2,7 +2,6 @@
 
 import asyncio
 import signal
-import sys
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -11,7 +10,7 @@ from typing import Annotated
 import typer
 
 from hubfleet.api.monitoring.diagnosis import format_count
-from hubfleet.cli.common import JsonOption, TrainerOption
+from hubfleet.cli.common import JsonOption, TrainerOption, print_diagnostic
 from hubfleet.cli.progress import JsonReporter, TextReporter
 from hubfleet.cluster.local_fleet import FleetOptions, open_local_fleet
 from hubfleet.cluster.monitor import FleetMonitor
@@ -143,5 +142,5 @@ def run_provisioned_peers(
             time.sleep(_EXIT_POLL_SECONDS)
             for name in sorted(running_names.difference(processes.list_running())):
                 running_names.remove(name)
-                print(f"warning: {processes.describe_exit(name)}", file=sys.stderr)
+                print_diagnostic(f"warning: {processes.describe_exit(name)}")
         raise HubfleetError("every peer has exited")

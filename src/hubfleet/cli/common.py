@@ -1,5 +1,6 @@
 """Options and output that several commands share."""
 
+import contextlib
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -46,5 +47,11 @@ def format_metrics(metrics: Mapping[str, float]) -> str:
     return "  ".join(f"{escape_text(name)} {value:.4f}" for name, value in sorted(metrics.items()))
 
 
+def print_diagnostic(message: str) -> None:
+    """Print message to stderr. A write error, as on a full disk, must not interrupt the command."""
+    with contextlib.suppress(OSError):
+        print(message, file=sys.stderr, flush=True)
+
+
 def print_warning(warning: str) -> None:
-    print(f"Warning: {warning}.", file=sys.stderr)
+    print_diagnostic(f"Warning: {warning}.")

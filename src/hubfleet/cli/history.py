@@ -2,7 +2,6 @@
 
 import hashlib
 import os
-import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from enum import StrEnum
@@ -20,6 +19,7 @@ from hubfleet.cli.common import (
     PeerDirectoryOption,
     escape_text,
     format_metrics,
+    print_diagnostic,
     print_json,
     print_table,
 )
@@ -251,7 +251,7 @@ def _fetch_rounds(
     if first_round is None:
         first_round = min(last_round, max(oldest_round, last_round - DEFAULT_ROUND_COUNT + 1))
     elif first_round < oldest_round <= last_round:
-        print(f"note: the rounds before {oldest_round} were pruned", file=sys.stderr)
+        print_diagnostic(f"note: the rounds before {oldest_round} were pruned")
         first_round = oldest_round
     if first_round > last_round:
         raise ConfigurationError(f"--first-round {first_round} is after the last round, {last_round}")
@@ -261,7 +261,7 @@ def _fetch_rounds(
         except ApiConnectionError:
             raise
         except UnavailableError as error:
-            print(f"note: skipping round {round_number}: {escape_text(str(error))}", file=sys.stderr)
+            print_diagnostic(f"note: skipping round {round_number}: {escape_text(str(error))}")
             missing_rounds.append(round_number)
 
 

@@ -1,5 +1,6 @@
 """The entry point: registers the commands and turns errors into one line on stderr."""
 
+import atexit
 import logging
 import os
 import signal
@@ -47,7 +48,16 @@ def _exit_before_start(signal_number: int, frame: object) -> None:
     os._exit(0)
 
 
+def _discard_unwritable_stderr() -> None:
+    """Python replaces the exit code by 120 if its own last flush of sys.stderr fails."""
+    try:
+        print(end="", file=sys.stderr, flush=True)
+    except OSError:
+        sys.stderr = None
+
+
 def main() -> None:
+    atexit.register(_discard_unwritable_stderr)
     if sys.argv[1:2] == ["run"]:  # Before its imports, which take most of the start-up time.
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(signal_number, _exit_before_start)

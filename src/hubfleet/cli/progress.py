@@ -2,7 +2,6 @@
 
 import shlex
 import statistics
-import sys
 import time
 from collections import deque
 
@@ -10,7 +9,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 
 from hubfleet.api.monitoring.access import build_dashboard_url
-from hubfleet.cli.common import escape_text, format_metrics, print_json, print_table
+from hubfleet.cli.common import escape_text, format_metrics, print_diagnostic, print_json, print_table
 from hubfleet.cluster.local_fleet import LocalFleet
 from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -39,7 +38,7 @@ class JsonReporter:
         )
 
     def on_warning(self, message: str) -> None:
-        print(f"warning: {escape_text(message)}", file=sys.stderr, flush=True)
+        print_diagnostic(f"warning: {escape_text(message)}")
 
     def start(self) -> None:
         pass

@@ -1,6 +1,5 @@
 """The recover command: continue one branch of a fork, or the history of a majority that is lost for good."""
 
-import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated
@@ -10,7 +9,14 @@ import typer
 from hubfleet.api.parameters import MAX_ROUND_NUMBER
 from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.cli.changes import AdminDirectoryOption, OutputOption, open_admin_directory
-from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json, print_warning
+from hubfleet.cli.common import (
+    JsonOption,
+    PeerDirectoryOption,
+    escape_text,
+    print_diagnostic,
+    print_json,
+    print_warning,
+)
 from hubfleet.ledger.roster import Roster, compute_quorum_size
 from hubfleet.peer.recovery_plan import ForkPlan
 from hubfleet.peer.rejoin import ABANDONED_DIRECTORY
@@ -60,10 +66,7 @@ def recover_fleet(
 
 
 def _print_progress(round_count: int) -> None:
-    print(
-        f"{round_count:,} old rounds are still to be verified; --skip-verification omits that.",
-        file=sys.stderr,
-    )
+    print_diagnostic(f"{round_count:,} old rounds are still to be verified; --skip-verification omits that.")
 
 
 def _run_recovery(
@@ -84,14 +87,9 @@ def _run_recovery(
             key_generations = dict.fromkeys(added, enrolment.key_generation)
         client.install_recovery(draft.create_installation(order, admin.sign, key_generations))
     except BaseException:
-        print(
-            "The recovery is unfinished, and survivors may be frozen. Run the command again.", file=sys.stderr
-        )
+        print_diagnostic("The recovery is unfinished, and survivors may be frozen. Run the command again.")
         if enrolment:
-            print(
-                f"If it took effect, the new directories are in {enrolment.pending_directory}.",
-                file=sys.stderr,
-            )
+            print_diagnostic(f"If it took effect, the new directories are in {enrolment.pending_directory}.")
         raise
     return draft, enrolment.publish_directories(print_warning) if enrolment else []
 

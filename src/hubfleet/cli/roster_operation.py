@@ -1,6 +1,5 @@
 """Commits the edit of a members command, writes the directories of new peers, and prints the result."""
 
-import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Self
@@ -11,6 +10,7 @@ from hubfleet.cli.changes import (
     open_admin_directory,
 )
 from hubfleet.cli.common import (
+    print_diagnostic,
     print_json,
     print_warning,
 )
@@ -87,7 +87,7 @@ class RosterOperation:
                 enrolment.discard_directories()
             elif enrolment:
                 message = f"If the change commits, the new directories are in {enrolment.pending_directory}."
-                print(message, file=sys.stderr)
+                print_diagnostic(message)
             raise
         updated = [member.name for member in members if member.id not in edit.added]
         self._print_result(
