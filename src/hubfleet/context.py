@@ -1,5 +1,6 @@
 """What every component of one peer shares: its identity, its runtime and the latest ledger that it knows."""
 
+import bisect
 import random
 from collections.abc import Callable, Sequence
 
@@ -165,11 +166,19 @@ class PeerContext:
         if self._is_id_taken:
             return Access.UNKNOWN  # The other end would take this peer's answers for those of the member.
         if peer_id in roster.by_id:
-            is_accepted = is_generation_accepted(
-                key_generation, is_provisional, roster.get_key_generation(peer_id)
-            )
-            return Access.MEMBER if is_accepted else Access.DENIED
+            if is_generation_accepted(key_generation, is_provisional, roster.get_key_generation(peer_id)):
+                return Access.MEMBER
+            first_generation = self._get_enrolment_generation(peer_id)
+            is_superseded = is_generation_accepted(key_generation, is_provisional, first_generation)
+            return Access.DENIED if is_superseded else Access.UNENROLLED
         return Access.DENIED if peer_id < roster.id_count else Access.UNKNOWN
+
+    def _get_enrolment_generation(self, peer_id: int) -> int:
+        """Return the key generation with which peer_id was enrolled. peer_id must be below roster.id_count."""
+        version = bisect.bisect_right(self.roster.list_epochs(), peer_id, key=lambda epoch: epoch.id_count)
+        if not version:
+            return 0
+        return self.ledger.changes[version - 1].signed.decode().key_generations.get(peer_id, 0)
 
     def get_name(self, peer_id: int) -> str:
         return self.roster.get_name(peer_id)

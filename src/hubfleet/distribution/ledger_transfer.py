@@ -16,6 +16,7 @@ from hubfleet.ledger.ledger import Ledger, Snapshot, StoredCommit
 from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
 from hubfleet.transport.channel import Channel, Message, RefusedError
+from hubfleet.transport.keyring import is_generation_accepted
 from hubfleet.transport.messenger import Reply
 
 MAX_PAGE_BYTES = MAX_CHANGE_BYTES
@@ -58,6 +59,14 @@ async def fetch_record_hash(context: PeerContext, source: Channel, round_number:
     return record_hash
 
 
+def is_sender_enrolled(channel: Channel, ledger: Ledger) -> bool:
+    """Return whether the roster of ledger accepts the certificate of the other end of channel."""
+    connection, roster = channel.connection, ledger.roster
+    return channel.peer_id in roster.by_id and is_generation_accepted(
+        connection.key_generation, connection.is_provisional, roster.get_key_generation(channel.peer_id)
+    )
+
+
 class LedgerTransfer:
     def __init__(self, context: PeerContext, store: RoundStore, is_fenced: Callable[[], bool]) -> None:
         self.compare_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
@@ -69,6 +78,7 @@ class LedgerTransfer:
         self._unproven_round: int | None = None
         context.messenger.serve(GetLedger, self._serve_ledger)
         context.messenger.admission.on_unknown_peer = self._ask_unknown_peer
+        context.messenger.admission.first_request_name = GetLedger.__name__
 
     @property
     def is_ancestry_unproven(self) -> bool:
@@ -164,7 +174,7 @@ class LedgerTransfer:
             if self.compare_unknown_peer:
                 await self.compare_unknown_peer(channel)
             return
-        if channel.peer_id in ledger.roster.by_id:
+        if is_sender_enrolled(channel, ledger):
             self._context.adopt(ledger)
 
     async def _serve_ledger(self, sender: int, request: GetLedger, payload: Buffer) -> Reply:

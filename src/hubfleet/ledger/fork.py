@@ -50,6 +50,12 @@ class Branch(msgspec.Struct, frozen=True, array_like=True):
     def contains(self, ledger: Ledger) -> bool:
         return ledger.find_record_hash(self.round) == self.record_hash
 
+    def is_other_box(self, peer_id: int, ledger: Ledger) -> bool:
+        """Return whether ledger has issued peer_id after the fork, so that this branch lists another box with it."""
+        roster = ledger.roster
+        is_reused = roster.get_epoch(self.first_round).id_count <= peer_id < roster.id_count
+        return is_reused and ledger.is_conflicting(self.round, self.record_hash)
+
 
 Branches: TypeAlias = tuple[Branch, ...]
 """Sorted by round, and empty unless a fork is known."""

@@ -11,6 +11,7 @@ from typing import Annotated
 
 import msgspec
 
+from hubfleet.distribution.ledger_transfer import is_sender_enrolled
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits
 from hubfleet.ledger.fork import (
     ENROLMENT_HASH,
@@ -29,7 +30,6 @@ from hubfleet.runtime.tasks import Debouncer
 from hubfleet.runtime.text import format_list
 from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import Channel, Message
-from hubfleet.transport.keyring import is_generation_accepted
 
 logger = logging.getLogger(__name__)
 
@@ -83,7 +83,7 @@ class ForkMonitor:
             BranchView(
                 branch.round,
                 branch.record_hash.hex(),
-                sorted(context.roster.list_names(list_bits(decode_bitmap(branch.peers)))),
+                self._list_names(branch),
                 branch.has_quorum,
                 branch.contains(context.ledger),
             )
@@ -92,6 +92,13 @@ class ForkMonitor:
         first_round = min(branch.first_round for branch in context.branches)
         is_stopped = context.is_stopped_by_fork
         return ForkView(first_round, views, is_stopped, _describe_fork(first_round, views, is_stopped))
+
+    def _list_names(self, branch: Branch) -> list[str]:
+        ledger = self._context.ledger
+        return sorted(
+            f"#{peer_id}" if branch.is_other_box(peer_id, ledger) else ledger.roster.get_name(peer_id)
+            for peer_id in list_bits(decode_bitmap(branch.peers))
+        )
 
     def _start_comparison(self, channel: Channel, is_requested: bool = False) -> None:
         if channel not in self._compared_channels:
@@ -127,11 +134,7 @@ class ForkMonitor:
         except (ValueError, RecursionError) as error:
             logger.debug("cannot compare records with peer %d: %s", channel.peer_id, error)
             return
-        is_enrolled = channel.peer_id in other.roster.by_id and is_generation_accepted(
-            channel.connection.key_generation,
-            channel.connection.is_provisional,
-            other.roster.get_key_generation(channel.peer_id),
-        )
+        is_enrolled = is_sender_enrolled(channel, other)
         if not is_enrolled or context.ledger.timeline_id not in (b"", *other.recoveries):
             return
         unknown_peers = other.roster.bitmap >> context.roster.id_count << context.roster.id_count

@@ -10,6 +10,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.consensus.registry import get_sponsors
@@ -99,6 +100,7 @@ class RecoveryParticipant:
         context.messenger.serve(RestoreInitialRound, self._serve_initial_round, slot_count=1)
         context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
         context.messenger.admission.denial_callbacks.append(self._on_denied)
+        context.messenger.admission.on_unknown_proof = partial(self._apply_proof, is_from_member=False)
         context.messenger.admission.get_halt_proof = lambda: self._state.halt_proof
         context.messenger.admission.lacks_halt_proof = lambda: (
             context.is_halted and not self._state.halt_proof
@@ -314,8 +316,8 @@ class RecoveryParticipant:
         abandoned = context.ledger.changes[recovery.base_version :]
         if abandoned and context.peer_id >= context.roster.get_epoch(abandoned[0].round).id_count:
             key_generation = recovery.key_generations.get(context.peer_id, 0)
-            is_superseded = context.messenger.admission.key_generation < key_generation
-            return is_superseded or context.member not in recovery.members
+            has_other_certificate = context.messenger.admission.key_generation != key_generation
+            return has_other_certificate or context.member not in recovery.members
         return context.peer_id in recovery.removed
 
     async def _fetch_halt_proof(self, channel: Channel) -> None:
@@ -326,7 +328,7 @@ class RecoveryParticipant:
     def _on_denied(self, denied: Denied) -> None:
         self._apply_proof(denied.proof)
 
-    def _apply_proof(self, proof: bytes) -> None:
+    def _apply_proof(self, proof: bytes, is_from_member: bool = True) -> None:
         context = self._context
         if not proof or (context.is_halted and self._state.halt_proof):
             return
@@ -335,6 +337,9 @@ class RecoveryParticipant:
         except ValueError as error:
             logger.debug("ignoring an invalid proof of removal: %s", error)
             return
+        timeline_ids = [b"", *(change.timeline.id for change in changes if change.timeline)]
+        if not is_from_member and context.ledger.timeline_id not in timeline_ids:
+            return  # This peer's own recovery may have abandoned those of proof.
         for change in changes:
             # A later recovery may have started from a side that an earlier, abandoned one had removed.
             is_later = _get_first_round(change.timeline) > _get_first_round(context.roster.timeline)

@@ -192,7 +192,9 @@ def _is_on_other_branch(report: StoreReport, ledger: Ledger, branches: Branches)
     listings = [
         branch.contains(ledger)
         for branch in branches
-        if has_bit(decode_bitmap(branch.peers), report.peer_id) and report.latest_round >= branch.first_round
+        if has_bit(decode_bitmap(branch.peers), report.peer_id)
+        and report.latest_round >= branch.first_round
+        and not branch.is_other_box(report.peer_id, ledger)
     ]
     is_verified = (
         report.round == report.latest_round and ledger.find_record_hash(report.round) == report.record_hash
@@ -210,7 +212,12 @@ def _plan_fork(
     branches: Branches, ledger: Ledger, reports: list[StoreReport], rejoining: list[StoreReport]
 ) -> ForkPlan:
     others = [branch for branch in branches if not branch.contains(ledger)]
-    known_peers = {peer_id for branch in others for peer_id in list_bits(decode_bitmap(branch.peers))}
+    known_peers = {
+        peer_id
+        for branch in others
+        for peer_id in list_bits(decode_bitmap(branch.peers))
+        if not branch.is_other_box(peer_id, ledger)
+    }
     return ForkPlan(
         first_round=min(branch.first_round for branch in branches),
         branch_hash=next(branch.record_hash for branch in branches if branch.contains(ledger)),

@@ -33,8 +33,11 @@ class Access(enum.Enum):
     MEMBER = enum.auto()
     UNKNOWN = enum.auto()
     """The id may belong to a later roster. The peer is served nothing, but can be asked for that roster."""
+    UNENROLLED = enum.auto()
+    """The id was enrolled with another certificate. Another branch may have enrolled this one, so the peer is
+    asked like an UNKNOWN one, and then denied."""
     DENIED = enum.auto()
-    """The peer was removed, or its certificate was superseded or never enrolled."""
+    """The peer was removed, or its certificate was superseded."""
 
 
 class Denied(Message, frozen=True):
@@ -69,7 +72,11 @@ class Admission:
     def __init__(self, tasks: TaskOwner, directory: MemberDirectory) -> None:
         self.denial_callbacks: list[Callable[[Denied], None]] = []
         self.on_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
-        """May send requests on one channel of each UNKNOWN peer. The channel closes afterwards."""
+        """May send requests on one channel of each UNKNOWN or UNENROLLED peer. The channel closes afterwards."""
+        self.first_request_name = ""
+        """The type name of the first request of on_unknown_peer."""
+        self.on_unknown_proof: Callable[[bytes], None] = lambda proof: None
+        """Receives the Denied.proof of an UNKNOWN or UNENROLLED peer."""
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
         self.get_halt_proof: Callable[[], bytes] = lambda: b""
         """Returns the Denied.proof that has halted this peer, which passes it on."""
@@ -133,9 +140,7 @@ class Admission:
         A denial has the signed removal only with is_new, since a proof delays the close and so keeps queued data.
         """
         key_generation = channel.connection.key_generation
-        access = self._directory.get_access(
-            channel.peer_id, key_generation, channel.connection.is_provisional
-        )
+        access = self._get_access(channel)
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open
         ask = self.fetch_halt_proof if self.lacks_halt_proof() else self.on_unknown_peer
@@ -150,13 +155,30 @@ class Admission:
             self._close_unknown_channel(channel)
         return False
 
+    def _get_access(self, channel: Channel) -> Access:
+        connection = channel.connection
+        return self._directory.get_access(
+            channel.peer_id, connection.key_generation, connection.is_provisional
+        )
+
+    def on_unknown_request(self, channel: Channel, type_name: str) -> None:
+        """If both ends run on_unknown_peer, neither answers, and the timeout would close channel before the proof."""
+        if type_name == self.first_request_name and self._get_proof(channel.peer_id):
+            self._close_unknown_channel(channel)
+
+    def accepts_unknown_proof(self, channel: Channel) -> bool:
+        """A DENIED peer may replay a recovery that the operator has abandoned. See also is_awaited_denial."""
+        return (
+            self._get_access(channel) in (Access.UNKNOWN, Access.UNENROLLED) and not self.lacks_halt_proof()
+        )
+
     def _deny_channel(self, channel: Channel, key_generation: int, includes_removal: bool) -> None:
         self.denied_connection_count += 1
         peer_id = channel.peer_id
         if self._directory.get_address(peer_id) is None:
             reason = "this peer was removed from the roster"
-        elif channel.connection.is_provisional:
-            reason = "no committed change has enrolled this peer's certificate, or it was superseded by a later one"
+        elif self._get_access(channel) is Access.UNENROLLED:
+            reason = "no committed change has enrolled this peer's certificate"
         else:
             reason = "this peer's certificate was superseded by a later one"
         proof = self._get_proof(peer_id, includes_removal)
@@ -166,7 +188,9 @@ class Admission:
     def _close_unknown_channel(self, channel: Channel) -> None:
         if not channel.is_open:
             return
-        if proof := self._get_proof(channel.peer_id):
+        if self._get_access(channel) is Access.UNENROLLED:
+            self._deny_channel(channel, channel.connection.key_generation, includes_removal=False)
+        elif proof := self._get_proof(channel.peer_id):
             self._send_denial(channel, Denied("", NO_KEY_GENERATION, proof))
         else:
             channel.close()

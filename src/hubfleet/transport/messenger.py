@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeAlias, TypeVar
@@ -177,6 +178,8 @@ class Messenger:
         if (channel := self.accept_connection(connection)) is None:
             return
         is_member = self.admission.check_channel(channel)
+        if not is_member and self.admission.accepts_unknown_proof(channel):
+            self._read_unknown_proof(header)  # Also after this end's own denial.
         if not channel.is_open:
             return
         channel.received_time = get_time()
@@ -192,6 +195,8 @@ class Messenger:
                 if envelope.kind == Kind.REQUEST and self.admission.lacks_halt_proof():
                     # A timeout of this request would close the channel before the sender's Denied.
                     channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
+                elif envelope.kind == Kind.REQUEST:
+                    self.admission.on_unknown_request(channel, envelope.type_name)
                 return
             if envelope.kind == Kind.NOTIFICATION:
                 decoder, handler = self._subscriptions[envelope.type_name]
@@ -228,6 +233,13 @@ class Messenger:
             channel.served_request_count += 1
             get_reply = partial(serve_request, channel.peer_id, message, payload)
             self._tasks.spawn(self._send_reply(channel, envelope.request_id, service, get_reply))
+
+    def _read_unknown_proof(self, header: Buffer) -> None:
+        """Of the Denied of a peer outside the roster, only the proof is used, which the admin key has signed."""
+        with suppress(*_DECODE_ERRORS):
+            envelope = self._envelope_decoder.decode(header)
+            if envelope.type_name == Denied.__name__:
+                self.admission.on_unknown_proof(msgspec.msgpack.decode(envelope.body, type=Denied).proof)
 
     def on_close(self, connection: Connection) -> None:
         if channel := self._channels.pop(connection, None):

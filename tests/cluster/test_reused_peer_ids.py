@@ -1,0 +1,140 @@
+"""Two branches of the history have each enrolled a box with the same peer id, and meet only through such a box."""
+
+import shutil
+from contextlib import closing
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from hubfleet.model.files import encode_weights
+from tests.cluster.operated_fleet import OperatedFleet
+from tests.cluster.workload import create_tensors, wait_until
+
+SETTINGS = Settings(round_period=300.0, collect_timeout=180.0, heartbeat_interval=0.3)
+SURVIVORS = ("north-1", "north-2")
+LOST = tuple(f"south-{number}" for number in range(1, 6))
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with closing(OperatedFleet(tmp_path, {"north": 3, "south": 5, "east": 2, "west": 1}, SETTINGS)) as fleet:
+        yield fleet
+
+
+def run_enrolment(fleet, command, running_names, added_names, output_directory):
+    """Run command through the first of running_names, with only those peers running."""
+    fleet.start(*running_names)
+    wait_until(
+        lambda: fleet.clients[running_names[0]].get_status().heard_peer_count == len(running_names),
+        f"{running_names} are connected",
+    )
+    fleet.run_script(
+        f"hubfleet {command} --inventory {fleet.write_inventory('new.csv', added_names)} "
+        f"--output-directory {output_directory}",
+        HUBFLEET_PEER_DIRECTORY=str(fleet.get_peer_directory(running_names[0])),
+    )
+    wait_until(
+        lambda: all(fleet.clients[name].get_status().roster_version for name in running_names),
+        f"{running_names} have the new roster",
+    )
+    stop_peers(fleet, *running_names)
+
+
+def join_fleet(fleet, output_directory, name, member_names):
+    """Start member_names and the new peer name, and wait until they vote."""
+    (fleet.directory / output_directory / name).rename(fleet.get_peer_directory(name))
+    fleet.start(*member_names, name)
+    fleet.wait_until_voting(*member_names, name)
+
+
+def stop_peers(fleet, *names):
+    for name in names:
+        fleet.stop(name)
+
+
+@pytest.mark.parametrize("is_recovered_first", [False, True])
+@pytest.mark.parametrize(
+    ("recovered_names", "lost_bridge"),
+    [
+        pytest.param(["east-1"], None, id="lost-peer-dials"),
+        pytest.param(["east-1"], "east-2", id="unknown-lost-peer-dials"),
+        pytest.param(["west-1", "east-2"], "east-2", id="new-member-dials"),
+    ],
+)
+def test_lost_majority_halts_through_a_new_member_with_a_reused_id(
+    fleet, recovered_names, lost_bridge, is_recovered_first
+):
+    """Of the recovered fleet, only the first of recovered_names runs."""
+    fleet.provision([*SURVIVORS, *LOST], encode_weights(create_tensors(0)))
+    fleet.start(*SURVIVORS, *LOST)
+    fleet.wait_until_voting(*SURVIVORS, *LOST)
+    stop_peers(fleet, *SURVIVORS, *LOST)
+    steps = [
+        ("members add", LOST, ["east-1", "east-2"], "lost"),
+        ("recover --yes", SURVIVORS, recovered_names, "recovered"),
+    ]
+    for step in reversed(steps) if is_recovered_first else steps:
+        run_enrolment(fleet, *step)
+
+    def wait_until_halted(names):
+        wait_until(
+            lambda: all("recover" in (fleet.clients[name].get_status().fence_reason or "") for name in names),
+            f"{names} have halted",
+        )
+
+    if lost_bridge:
+        join_fleet(fleet, "lost", lost_bridge, LOST)
+        stop_peers(fleet, *LOST, lost_bridge)
+    join_fleet(fleet, "recovered", recovered_names[0], SURVIVORS)
+    stop_peers(fleet, *SURVIVORS)
+
+    if lost_bridge:
+        fleet.start(lost_bridge)
+        wait_until_halted([lost_bridge])
+    fleet.start(*LOST)
+
+    wait_until_halted(LOST)
+    assert fleet.clients[recovered_names[0]].get_status().fence_reason is None
+
+
+@pytest.mark.parametrize("bridge", ["east-1", "west-1"])
+def test_fork_is_reported_through_a_peer_with_a_reused_id(fleet, bridge):
+    """The first roster is founded twice. east-1 has the lower key generation, and west-1 the higher one."""
+    founders, peers_directory = ("north-1", "north-2", "north-3"), fleet.directory / "fleet" / "peers"
+    fleet.provision(founders, encode_weights(create_tensors(0)))
+    shutil.copytree(peers_directory, fleet.directory / "image")
+    other_name = "west-1" if bridge == "east-1" else "east-1"
+    for name in ("east-1", "west-1"):
+        run_enrolment(fleet, "members add", founders, [name], "added")
+        if name == bridge:
+            join_fleet(fleet, "added", name, founders)
+            stop_peers(fleet, *founders, name)
+        (fleet.directory / name).mkdir()
+        for founder in founders:
+            (peers_directory / founder).rename(fleet.directory / name / founder)
+            shutil.copytree(fleet.directory / "image" / founder, peers_directory / founder)
+    for founder in founders:
+        shutil.rmtree(peers_directory / founder)
+        (fleet.directory / other_name / founder).rename(peers_directory / founder)
+    join_fleet(fleet, "added", other_name, founders)
+
+    fleet.start(bridge)
+
+    def get_branch_peers(name):
+        fork = fleet.clients[name].get_status().fork
+        return fork and {branch.is_own: branch.peers for branch in fork.branches}
+
+    expected = {True: sorted([*founders, other_name]), False: ["#3"]}
+    wait_until(
+        lambda: all(get_branch_peers(name) == expected for name in expected[True]),
+        f"the branches are {expected}",
+    )
+    wait_until(lambda: get_branch_peers(bridge), f"{bridge} reports the fork")
+    assert fleet.clients[bridge].get_status().fork.is_stopped
+    fleet.wait_until_voting(*founders, other_name)
+
+    output = fleet.run_script("hubfleet recover --yes")
+
+    assert "Survivors: 4 of 4" in output and "Abandoned, with" not in output
+    fleet.wait_until_voting(*founders, other_name)
+    assert not fleet.clients[bridge].get_status().is_voter
