@@ -1,7 +1,10 @@
 """The operator copies a missing round into archive/ of a member."""
 
+import errno
+
 import pytest
 
+from hubfleet.distribution.archive_holders import CopyState, KeepRounds
 from simulator import store
 from tests.simulation.test_recovery import open_simulation
 
@@ -25,3 +28,73 @@ def test_damaged_file_does_not_hide_its_intact_duplicate(damaged_directory, suff
         host.start()
 
         assert simulation.call_peer(host, lambda peer: peer.get_model(2))
+
+
+def copy_round_without_sync(host, round_number):
+    """Replace the files of round_number in archive/ as `cp` does, and return their paths."""
+    files = host.disk.files
+    paths = [path for path in files.get_files() if path.startswith(f"archive/{round_number:010}")]
+    for path in paths:
+        content = files.get_file(path).data
+        files.create(path)
+        files.write(path, 0, content)
+    assert len(paths) == 2 and not any(map(files.read_durable, paths))
+    return paths
+
+
+def request_copy_state(simulation, host, round_number):
+    """Return the answer of host to a periodic check, which needs no verification."""
+
+    async def send_request(peer):
+        history = peer.components.history
+        request = KeepRounds((round_number,), history.get_branch(round_number))
+        return (await history.call(host.id, request, list[CopyState]))[0][0]
+
+    return simulation.call_peer(simulation.hosts[-1], send_request)
+
+
+@pytest.mark.parametrize("procedure", ["restart", "move", "restore"])
+def test_only_a_copied_store_waits_for_its_archive_and_no_store_confirms_an_unsynced_round(procedure):
+    with open_simulation(1, 1, 1) as simulation:
+        host = simulation.hosts[0]
+        simulation.wait_for_round(20, simulation.hosts)
+        host.kill()
+        if procedure == "move":
+            host.move_store()
+        elif procedure == "restore":
+            host.restore_disk(host.disk.files.copy_files())
+        paths = copy_round_without_sync(host, 1)
+        host.disk.min_latency = 0.3
+
+        def is_durable():
+            return all(map(host.disk.files.read_durable, paths))
+
+        host.start()
+        simulation.run_until(lambda: host.peer.components.context.messenger.is_started, 60, "the start")
+
+        assert is_durable() == (procedure != "restart")
+        for _ in range(60):
+            if request_copy_state(simulation, host, 1) == CopyState.KEPT:
+                break
+            simulation.run_for(0.5)
+        else:
+            pytest.fail("round 1 is not confirmed")
+        assert is_durable()
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_restored_round_whose_fsync_fails_is_not_confirmed(is_running):
+    with open_simulation(1, 1, 1) as simulation:
+        host = simulation.hosts[0]
+        simulation.wait_for_round(8, simulation.hosts)
+        if not is_running:
+            host.kill()
+        host.fail_syncs(errno.EIO, tuple(copy_round_without_sync(host, 1)))
+
+        if is_running:
+            assert not simulation.call_peer(host, lambda peer: peer.components.history.verify_round(1))
+        else:
+            host.start()
+            simulation.run_for(1.0)
+            assert not host.peer.components.store.unsynced_rounds
+        assert request_copy_state(simulation, host, 1) != CopyState.KEPT

@@ -142,7 +142,6 @@ def test_committed_change_reports_the_directories_that_cannot_be_renamed(
         calls.append(original_rename(*arguments))
 
     monkeypatch.setattr("hubfleet.cli.roster_operation.commit_change", Mock(return_value=1))
-    monkeypatch.setattr("hubfleet.provisioning.enrolment.sync_file_system", Mock())
     monkeypatch.setattr(os, "rename", rename_until_full)
 
     members.RosterOperation(None, admin, ledger, edit, timeout=1, as_json=True).commit()

@@ -77,6 +77,7 @@ class ArchiveCopies:
             [
                 self._checks.run(self._changed),
                 self._fetches.run(self._changed),
+                self._store.sync_archive(),
                 self._verify_suspect_rounds(),
                 self._retry_failed_operations(),
                 self._report_hung_operations(),
@@ -207,6 +208,8 @@ class ArchiveCopies:
 
     async def _serve_keep_rounds(self, sender: int, request: KeepRounds, payload: Buffer) -> Reply:
         self._store.check_responsive()
+        if request.max_age is None and not self._store.unsynced_rounds.isdisjoint(request.rounds):
+            return [CopyState.PENDING] * len(request.rounds), b""
         context, start_time = self._context, get_time()
         deadline = start_time + (0.0 if request.max_age is None else context.heartbeat_interval)
         if not await context.ledger_changed.wait_until(

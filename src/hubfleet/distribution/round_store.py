@@ -6,6 +6,9 @@ an archive copy, so that the retention obligation survives a restart.
 The index says what was written, not what the disk still holds. So a failed read or write makes every round a suspect,
 which counts as no copy until it is verified again. A damaged file leaves the index, and is read again until it is
 replaced or removed, since the error may be transient.
+
+An operator restores a round into archive/ with `cp`, which syncs nothing. So each verification syncs such a file, and
+so does sync_archive after each start.
 """
 
 import asyncio
@@ -35,6 +38,7 @@ from hubfleet.storage.durable import (
     is_damage,
     replace_file,
     stage_replacement,
+    suppress_read_only,
 )
 from hubfleet.storage.spare_files import SpareFiles
 
@@ -89,6 +93,8 @@ class RoundStore:
         """The rounds that were stored before the latest failure of the disk, and are not verified since."""
         self.unreadable_rounds: set[int] = set()
         """The suspect rounds of which a read has failed without showing damage. Their files stay."""
+        self.unsynced_rounds: set[int] = set()
+        """The rounds that load has found in archive/, and that sync_archive has not reached."""
         self.read_error_time = -math.inf
         """The time of the latest read error that is retried."""
         self.write_error_time = -math.inf
@@ -135,6 +141,7 @@ class RoundStore:
                 round_number = int(match[1])
                 rounds[round_number] = None
                 self._index_file(round_number, bytes.fromhex(match[2]) if match[2] else None)
+        self.unsynced_rounds = set(self.archived_rounds)
 
     def remove_partial_files(self) -> None:
         """Create the directories, and remove what an interrupted write left or a restored file replaces. Blocks."""
@@ -163,6 +170,27 @@ class RoundStore:
         for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):
             with suppress(FileNotFoundError):
                 self._disk.sync_directory(directory)
+
+    async def sync_archive(self) -> None:
+        """Sync the files of unsynced_rounds, after sync_directories. A round whose fsync fails becomes a suspect."""
+        for number in sorted(self.unsynced_rounds, reverse=True):
+            names = [_format_model_name(number, sha256) for sha256 in self.list_models(number)]
+            try:
+                await self._run_on_disk(partial(self._sync_archived, [_format_record_name(number), *names]))
+            except OSError as error:
+                logger.warning("cannot sync round %d: %s", number, error)
+                if number in self.archived_rounds:
+                    self.suspect_rounds.add(number)
+            self.unsynced_rounds.discard(number)
+
+    def _sync_archived(self, names: list[str]) -> bool:
+        """Return whether any of names is in archive/."""
+        is_found = False
+        for name in names:
+            with suppress(FileNotFoundError), suppress_read_only():
+                self._disk.sync_file(f"{ARCHIVE_DIRECTORY}/{name}")
+                is_found = True
+        return is_found
 
     def is_conflicting(self, commit: Commit) -> bool:
         return self._context.ledger.is_conflicting(commit.round, commit.record.hash)
@@ -250,6 +278,24 @@ class RoundStore:
         except FileNotFoundError:
             return read_path(f"{ARCHIVE_DIRECTORY}/{name}")
 
+    def _read_durably(self, name: str, read: Callable[[], ResultT]) -> ResultT:
+        """Call read, which evicts the cache, and then sync the file if it is in archive/: a `cp` may end during read.
+
+        Dirty pages are not evicted. After a failed fsync they are, so a second read shows what the device holds.
+        """
+        result = read()
+        try:
+            if self._sync_archived([name]):
+                self._disk.sync_directory(ARCHIVE_DIRECTORY)
+        except OSError:
+            return read()
+        return result
+
+    def _read_record(self, round_number: int, use_cache: bool) -> bytes:
+        name = _format_record_name(round_number)
+        read = partial(self._read, name, use_cache=use_cache)
+        return read() if use_cache else self._read_durably(name, read)
+
     async def _retry_read(self, read: Callable[[], ResultT], round_number: float = math.inf) -> ResultT:
         """Retry read until it succeeds or is_damage holds, since a transient error must not set a fence.
 
@@ -271,9 +317,8 @@ class RoundStore:
             return self._commits[round_number]
         if round_number not in self._records:
             return None
-        name = _format_record_name(round_number)
         try:
-            data = await self._retry_read(lambda: self._read(name, use_cache=use_cache), round_number)
+            data = await self._retry_read(lambda: self._read_record(round_number, use_cache), round_number)
             commit = self._decode_commit(round_number, data)
         except (OSError, ValueError) as error:
             if round_number in self._records:
@@ -309,22 +354,26 @@ class RoundStore:
             return
         max_delay = MAX_DAMAGE_RETRY_HEARTBEATS * self._context.heartbeat_interval
         damage.retry_time = get_time() + min(get_time() - damage.start_time, max_delay)
+        name = _format_model_name(round_number, sha256) if sha256 else _format_record_name(round_number)
         try:
             if sha256:
                 await self._run_on_disk(lambda: self._check_model_file(round_number, sha256))
             else:
-                name = _format_record_name(round_number)
-                self._decode_commit(
-                    round_number, await self._run_on_disk(lambda: self._read(name, use_cache=False))
-                )
-            if round_number in self.recent_rounds:  # A failed write may have replaced the file.
-                await self._run_on_disk(self.sync_directories)
+                data = await self._run_on_disk(lambda: self._read_record(round_number, use_cache=False))
+                self._decode_commit(round_number, data)
+            if round_number in self.recent_rounds:  # A failed write or a `cp` may have replaced the file.
+                await self._run_on_disk(partial(self._sync_recent, name))
         except (OSError, ValueError):
             return
         if self._damaged_files.get(key) is damage:
             logger.info("the %s of round %d is intact again", "model" if sha256 else "record", round_number)
             self._index_file(round_number, sha256)
             self.changed.notify()
+
+    def _sync_recent(self, name: str) -> None:
+        with suppress(FileNotFoundError):
+            self._disk.sync_file(f"{RECENT_DIRECTORY}/{name}")
+        self.sync_directories()
 
     def _index_file(self, round_number: int, sha256: bytes | None) -> None:
         self._damaged_files.pop((round_number, sha256), None)
@@ -354,7 +403,11 @@ class RoundStore:
         return bool(await self._run_check(round_number, sha256, check_file))
 
     def _check_model_file(self, round_number: int, sha256: bytes) -> bool:
-        name, hasher, offset = _format_model_name(round_number, sha256), hashlib.sha256(), 0
+        name = _format_model_name(round_number, sha256)
+        return self._read_durably(name, partial(self._check_hash, name, sha256))
+
+    def _check_hash(self, name: str, sha256: bytes) -> bool:
+        hasher, offset = hashlib.sha256(), 0
         while data := self._read(name, offset, MAX_CHUNK_BYTES, use_cache=offset > 0):
             hasher.update(data)
             offset += len(data)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Literal
 
 import msgspec
@@ -60,9 +60,12 @@ class Peer:
         disk: Disk,
         rng: random.Random,
         keyring: Keyring,
+        sync_files: Callable[[Sequence[str]], None] = lambda subdirectories: None,
     ) -> None:
+        """sync_files is PeerDirectory.sync_files, for a disk to which other programs can copy files."""
         self.layout = Layout(genesis.model_header, genesis.statistics)
         self._read_initial_model = read_initial_model
+        self._sync_files = sync_files
         self._network = network
         self.genesis = genesis
         self._context = context = PeerContext(peer_id, genesis, network, disk, rng, keyring)
@@ -101,7 +104,7 @@ class Peer:
 
     async def _start(self) -> None:
         context, components = self._context, self.components
-        await open_store(components, self._read_initial_model)
+        await open_store(components, self._read_initial_model, self._sync_files)
         await context.messenger.start()
         for component in (
             components.disseminator,

@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
+from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
+from hubfleet.distribution.round_store import RECENT_DIRECTORY
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import Commit
 from hubfleet.peer.components import PeerComponents
@@ -14,7 +16,11 @@ from hubfleet.storage.durable import STORE_VERSION, suppress_read_only
 logger = logging.getLogger(__name__)
 
 
-async def open_store(components: PeerComponents, read_initial_model: Callable[[], bytes]) -> None:
+async def open_store(
+    components: PeerComponents,
+    read_initial_model: Callable[[], bytes],
+    sync_files: Callable[[Sequence[str]], None],
+) -> None:
     """Return once the store is usable. While the disk fails, this retries and storage_error names the cause.
 
     An intact store opens on a read-only disk, since it may have the last copy of a round or an update.
@@ -31,7 +37,7 @@ async def open_store(components: PeerComponents, read_initial_model: Callable[[]
         await _check_migration(components)
     components.store.model_lost_callbacks.append(components.catch_up.on_model_lost)
     # The state file names the held round, so the files of that round must be durable first.
-    await state.retry_disk_operation(lambda: _sync_rounds(components))
+    await state.retry_disk_operation(lambda: _sync_store(components, sync_files))
     context.tasks.spawn(state.run())
     if must_save:
         await state.save()
@@ -47,9 +53,23 @@ async def _listen_during_slow_start(components: PeerComponents) -> None:
     await components.context.messenger.open_listener()
 
 
-async def _sync_rounds(components: PeerComponents) -> None:
-    with suppress_read_only():
-        await components.context.disk.run(components.store.sync_directories)
+async def _sync_store(components: PeerComponents, sync_files: Callable[[Sequence[str]], None]) -> None:
+    """A killed process may have left names that are not durable, and an operator's `cp` or `mv` whole files.
+
+    Only a copied store, whose source may be deleted, waits for archive/. ArchiveCopies syncs that of any other.
+    """
+    state, store = components.state, components.store
+    is_copy = state.is_moved or state.incarnation is None
+    subdirectories = [RECENT_DIRECTORY, UPDATE_DIRECTORY, *([ABANDONED_DIRECTORY] if is_copy else [])]
+
+    def sync_all_but_archive() -> None:
+        sync_files(subdirectories)
+        with suppress_read_only():
+            store.sync_directories()
+
+    await components.context.disk.run(sync_all_but_archive)
+    if is_copy:
+        await store.sync_archive()
 
 
 async def _discard_foreign_records(components: PeerComponents) -> None:

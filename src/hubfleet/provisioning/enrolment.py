@@ -16,7 +16,7 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Member
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.credentials import choose_key_generation
-from hubfleet.provisioning.files import link_or_copy, sync_file_system
+from hubfleet.provisioning.files import link_or_copy, list_ancestors, list_tree, sync_path
 from hubfleet.provisioning.fleet import build_configs
 from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
 from hubfleet.provisioning.validation import InventoryRow
@@ -115,7 +115,8 @@ class Enrolment:
                 self._admin.issue_peer_directory(directory.path, config, self.key_generation)
                 directory.genesis_path.unlink()
                 link_or_copy(first.genesis_path, directory.genesis_path)
-            sync_file_system(self.pending_directory)
+            for path in (*list_tree(self.pending_directory), *list_ancestors(self.pending_directory)):
+                sync_path(path)
             rollback.pop_all()
 
     def discard_directories(self) -> None:
@@ -132,7 +133,7 @@ class Enrolment:
                 self._retire_directory(path.name)
                 paths[index] = path.rename(self._output_directory / path.name)
             self.pending_directory.rmdir()
-            sync_file_system(self._output_directory)
+            sync_path(self._output_directory)
         except OSError as error:
             on_warning(
                 f"the change has committed, but moving the new directories out of {self.pending_directory} "
@@ -148,3 +149,4 @@ class Enrolment:
             # A recovery that abandons an enrolment issues its id again.
             retired_path = _find_unused_path(retired_directory / f"{name}-{former.peer_id}")
             (self._output_directory / name).rename(retired_path)
+            sync_path(retired_directory)

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import itertools
 import os
 import shutil
 from pathlib import Path
@@ -22,10 +23,23 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def list_tree(directory: Path) -> list[Path]:
+    """Return directory and everything under it. Symbolic links under it are listed, but not entered."""
+    return [directory, *directory.rglob("*")]
+
+
+def list_ancestors(path: Path) -> list[Path]:
+    """Return the readable directories on the file system of path that lead to it. Raises OSError."""
+    device = path.stat().st_dev
+    ancestors = itertools.takewhile(lambda parent: parent.stat().st_dev == device, path.resolve().parents)
+    return [parent for parent in ancestors if os.access(parent, os.R_OK)]
+
+
 def sync_file_system(directory: Path) -> None:
     """Make everything under directory durable, at less cost than an fsync for each file. Raises OSError.
 
-    Unlike os.sync, it reports errors, and does not wait for the machine's other file systems.
+    Unlike os.sync, it reports errors, and does not wait for the machine's other file systems. It does wait
+    for the dirty data of all other programs on this one, so nothing with a deadline may call it.
     """
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:

@@ -6,7 +6,7 @@ import logging
 import os
 import stat
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -16,7 +16,8 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import PeerId
-from hubfleet.provisioning.files import SECRET_MODE, sync_file_system
+from hubfleet.provisioning.files import SECRET_MODE, list_ancestors, list_tree, sync_path
+from hubfleet.storage.durable import suppress_read_only
 from hubfleet.transport.address import parse_address
 from hubfleet.transport.credentials import CertificateKeyring, Credentials, read_certificate
 
@@ -81,17 +82,26 @@ class PeerDirectory:
         with _translate_errors(self.initial_model_path):
             return self.initial_model_path.read_bytes()
 
-    def sync_files(self) -> None:
-        """Make the files durable that an operator has copied or moved here. Blocks.
+    def sync_files(self, subdirectories: Sequence[str]) -> None:
+        """Make the files durable that an operator may have copied or moved here. Blocks.
 
-        An error is only logged, since it may concern any file of the file system, and a failing disk may still have
-        the last copy of a round or an update.
+        Those are the provisioned files, the files directly in data_path, and all under its subdirectories. An error
+        is only logged, since a failing disk may still have the last copy of a round or an update.
         """
-        for path in (self.data_path, self.path):
-            try:
-                sync_file_system(path)
-            except OSError as error:
-                logger.warning("cannot sync the file system: %s", error)
+        paths = [self.path, self.config_path, self.ca_path, self.certificate_path, self.key_path]
+        paths += [self.token_path, self.genesis_path, self.initial_model_path, self.data_path]
+        for path in list(paths):
+            with _log_sync_error(path):
+                paths += list_ancestors(path)
+        with _log_sync_error(self.data_path):
+            paths += filter(os.path.isfile, self.data_path.iterdir())
+        for name in subdirectories:
+            with _log_sync_error(self.data_path / name):
+                paths += list_tree(self.data_path / name)
+        for path in dict.fromkeys(paths):
+            with _log_sync_error(path):
+                if path.is_file() or path.is_dir():  # Opening a FIFO would block.
+                    sync_path(path)
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
@@ -128,6 +138,15 @@ def restrict_secret_mode(path: Path) -> None:
                 f"{path} has mode {mode:04o}, and cannot be given mode 0600: {error.strerror}"
             ) from error
         logger.warning("%s had mode %04o, so other users may have read it; it now has mode 0600", path, mode)
+
+
+@contextlib.contextmanager
+def _log_sync_error(path: Path) -> Iterator[None]:
+    try:
+        with contextlib.suppress(FileNotFoundError), suppress_read_only():
+            yield
+    except OSError as error:
+        logger.warning("cannot sync %s: %s", path, error)
 
 
 @contextlib.contextmanager

@@ -117,7 +117,6 @@ async def _serve_peer(
     config = directory.config
     async with AsyncExitStack() as resources:
         resources.callback(disk.close)
-        await disk.run(directory.sync_files)
         keyring = await disk.run(lambda: open_keyring(directory))
         credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
         network = await disk.run(lambda: TlsNetwork(config.listen_address, *credential_paths))
@@ -130,6 +129,7 @@ async def _serve_peer(
             disk,
             random.Random(),
             keyring,
+            directory.sync_files,
         )
         buffer_bytes = max(peer.layout.model_size, peer.layout.vector_size)
         transfer_count = count_transfer_slots(list_memory_limits(), buffer_bytes)
