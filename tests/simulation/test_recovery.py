@@ -46,7 +46,7 @@ def freeze_survivors(simulation, via):
 
 
 def install_draft(simulation, via, draft, order):
-    installation = draft.create_installation(order, sign_as_admin, {})
+    installation = draft.create_installation(order, sign_as_admin, {}, int(1000 * simulation.now))
     hosts = tuple(simulation.all_hosts[peer_id] for peer_id in draft.recovery_status.plan.survivors)
     simulation.membership.pending[installation.request.change.data] = RosterVersion(
         hosts, simulation.settings

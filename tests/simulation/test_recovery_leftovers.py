@@ -7,7 +7,7 @@ from hubfleet.errors import ConflictError
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.recovery_status import collect_recovery_status
 from hubfleet.provisioning.recovery import RecoveryDraft
-from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.provisioning.validation import InventoryRow, compute_staleness_limit
 from simulator import Simulation, store
 from tests.simulation.test_recovery import (
     collect_status,
@@ -236,3 +236,16 @@ def test_pruned_round_is_listed_as_missing_if_its_kept_record_is_lost():
         restart_survivors(simulation, survivors)
 
         assert collect_status(simulation, via).plan.missing_rounds == [2, 4]
+
+
+def test_recovery_with_new_peers_lowers_max_staleness_to_their_limit():
+    limit = compute_staleness_limit(8)
+    settings = Settings(round_period=0.0, collect_timeout=15.0, max_staleness=limit)
+    with Simulation(create_config(4, 4, settings=settings)) as simulation:
+        start_fleet(simulation)
+        restart_survivors(simulation, simulation.hosts[:2])
+        recovery_status = collect_status(simulation, simulation.hosts[0])
+
+    draft = RecoveryDraft(recovery_status, [InventoryRow("new", "new", "10.9.0.1:7400")])
+
+    assert draft.edit.get_changed_settings().max_staleness == compute_staleness_limit(9) < limit

@@ -1,5 +1,6 @@
 """The recover command: continue one branch of a fork, or the history of a majority that is lost for good."""
 
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated
@@ -85,7 +86,8 @@ def _run_recovery(
             enrolment = Enrolment(admin, draft.parent, added, output_directory)
             enrolment.write_directories([member for member in draft.members if member.id in added])
             key_generations = dict.fromkeys(added, enrolment.key_generation)
-        client.install_recovery(draft.create_installation(order, admin.sign, key_generations))
+        unix_time_ms = time.time_ns() // 10**6
+        client.install_recovery(draft.create_installation(order, admin.sign, key_generations, unix_time_ms))
     except BaseException:
         print_diagnostic("The recovery is unfinished, and survivors may be frozen. Run the command again.")
         if enrolment:
@@ -149,6 +151,8 @@ def _describe_recovery(
     if edit.removed:
         names = [parent.roster.get_name(peer_id) for peer_id in edit.removed]
         yield f"Lost, and locked out for good: {_format_list(names)}."
+    if (max_staleness := edit.settings.max_staleness) != parent.roster.settings.max_staleness:
+        yield f"--max-staleness falls to {max_staleness}, which is the limit with the new peers."
     quorum_size = compute_quorum_size(draft.member_count)
     roster = f"{draft.member_count} members ({len(edit.added)} new) and a quorum of {quorum_size}"
     if not is_recovered:

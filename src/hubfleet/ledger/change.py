@@ -51,6 +51,14 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     """The peers whose unsettled updates the operator accepts to lose through this change."""
     extends_window: bool = False
     """No update expires with this change's round. Set by a recovery, except one of store version 1 to 3."""
+    recovery_generation: _Count = 0
+    """The Unix time in milliseconds at which a recovery was signed, or more if that does not exceed the value of
+    the recovery before it. Store versions 1 to 3 never set it."""
+
+    @property
+    def recovery_rank(self) -> tuple[int, int]:
+        """Of two recoveries, the one with the higher rank has abandoned the history of the other, or continues it."""
+        return self.recovery_generation, self.timeline.first_round if self.timeline else 0
 
 
 class SignedChange(msgspec.Struct, frozen=True, array_like=True):

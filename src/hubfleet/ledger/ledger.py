@@ -136,6 +136,12 @@ class Ledger:
         entries = self.changes if self.roster.timeline else ()
         return {timeline.id: entry for entry in entries if (timeline := entry.signed.decode().timeline)}
 
+    @property
+    def recovery_rank(self) -> tuple[int, int]:
+        """The Change.recovery_rank of the latest recovery, or (0, 0) if there was none."""
+        entry = self.recoveries.get(self.timeline_id)
+        return entry.signed.decode().recovery_rank if entry else (0, 0)
+
     def find_record_hash(self, round_number: int) -> bytes | None:
         """Return the hash of round_number on this branch, or None if it is later or precedes the ancestry."""
         if round_number == self.round:

@@ -342,7 +342,7 @@ class RecoveryParticipant:
             return  # This peer's own recovery may have abandoned those of proof.
         for change in changes:
             # A later recovery may have started from a side that an earlier, abandoned one had removed.
-            is_later = _get_first_round(change.timeline) > _get_first_round(context.roster.timeline)
+            is_later = change.recovery_rank > context.ledger.recovery_rank
             if change.timeline and is_later and (context.is_halted or self._is_excluded(change)):
                 self._halt(
                     f"the fleet was recovered without this peer in round {change.timeline.first_round}", proof

@@ -14,7 +14,7 @@ from hubfleet.peer.recovery_participant import InstallRecovery
 from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, FreezeOrder, create_timeline_id
 from hubfleet.peer.recovery_status import Installation, RecoveryStatus
 from hubfleet.provisioning.roster_edit import RosterEdit
-from hubfleet.provisioning.validation import InventoryRow
+from hubfleet.provisioning.validation import InventoryRow, compute_staleness_limit
 from hubfleet.runtime.text import format_list
 
 Signer: TypeAlias = Callable[[str, bytes], bytes]
@@ -84,6 +84,9 @@ class RecoveryDraft:
             )
         if (edit.settings.hub_count or 0) > self.member_count:
             edit.update_settings(hub_count=0)
+        staleness_limit = compute_staleness_limit(parent.roster.id_count + len(edit.added))
+        if edit.added and edit.settings.max_staleness > staleness_limit:
+            edit.update_settings(max_staleness=staleness_limit)  # No other command can without a quorum.
         self.members = edit.build_members()
 
     @property
@@ -109,7 +112,7 @@ class RecoveryDraft:
         return msgspec.structs.replace(order, signature=sign(FREEZE_PURPOSE, order.encode_signed_fields()))
 
     def create_installation(
-        self, order: FreezeOrder, sign: Signer, key_generations: Mapping[int, int]
+        self, order: FreezeOrder, sign: Signer, key_generations: Mapping[int, int], unix_time_ms: int = 0
     ) -> Installation:
         """The draft must be that of the survey which answered order."""
         parent, plan = self.parent, self.recovery_status.plan
@@ -128,6 +131,7 @@ class RecoveryDraft:
             key_generations=dict(key_generations),
             timeline=Timeline(order.timeline_id, parent.round + 1),
             extends_window=True,
+            recovery_generation=max(unix_time_ms, parent.recovery_rank[0] + 1),
         )
         request = InstallRecovery(
             change, parent.record.hash, self.recovery_status.model, tuple(plan.unarchived_rounds)

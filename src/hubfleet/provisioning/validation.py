@@ -189,9 +189,14 @@ def validate_settings(settings: Settings, peer_count: int) -> None:
     validate_max_staleness(settings.max_staleness, peer_count)
 
 
+def compute_staleness_limit(id_count: int) -> int:
+    """Return the largest max_staleness for which the settled keys of id_count peer ids fit MAX_SETTLED_BYTES."""
+    return MAX_SETTLED_BYTES // (math.ceil(id_count / 8) + _SETTLED_ENTRY_BYTES)
+
+
 def validate_max_staleness(max_staleness: int, id_count: int) -> None:
-    """Raise ConfigurationError unless the settled keys of id_count peer ids fit MAX_SETTLED_BYTES."""
-    limit = MAX_SETTLED_BYTES // (math.ceil(id_count / 8) + _SETTLED_ENTRY_BYTES)
+    """Raise ConfigurationError unless max_staleness is within the limit for id_count peer ids."""
+    limit = compute_staleness_limit(id_count)
     if not 0 <= max_staleness <= limit:
         raise ConfigurationError(
             f"--max-staleness must be between 0 and {limit} for {id_count} peers, not {max_staleness}"

@@ -1,0 +1,87 @@
+"""Of two recoveries that do not know of each other, the later command counts, whatever their round numbers."""
+
+import pytest
+
+from tests.simulation.test_recovery import open_simulation, recover_fleet, wait_for_rounds
+from tests.simulation.test_recovery_halts import wait_until_halted
+from tests.simulation.test_recovery_survivors import commit_without, restart_survivors
+
+
+def allow_several_histories(simulation):
+    """This callback assumes a single history of roster changes."""
+    simulation.start_callbacks.remove(simulation.operator._watch_roster)
+
+
+def is_halted(host):
+    return host.peer.components.context.is_halted
+
+
+def recover_two_sites(simulation):
+    """Recover one site and lose it. Then recover a second site, in a lower round. Return the hosts of both."""
+    first_site, second_site = simulation.hosts[:3], simulation.hosts[3:7]
+    commit_without(simulation, second_site, 5)
+    allow_several_histories(simulation)
+    recovery_rounds = []
+    for survivors in (first_site, second_site):
+        restart_survivors(simulation, survivors)
+        recovery_rounds.append(recover_fleet(simulation, survivors[0]).parent.round + 1)
+        wait_for_rounds(simulation, survivors, recovery_rounds[-1] + 2)
+    assert recovery_rounds[1] < recovery_rounds[0]
+    return first_site, second_site
+
+
+def restart_wiped_member(simulation, wiped, reachable_hosts):
+    """The wiped host has only its first roster, and meets reachable_hosts before any other peer."""
+    wiped.kill()
+    wiped.wipe_disk()
+    simulation.partition([wiped], simulation.list_other_hosts([wiped, *reachable_hosts]))
+    for host in (*reachable_hosts, wiped):
+        host.start()
+    simulation.run_for(60.0)
+    simulation.heal_all()
+
+
+def test_abandoned_recovery_does_not_halt_the_members_of_a_later_one():
+    with open_simulation(3, 4, 2) as simulation:
+        abandoned, (*members, wiped) = recover_two_sites(simulation)
+
+        restart_wiped_member(simulation, wiped, abandoned[:1])
+        simulation.run_for(120.0)
+
+        assert not any(map(is_halted, members))
+        wait_for_rounds(simulation, members, members[0].ledger.round + 3)
+
+
+@pytest.mark.xfail(strict=True, reason="a wiped store cannot know that a later recovery has kept its peer")
+def test_wiped_member_rejoins_after_meeting_a_peer_of_an_abandoned_recovery():
+    with open_simulation(3, 4, 2) as simulation:
+        abandoned, (*_, wiped) = recover_two_sites(simulation)
+
+        restart_wiped_member(simulation, wiped, abandoned[:1])
+        simulation.run_for(120.0)
+
+        assert not is_halted(wiped)
+
+
+def test_recovered_majority_halts_for_a_later_recovery_in_a_lower_round():
+    with open_simulation(3, 6) as simulation:
+        survivors, lost = simulation.hosts[:3], simulation.hosts[3:]
+        backups = [host.create_backup() for host in survivors]
+        commit_without(simulation, [], 5)
+        allow_several_histories(simulation)
+        for host in lost[:5]:
+            host.kill()
+            host.wipe_disk()
+        restart_survivors(simulation, simulation.hosts)
+        first_draft = recover_fleet(simulation, survivors[0])
+        assert not first_draft.edit.removed
+        wait_for_rounds(simulation, simulation.hosts, first_draft.parent.round + 3)
+        for host, backup in zip(survivors, backups, strict=True):
+            host.restore_backup(backup, "copy")
+        restart_survivors(simulation, survivors)
+        assert recover_fleet(simulation, survivors[0]).parent.round < first_draft.parent.round
+
+        for host in lost:
+            host.start()
+
+        wait_until_halted(simulation, lost)
