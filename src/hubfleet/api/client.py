@@ -31,6 +31,7 @@ from hubfleet.errors import (
     ApiConnectionError,
     ConfigurationError,
     HubfleetError,
+    InvalidUpdateError,
     NotFoundError,
     PrunedError,
     UnavailableError,
@@ -80,6 +81,8 @@ class Client:
         self._request_timeout = request_timeout
         self._model_buffers = BufferRecycler()
         self._base_hashes = BaseHashes()
+        self._returned_round: int | None = None
+        """Of the last result of wait_for_model."""
 
     @classmethod
     def from_peer_directory(
@@ -89,17 +92,23 @@ class Client:
         return cls(directory.config.api_address, directory.read_token(), request_timeout)
 
     def wait_for_model(self, min_round: int = 0, timeout: float | None = None) -> Model:
-        """Return the peer's latest model once its round is at least min_round. Raises TimeoutError."""
+        """Return the peer's latest model once its round is at least min_round. Raises TimeoutError.
+
+        If min_round follows the round of the previous result, and a recovery has put the peer below that round,
+        the result is the latest model of the recovered history, whose round is lower.
+        """
         deadline = _compute_deadline(timeout)
+        is_continuation = self._returned_round is not None and min_round == self._returned_round + 1
 
         def fetch_latest_model() -> Model:
-            status = self._wait_for_round(min_round, deadline, timeout)
+            status = self._wait_for_round(min_round, deadline, timeout, is_continuation)
             assert status.round is not None and status.model_hash is not None
             try:
                 model_file = self._download_model(status.round, status.model_hash, deadline)
             except (NotFoundError, PrunedError) as error:
                 # The peer has restarted since the status, or is catching up from a pruned round.
                 raise UnavailableError(str(error)) from None
+            self._returned_round = status.round
             return Model(status.round, status.model_hash, decode_file(model_file))
 
         try:
@@ -125,10 +134,19 @@ class Client:
         """
         return self._wait_for_round(min_round, _compute_deadline(timeout), timeout)
 
-    def _wait_for_round(self, min_round: int, deadline: float, timeout: float | None) -> Status:
+    def _wait_for_round(
+        self, min_round: int, deadline: float, timeout: float | None, is_continuation: bool = False
+    ) -> Status:
+        """is_continuation says that the peer has reported min_round - 1. A recovery below that ends the wait too."""
+
         def poll_status() -> Status:
-            wait = min(_LONG_POLL_SECONDS, self._request_timeout / 2, max(0, deadline - time.monotonic()))
-            status = self._get_json(f"/v1/status?min_round={min_round}&wait={wait:.3f}", Status, deadline)
+            # A long poll does not end when the round decreases, so it needs a peer that still has min_round - 1.
+            status = self._get_json("/v1/status", Status, deadline) if is_continuation else None
+            if status is None or status.round == min_round - 1:
+                wait = min(_LONG_POLL_SECONDS, self._request_timeout / 2, max(0, deadline - time.monotonic()))
+                status = self._get_json(f"/v1/status?min_round={min_round}&wait={wait:.3f}", Status, deadline)
+            elif status.round is not None and status.state == "active" and status.is_voter:
+                return status  # Under promise P4, only a recovery lowers the round of such a peer.
             if status.round is None or status.round < min_round:
                 raise UnavailableError(f"peer {status.peer} is {status.state} at round {status.round}")
             return status
@@ -169,9 +187,16 @@ class Client:
         return self._decode_response(response, Acknowledgement).update_id
 
     def skip_round(self, base_round: int, timeout: float | None = None) -> None:
-        """Tell the fleet not to wait for an update of this peer for base_round."""
+        """Tell the fleet not to wait for an update of this peer for base_round.
+
+        Does nothing if this client has returned the model of base_round, and a recovery has put the peer below it.
+        """
         target = f"/v1/skips?{urlencode({'base_round': base_round})}"
-        self._post_with_retries(target, None, timeout)
+        try:
+            self._post_with_retries(target, None, timeout)
+        except InvalidUpdateError:
+            if not self._base_hashes.find_hash(base_round):
+                raise
         self._base_hashes.mark_answered(base_round)
 
     def _post_with_retries(self, target: str, body: Sequence[Buffer] | None, timeout: float | None) -> bytes:
