@@ -125,6 +125,14 @@ class History:
         """Return the roster that decides `round_number`."""
         return set([event for event in self.events["roster"] if event["round"] < round_number][-1]["members"])
 
+    def get_last_round(self, base_round: int) -> int:
+        """Return the last round that can include an update of `base_round`. None expires with an operator's change."""
+        change_rounds = {event["round"] for kind in ("prune", "roster") for event in self.events[kind]}
+        last_round = base_round + 1 + self.settings.max_staleness
+        while last_round in change_rounds:
+            last_round += 1
+        return last_round
+
     def get_oldest_round(self) -> int:
         return max((event["oldest_round"] for event in self.events["prune"]), default=0)
 

@@ -86,7 +86,7 @@ def check_ledger(history: History) -> Iterator[str]:
         key, number = get_update_key(update), update["round"]
         if key not in history.sends:
             yield f"round {number} includes {key}, which no client sent"
-        if not 0 <= number - 1 - update["base_round"] <= history.settings.max_staleness:
+        if not update["base_round"] < number <= history.get_last_round(update["base_round"]):
             yield f"round {number} includes {key} outside max_staleness"
         if not math.isclose(update["weight"], compute_update_weight(number, update), rel_tol=1e-9):
             yield f"round {number} gives {key} the weight {update['weight']}"
@@ -108,7 +108,7 @@ def check_formula(history: History) -> Iterator[str]:
 
 def _may_expire(history: History, send: dict) -> bool:
     """Whether a small window ended while the sender was faulty, or the client sent in its last round."""
-    last_round = send["base_round"] + 1 + history.settings.max_staleness
+    last_round = history.get_last_round(send["base_round"])
     is_late = history.get_commit_time(last_round - 1) < send["time"]
     is_intact = history.is_intact(send["peer"], send["time"], history.get_commit_time(last_round))
     return history.settings.max_staleness <= SMALL_MAX_STALENESS and (is_late or not is_intact)
@@ -161,7 +161,7 @@ def check_update_states(history: History) -> Iterator[str]:
     for event in history.events["update_state"]:
         body, base_round = event["body"], base_rounds[event["update_id"]]
         number = history.rounds_by_id.get(event["update_id"])
-        expiry = base_round + 1 + history.settings.max_staleness, "expired"
+        expiry = history.get_last_round(base_round), "expired"
         last_round, reason = rejections.get(event["update_id"], expiry)
         if event["code"] != 200:
             is_correct = event["code"] == 410 and (number or base_round + 1) < history.get_oldest_record()
@@ -179,7 +179,7 @@ def check_answers(history: History) -> Iterator[str]:
     """A valid update gets 202 or 503, or 422 once it has expired or its peer has been removed."""
     removed = {peer for event in history.events["roster"] for peer in event["removed"]}
     for answer in history.events["answer"]:
-        last_round = answer["base_round"] + 1 + history.settings.max_staleness
+        last_round = history.get_last_round(answer["base_round"])
         is_expired = history.get_commit_time(last_round) < answer["time"] + 1
         if not (
             answer["code"] in (None, 202, 503)

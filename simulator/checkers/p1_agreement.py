@@ -30,7 +30,8 @@ class AgreementChecker(Checker):
             self.report_violation(
                 f"{host} reports round {view.round} with voters {view.voters}, not a quorum"
             )
-        if (view.peer_count, view.max_staleness) != (len(roster.hosts), roster.settings.max_staleness):
+        max_staleness = self.fleet.membership.get_max_staleness(view.round)
+        if (view.peer_count, view.max_staleness) != (len(roster.hosts), max_staleness):
             self.report_violation(f"{host} reports the wrong roster for round {view.round}: {view}")
         known = views.get(view.round, view)
         if (known.record_hash, known.updates, known.rejected) != (

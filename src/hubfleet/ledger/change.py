@@ -50,7 +50,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     abandoned_update_owners: tuple[PeerId, ...] = ()
     """The peers whose unsettled updates the operator accepts to lose through this change."""
     extends_window: bool = False
-    """No update expires with this change's round. Set by a recovery, except one of store version 1 to 3."""
+    """No update expires with this change's round. See sign_change. Store versions 1 to 3 never set it."""
     recovery_generation: _Count = 0
     """The Unix time in milliseconds at which a recovery was signed, or more if that does not exceed the value of
     the recovery before it. Store versions 1 to 3 never set it."""
@@ -91,7 +91,12 @@ def sign_change(
     """Return a Change of roster with fields, valid for VALID_SECONDS or more after round_number.
 
     sign takes a purpose and data. Raises ValueError if the change is invalid or too large.
+
+    A change commits even if its round can include no update, as on full disks, and the signer cannot predict that.
+    So extends_window defaults to True, except for a lower max_staleness, whose hand-over checks the expiries.
     """
+    settings = fields.get("settings") or roster.settings
+    fields.setdefault("extends_window", settings.max_staleness >= roster.settings.max_staleness)
     last_round = round_number + count_valid_rounds(roster.settings)
     data = msgspec.msgpack.encode(Change(roster.version, roster.digest, last_round, **fields))
     if len(data) > MAX_CHANGE_BYTES:
@@ -159,10 +164,11 @@ def _compute_oldest_base_round(
 ) -> int:
     """Return the lowest base round that round_number can include. A larger max_staleness revives none."""
     last_rounds = [epoch.first_round - 1 for epoch in epochs[1:]] + [round_number]
+    skipped_rounds = set(extended_rounds)
     limits = [
         last_round - 1 - epoch.max_staleness
         for epoch, last_round in zip(epochs, last_rounds, strict=True)
-        if last_round not in extended_rounds
+        if last_round not in skipped_rounds
     ]
     return max([0, *limits])
 

@@ -122,7 +122,7 @@ class Ledger:
         return self.round - self.roster.settings.max_staleness
 
     def is_last_round(self, base_round: int) -> bool:
-        """Return whether the next round is the last for base_round. After a recovery, that holds for several."""
+        """Return whether the next round is the last for base_round. After a change, that holds for several."""
         return self.settled.oldest_base_round <= base_round <= self.expiring_base_round
 
     @property

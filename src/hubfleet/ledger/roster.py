@@ -141,7 +141,11 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     kept_record_count: int = 0
     """The newest pruned rounds, which were inside the staleness window, lose only their models (promise P3)."""
     extended_rounds: tuple[int, ...] = ()
-    """Each follows a recovery, and can also include the updates for which that empty round was the last."""
+    """Each follows a change with extends_window, and can include every update that the change's round could."""
+
+    @cached_property
+    def _extended_round_set(self) -> frozenset[int]:
+        return frozenset(self.extended_rounds)
 
     @property
     def oldest_record_round(self) -> int:
@@ -192,10 +196,13 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
 
     def get_max_staleness(self, round_number: int) -> int:
         """Return the highest staleness that round_number can include."""
-        max_staleness = self.get_epoch(round_number).max_staleness
-        if round_number in self.extended_rounds:
-            return max(max_staleness, self.get_max_staleness(round_number - 1) + 1)
-        return max_staleness
+        first_round = round_number
+        while first_round in self._extended_round_set:
+            first_round -= 1
+        return max(
+            self.get_epoch(number).max_staleness + round_number - number
+            for number in range(first_round, round_number + 1)
+        )
 
     def get_electorate(self, round_number: int) -> int:
         """Return the bitmap of the peers that were enrolled when round_number was decided."""
@@ -210,7 +217,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         """
         epochs = self.list_epochs()[self.get_version(base_round + 1) :]
         for epoch, following in zip(epochs, (*epochs[1:], None), strict=True):
-            first_round = epoch.first_round + (epoch.first_round in self.extended_rounds)
+            first_round = epoch.first_round + (epoch.first_round in self._extended_round_set)
             expiry_round = max(first_round, base_round + 2 + epoch.max_staleness)
             if following is None or expiry_round < following.first_round:
                 break

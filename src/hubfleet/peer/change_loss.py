@@ -30,10 +30,13 @@ class Loss:
 
 
 def get_expiring_base_rounds(ledger: Ledger, max_staleness: int) -> range:
-    """Return the base rounds that expire with the next round only if it lowers the setting to max_staleness."""
-    next_round = ledger.round + 1
-    first_round = max(ledger.settled.oldest_base_round, next_round - ledger.roster.settings.max_staleness)
-    return range(first_round, next_round - max_staleness)
+    """Return the base rounds that expire with the next round if its change has this max_staleness.
+
+    Only a lower setting expires any, since every other change has extends_window.
+    """
+    if max_staleness >= ledger.roster.settings.max_staleness:
+        return range(0)
+    return range(ledger.settled.oldest_base_round, ledger.round + 1 - max_staleness)
 
 
 def explain_refusal(ledger: Ledger, change: Change, loss: Loss) -> str | None:

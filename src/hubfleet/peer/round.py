@@ -144,7 +144,7 @@ class Round:
         self._heartbeat: Heartbeat | None = None
         self._heartbeat_time = self._next_heartbeat_time = -math.inf
         self._promises = PromiseTally(ledger.roster)
-        self._is_outbid = self._needs_higher_ballot = False
+        self._is_outbid = self._needs_higher_ballot = self._is_abandoned = False
         self._has_pending_fence = False
         """A fence waited for this round before it opened, which a full archive prevents."""
         self._archived_rounds: set[int] = set()
@@ -347,7 +347,10 @@ class Round:
             needs_early_close = self.phase == Phase.PREPARE or is_closing
             if self._has_pending_fence and needs_early_close and staging.has_healthy_quorum(now):
                 self._close_by(now + self._settings.heartbeat_interval)
-                raise RefusedError(f"the change needs fenced members, which wait for round {request.round}")
+                raise RefusedError(
+                    f"the change needs fenced members, which wait for round {request.round}; "
+                    "if full disks keep that round from committing, run `hubfleet prune`"
+                )
             if request.was_offered:
                 self._close_by(now + self._settings.heartbeat_interval)
         elif self._staging and self._staging.change != request.change:
@@ -382,6 +385,9 @@ class Round:
             self._advance_prepare(now)
         if self._draft and self.phase != Phase.ACCEPT:
             self._propose_reported_model(*self._draft, now)
+        if self._is_abandoned:
+            self._add_heartbeat(now, is_stepping_down=True)
+            return [*self._actions, Outcome.STEPPED_DOWN]
         if Phase.PREPARE < self.phase < Phase.ACCEPT:
             self._replace_workers(now)
             if self._should_defer_batches(now):
@@ -435,12 +441,25 @@ class Round:
         if is_early and not self._previous and not self.assignment.is_liveness_check_over(now):
             return
         # Rule S9: a round that cannot be archived would take the disk space that the commit of a prune needs.
-        healthy = self.liveness.get_healthy(now) & self._roster.bitmap
-        is_full = is_archive_full(
-            self._roster, healthy.bit_count(), (healthy & self.liveness.full).bit_count()
-        )
-        if not is_full or timing.early_close_time < math.inf:
+        if not self._is_archive_full(now) or timing.early_close_time < math.inf:
             self._start_plan(now)
+
+    def _is_archive_full(self, now: float) -> bool:
+        healthy = self.liveness.get_healthy(now) & self._roster.bitmap
+        return is_archive_full(self._roster, healthy.bit_count(), (healthy & self.liveness.full).bit_count())
+
+    def _lacks_vector_space(self, now: float) -> bool:
+        """Return whether vectors have just been refused, and no other hubs can be expected to store them."""
+        healthy = self.liveness.get_healthy(now) & self._roster.bitmap
+        refusing = healthy & self.liveness.quarantined
+        return bool(refusing) and (refusing == healthy or self._is_archive_full(now))
+
+    def _would_expire_updates(self, members: Members, now: float) -> bool:
+        """Return whether a record of members omits an update in its last round whose holder responds."""
+        updates = [update for batch in members.batches for update in batch.iterate_updates()]
+        updates += [rejection.update for rejection in members.rejections]
+        keys = set(self._list_reported_keys(now)).difference(update.key for update in updates)
+        return any(map(self._ledger.settled.is_open, keys))
 
     def _start_plan(self, now: float) -> None:
         """Forget all submissions. The senders repeat them once their holders have confirmed the chunks."""
@@ -724,6 +743,11 @@ class Round:
                 return
             logger.warning("proposing round %d without its roster change", ledger.round + 1)
             staging = self._staging = None
+        if not staging and self._lacks_vector_space(now) and self._would_expire_updates(members, now):
+            # Promise P3: only a change can extend the window. The next ballot waits for disk space or a change.
+            logger.warning("not proposing round %d: no hub has space for its last updates", ledger.round + 1)
+            self._draft, self._late_failover_count, self._is_abandoned = None, 0, True
+            return
         for rejection in members.rejections:
             logger.warning("rejecting update %s as an %s", rejection.update.id, rejection.reason)
         if staging and staging.changes_membership:

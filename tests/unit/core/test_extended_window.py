@@ -1,9 +1,14 @@
-"""The round of a recovery includes no update, so none expires with it."""
+"""The round of a recovery or another change may include no update, so none expires with it."""
 
+import random
+import sys
+
+import msgspec
 import pytest
 
-from hubfleet.ledger.change import sign_change
+from hubfleet.ledger.change import list_record_limits, sign_change
 from hubfleet.ledger.record import Commit
+from hubfleet.peer.change_loss import get_expiring_base_rounds
 from hubfleet.peer.round import Phase
 from tests.unit.core.round_script import RoundScript, create_ledger
 
@@ -49,3 +54,32 @@ def test_round_after_a_recovery_stays_open_for_an_extended_update():
 
     expected = measure_collect_seconds(expiring_owners=(6,))
     assert measure_collect_seconds(extended_keys=((6, 0),)) == expected > measure_collect_seconds()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_roster_and_settled_keys_agree_on_the_window_after_random_changes(seed):
+    rng, ledgers = random.Random(seed), [create_ledger(max_staleness=2)]
+    for _ in range(40):
+        ledger = ledgers[-1]
+        settings = msgspec.structs.replace(ledger.roster.settings, max_staleness=rng.choice((0, 1, 2, 5)))
+        fields = rng.choice([{}, {"settings": settings}, {"pruned_round_count": ledger.round}])
+        ledgers.append(following := commit_empty_round(ledger, **fields))
+        expired = range(ledger.settled.oldest_base_round, following.settled.oldest_base_round)
+        if fields:
+            assert expired == get_expiring_base_rounds(ledger, following.roster.settings.max_staleness)
+        assert following.roster.oldest_record_round <= ledger.settled.oldest_base_round
+    last = ledgers[-1]
+
+    for base_round in range(last.settled.oldest_base_round):
+        expected = next(item.round for item in ledgers if not item.settled.is_open((0, base_round)))
+        assert last.roster.get_last_round(base_round) == expected
+        assert expected - 1 - base_round <= last.roster.get_max_staleness(expected)
+    assert list_record_limits(last.roster, last.changes, 0)[-1][1] == last.roster.oldest_record_round
+    assert ledgers[0].skip_to(last.to_snapshot(), last.changes).roster == last.roster
+
+
+def test_window_extends_over_more_consecutive_changes_than_the_recursion_limit():
+    count = 2 * sys.getrecursionlimit()
+    roster = create_ledger(max_staleness=0).roster
+    roster = msgspec.structs.replace(roster, extended_rounds=tuple(range(2, count + 2)))
+    assert roster.get_max_staleness(count + 1) == count

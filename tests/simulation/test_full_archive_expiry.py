@@ -1,0 +1,108 @@
+"""No acknowledged update expires with a round whose hubs had no disk space for it (promise P3)."""
+
+import msgspec
+import pytest
+
+from hubfleet.distribution import archive_space
+from hubfleet.ledger.roster import Settings
+from tests.simulation import test_concurrent_removals
+from tests.simulation.test_membership import commit_change, retire_hosts, run_fleet, submit_change
+from tests.simulation.test_working_space import set_free_rounds
+
+
+def create_settings(max_staleness):
+    return Settings(round_period=0.0, collect_timeout=15.0, max_staleness=max_staleness)
+
+
+def defer_updates_without_vector_space(simulation):
+    update_ids = test_concurrent_removals.defer_updates(simulation)
+    set_free_rounds(simulation.hosts, archive_space.VOTING_ROUND_COUNT)
+    for host in simulation.hosts:
+        host.set_space_limit(2**40)  # Only with a limit do the checkers count the disk as full.
+        host.disk.get_free_bytes = lambda disk=host.disk: disk.free_bytes
+    simulation.run_for(10.0)
+    return update_ids
+
+
+def assert_updates_commit(simulation, update_ids):
+    for host in simulation.hosts:
+        host.set_space_limit(None)
+    test_concurrent_removals.assert_updates_commit(simulation, update_ids)
+
+
+def defer_updates_until_last_round(simulation):
+    """The fleet must have max_staleness 1."""
+    update_ids = defer_updates_without_vector_space(simulation)
+    commit_change(simulation, simulation.hosts[0], settings=simulation.settings)
+    simulation.run_for(10.0)
+    assert update_ids.isdisjoint(simulation.monitor.exactly_once.included_rounds)
+    return update_ids
+
+
+@pytest.mark.parametrize("max_staleness", [1, 2])
+@pytest.mark.parametrize("kind", ["settings", "prune", "renewal"])
+def test_deferred_updates_outlast_more_changes_than_max_staleness(kind, max_staleness):
+    with run_fleet(2, 2, 1, settings=create_settings(max_staleness)) as simulation:
+        hosts = simulation.hosts
+        update_ids = defer_updates_without_vector_space(simulation)
+
+        for via in hosts[:4]:
+            simulation.run_for(10.0)
+            fields = {
+                "settings": {"settings": simulation.settings},
+                "prune": {"pruned_round_count": via.ledger.round},
+                "renewal": {"renewed": [via]},
+            }
+            commit_change(simulation, via, **fields[kind])
+
+        assert update_ids.isdisjoint(simulation.monitor.exactly_once.included_rounds)
+        assert_updates_commit(simulation, update_ids)
+
+
+@pytest.mark.parametrize("delay", [60.0, 700.0])
+def test_round_for_fenced_members_expires_no_update(delay):
+    with run_fleet(2, 2, 1, settings=create_settings(1)) as simulation:
+        update_ids = defer_updates_until_last_round(simulation)
+        via, leaving = simulation.hosts[0], simulation.hosts[2]
+        full_round = via.ledger.round
+        for host in (simulation.hosts[1], simulation.hosts[3]):
+            host.wipe_disk()
+            host.start()
+        simulation.run_for(delay)
+
+        request = submit_change(simulation, via, removed=[leaving])
+        simulation.run_for(150.0)
+
+        assert via.ledger.round == full_round
+        assert_updates_commit(simulation, update_ids)
+        simulation.run_until(lambda: request.round or request.error, 120, "the outcome of the removal")
+        assert request.round
+        retire_hosts([leaving])
+
+
+def test_round_that_opens_without_vector_space_expires_no_update():
+    with run_fleet(2, 2, 1, settings=create_settings(1)) as simulation:
+        update_ids, via = defer_updates_until_last_round(simulation), simulation.hosts[0]
+        full_round = via.ledger.round
+        for host in simulation.hosts:
+            host.peer.components.voter._is_disk_full = lambda: False  # As for surplus copies.
+
+        simulation.run_for(150.0)
+
+        assert via.ledger.round == full_round
+        commit_change(simulation, via, pruned_round_count=1)
+        assert_updates_commit(simulation, update_ids)
+
+
+def test_lower_max_staleness_is_refused_for_updates_in_an_extended_window():
+    with run_fleet(2, 2, 1, settings=create_settings(1)) as simulation:
+        update_ids, via = defer_updates_without_vector_space(simulation), simulation.hosts[0]
+        for _ in range(3):
+            commit_change(simulation, via, settings=simulation.settings)
+
+        settings = msgspec.structs.replace(simulation.settings, max_staleness=0)
+        request = submit_change(simulation, via, settings=settings)
+        simulation.run_until(lambda: request.round or request.error, 120, "the outcome of the change")
+
+        assert "the lower --max-staleness expires the deferred updates" in str(request.error)
+        assert_updates_commit(simulation, update_ids)
