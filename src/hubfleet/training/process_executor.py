@@ -156,6 +156,10 @@ class _Worker:
         while not os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
             resident_mb = _measure_resident_bytes(self._process.pid) / 10**6
             if resident_mb > memory_limit_mb:
+                with contextlib.suppress(psutil.Error):
+                    size = await asyncio.to_thread(_measure_without_named_files, self._process.pid)
+                    resident_mb = min(resident_mb, size / 10**6)
+            if resident_mb > memory_limit_mb:
                 self._kill_reason = (
                     f"the process used {resident_mb:.0f} MB, over memory_limit_mb={memory_limit_mb:g}"
                 )
@@ -257,6 +261,12 @@ def _measure_resident_bytes(pid: int) -> int:
     """Omit the pages of mapped files, such as a data set, which the kernel can reclaim."""
     status = Path(f"/proc/{pid}/status").read_bytes()
     return 1024 * sum(map(int, re.findall(rb"^Rss(?:Anon|Shmem):\s*([0-9]+) kB", status, re.MULTILINE)))
+
+
+def _measure_without_named_files(pid: int) -> int:
+    """Also omit mapped files on a tmpfs, which RssShmem includes. Slow, since the kernel walks the page tables."""
+    mappings = psutil.Process(pid).memory_maps()
+    return sum(item.anonymous if os.path.isfile(item.path) else item.rss for item in mappings)
 
 
 def _create_reply_error(reply: messages.Reply) -> TrainerError:
