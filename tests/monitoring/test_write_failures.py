@@ -66,9 +66,6 @@ def test_storage_event_is_logged_once_and_only_after_the_repair(monkeypatch, pre
         assert logger.info.mock_calls.count(event) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="such peers promise between their failed writes"
-)
 def test_majority_that_cannot_store_a_model_is_no_quorum():
     with run_fleet(2, 2, 1) as fleet:
         for host in fleet.hosts[:3]:
@@ -77,3 +74,8 @@ def test_majority_that_cannot_store_a_model_is_no_quorum():
         for _ in range(30):
             assert not fleet.hosts[4].loop.call_now(fleet.hosts[4].peer.is_quorum_heard)
             fleet.simulation.run_for(2.0)
+
+        for host in fleet.hosts[:3]:
+            host.repair_syncs()
+        fleet.simulation.wait_for_round(fleet.simulation.history.latest_round + 2)
+        assert fleet.hosts[4].loop.call_now(fleet.hosts[4].peer.is_quorum_heard)

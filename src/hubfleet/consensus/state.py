@@ -401,6 +401,8 @@ class DurableState:
         # that forgets a vote is written only after the commit that makes the vote obsolete.
         is_first_write = self._saved_generation == 0 and (self.fence is not None or self.is_unused)
         saves_commits = not is_first_write and (self.fence is None or self._is_fence_saved)
+        # A peer that cannot store a model cannot vote, so a write of the state file alone must not clear that error.
+        probe_error = await self._store.probe_after_failed_write() if saves_commits else None
         if saves_commits:
             # This write can then name that round as held.
             await self._save_commits(self._unsaved_commits[:1])
@@ -455,9 +457,10 @@ class DurableState:
         if state.incarnation is None and is_claimed:
             logger.warning("the state file was moved or replaced while the peer was running")
             self.incarnation = None
-        self.saved, self._saved_generation, self.storage_error = state, generation, self._retried_error
+        self.saved, self._saved_generation = state, generation
+        self.storage_error = self._retried_error or probe_error
         self.saved_held = held or self.saved_held
         self._is_fence_saved = bool(fence and self.fence and fence.reason == self.fence.reason)
-        if self._unsaved_commits:
+        if self._unsaved_commits or probe_error:
             self.request_save()
         self.changed.notify()

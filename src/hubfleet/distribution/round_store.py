@@ -31,6 +31,7 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import Signal, get_time
 from hubfleet.storage.disk import ResultT, is_out_of_space
 from hubfleet.storage.durable import (
+    TEMPORARY_SUFFIX,
     CorruptionError,
     clean_directory,
     decode_with_checksum,
@@ -46,6 +47,7 @@ logger = logging.getLogger(__name__)
 
 RECENT_DIRECTORY = "rounds"
 ARCHIVE_DIRECTORY = "archive"
+PROBE_PATH = f"{RECENT_DIRECTORY}/probe{TEMPORARY_SUFFIX}"
 CACHED_COMMIT_COUNT = 8
 READ_RETRY_SECONDS = 1.0
 MAX_DAMAGE_RETRY_HEARTBEATS = 30
@@ -120,6 +122,7 @@ class RoundStore:
         """The round of each file whose removal has failed."""
         self._commits: dict[int, Commit] = {}
         self._failure_time = -math.inf
+        self._has_failed_model_write = False
         self._operation_start_times: list[float] = []
         self._record_lock = asyncio.Lock()
         self._model_lock = asyncio.Lock()
@@ -471,11 +474,32 @@ class RoundStore:
         """If the fsync of the directory fails, the file already has its final name, and remove_round must find it."""
         try:
             yield
-        except OSError:
+        except OSError as error:
             self.recent_rounds[round_number] = None
             if sha256:
                 self._unusable_models.setdefault(round_number, {})[sha256] = None
+                self._has_failed_model_write |= not is_out_of_space(error)
             raise
+
+    async def probe_after_failed_write(self) -> str | None:
+        """Return the error if rounds/ has refused a model, and still refuses a small file."""
+
+        def write_probe() -> None:
+            try:
+                self._disk.create(PROBE_PATH)
+                self._disk.write(PROBE_PATH, 0, [b"probe"])
+                self._disk.sync_file(PROBE_PATH)
+                self._disk.sync_directory(RECENT_DIRECTORY)
+            finally:
+                self._disk.remove(PROBE_PATH)
+
+        if self._has_failed_model_write:
+            try:
+                await self._run_on_disk(write_probe)
+            except OSError as error:
+                return str(error)
+            self._has_failed_model_write = False
+        return None
 
     async def save_commit(self, commit: Commit) -> None:
         await self.save_commits([commit])
