@@ -55,6 +55,28 @@ def start_and_train(workload: Workload) -> tuple[Path, int]:
     return image_directory, workload.run_rounds(2)
 
 
+def test_status_of_waiting_reimaged_peers_names_a_remedy_that_prevents_a_second_founding(
+    create_workload: WorkloadFactory,
+) -> None:
+    workload = create_workload(peer_count=4, start=False, collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet = workload.fleet
+    image_directory, _ = start_and_train(workload)
+    fleet.kill(*fleet.names)
+    reimage_peers(fleet, image_directory, *fleet.names)
+    first, *others = fleet.names
+    fleet.start(first)
+    wait_until(lambda: workload.get_status(first).is_fleet_unfounded, f"{first} waits")
+
+    remedy = "stop this peer, delete its unused data/ and start it"
+    assert remedy in run_through_peer(fleet, first, "status").stdout
+    fleet.stop(first)
+    shutil.rmtree(fleet.stores[first].path)
+    fleet.start(*fleet.names)
+
+    assert_nothing_is_reported(workload, first, *others)
+    assert remedy not in fleet.clients[first].get_health().summary
+
+
 def test_reimaged_majority_does_not_found_the_fleet_again(create_workload: WorkloadFactory) -> None:
     workload = create_workload(start=False, collect_timeout=NO_COLLECT_TIMEOUT)
     fleet = workload.fleet

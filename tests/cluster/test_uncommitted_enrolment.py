@@ -75,6 +75,15 @@ def test_directory_of_another_inventory_does_not_displace_the_member(fleet, is_e
         assert fleet.clients["south-1"].get_status().is_voter
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its certificate looks like a renewed one")
+def test_uncommitted_directory_of_an_earlier_release_with_the_name_of_the_member_is_locked_out(fleet):
+    uncommitted, directory = enrol_concurrently(fleet, "south-1", True), fleet.get_peer_directory("south-1")
+    shutil.rmtree(directory)
+    uncommitted.rename(directory)
+    fleet.start("south-1")
+    assert_locked_out(fleet, "south-1")
+
+
 def test_only_the_committed_directory_of_a_repeated_command_joins(fleet):
     uncommitted, directory = enrol_concurrently(fleet, "south-1"), fleet.get_peer_directory("south-1")
     committed = directory.rename(fleet.directory / "committed")

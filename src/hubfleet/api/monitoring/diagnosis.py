@@ -259,7 +259,12 @@ def _list_own_problems(status: Status) -> list[str]:
         problems.append(f"{format_count(status.expired_update_count, 'update')} expired on this peer")
     if status.storage_error and status.is_disk_full:
         problems.append("`hubfleet prune` frees space even on a full disk")
-    if status.is_store_unclaimed and not status.is_fleet_unfounded:
+    if status.is_store_unclaimed and status.is_fleet_unfounded:
+        problems.append(
+            "if any peer has trained, stop this peer, delete its unused data/ and start it, "
+            "or the re-imaged boxes can found the fleet a second time"
+        )
+    elif status.is_store_unclaimed:
         problems.append("this peer's directory is unused or moved, and needs a quorum of started peers")
     if status.is_ancestry_unproven:
         problems.append(
