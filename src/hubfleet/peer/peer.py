@@ -82,6 +82,8 @@ class Peer:
         """Called with the id of each acknowledged update and the time of its submit_update call."""
         self._is_started = False
         self._has_quorum_read_timed_out = False
+        self._has_caught_up = False
+        """It stays set while a roster change makes the peer repeat its quorum read."""
         self._skipped_round = -1
         self._served_rounds: set[int] = set()
         """The rounds in state.abandoned_rounds whose current model this process has returned."""
@@ -135,6 +137,7 @@ class Peer:
         while await catch_up.changed.wait_until(
             lambda: catch_up.has_read_quorum, 2 * context.settings.failure_timeout
         ) and (catch_up.is_caught_up or self.is_quorum_heard()):
+            self._has_caught_up |= catch_up.is_caught_up
             await catch_up.changed.wait(math.inf if catch_up.is_caught_up else context.heartbeat_interval / 4)
         self._has_quorum_read_timed_out = True
         self._changed.notify()
@@ -142,7 +145,9 @@ class Peer:
     def _get_reported(self) -> Commit | None:
         """Return the round that rules S7 and S8 let this peer report."""
         components = self.components
-        is_isolated = self._has_quorum_read_timed_out and components.state.fence is None
+        is_isolated = (
+            self._has_quorum_read_timed_out or self._has_caught_up
+        ) and components.state.fence is None
         held = self._recovery_copies.get_saved_commit()
         return held if components.catch_up.is_caught_up or is_isolated else None
 
