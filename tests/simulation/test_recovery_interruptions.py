@@ -4,6 +4,7 @@ import pytest
 
 from hubfleet.errors import ConflictError
 from hubfleet.peer.recovery_status import install_recovery
+from simulator import store
 from simulator.keyring import sign_as_admin
 from tests.simulation.test_recovery import (
     freeze_survivors,
@@ -11,6 +12,7 @@ from tests.simulation.test_recovery import (
     open_simulation,
     recover_fleet,
     verify_history,
+    wait_for_rounds,
 )
 from tests.simulation.test_recovery_survivors import commit_without, restart_survivors
 
@@ -38,41 +40,78 @@ def test_survivor_that_cannot_open_its_store_is_not_taken_for_lost(is_hung):
         verify_history(simulation, survivors, draft)
 
 
+def interrupt_installation(simulation):
+    """Crash the source of a recovery once it has saved a proposal with only its vote. others[:2] are frozen."""
+    hosts = simulation.hosts
+
+    def cut_power_after_first_vote(host):
+        if host.peer.components.state.saved.acceptor.vote and not voters:
+            voters.append(host)
+            simulation.scheduler.call_later(0, lambda: [item.lose_power() for item in hosts])
+
+    voters = []
+    simulation.run_until(
+        lambda: not any(host.peer.components.state.saved.acceptor.vote for host in hosts), 60, "a commit"
+    )
+    for host in hosts:
+        host.peer.components.state.changed.subscribe(lambda host=host: cut_power_after_first_vote(host))
+    simulation.run_until(lambda: voters and not voters[0].is_running, 600, "the first vote")
+    source, *others = [*voters, *simulation.list_other_hosts(voters)]
+    restart_survivors(simulation, [source, *others[:2]])
+    assert get_vote(source)
+    draft, order = freeze_survivors(simulation, source)
+    state, voted_round = source.peer.components.state, draft.parent.round
+
+    def cut_power_after_parent():
+        if state.saved.acceptor.round > voted_round:
+            simulation.scheduler.call_later(0, source.lose_power)
+
+    state.changed.subscribe(cut_power_after_parent)
+    installation = draft.create_installation(order, sign_as_admin, {})
+    simulation.operator._on_roster_changed = lambda host: None
+    source.loop.spawn_task(install_recovery(source.peer.components, installation), "installation")
+    simulation.run_for(10.0)
+    return source, others, voted_round
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_returning_majority_does_not_adopt_the_voted_round_of_an_unfinished_recovery(seed):
     with open_simulation(*[1] * 7, seed=seed) as simulation:
-        hosts = simulation.hosts
-
-        def cut_power_after_first_vote(host):
-            if host.peer.components.state.saved.acceptor.vote and not voters:
-                voters.append(host)
-                simulation.scheduler.call_later(0, lambda: [item.lose_power() for item in hosts])
-
-        voters = []
-        simulation.run_until(
-            lambda: not any(host.peer.components.state.saved.acceptor.vote for host in hosts), 60, "a commit"
-        )
-        for host in hosts:
-            host.peer.components.state.changed.subscribe(lambda host=host: cut_power_after_first_vote(host))
-        simulation.run_until(lambda: voters and not voters[0].is_running, 600, "the first vote")
-        source, *others = [*voters, *simulation.list_other_hosts(voters)]
-        restart_survivors(simulation, [source, *others[:2]])
-        assert get_vote(source)
-        draft, order = freeze_survivors(simulation, source)
-        state, voted_round = source.peer.components.state, draft.parent.round
-
-        def cut_power_after_parent():
-            if state.saved.acceptor.round > voted_round:
-                simulation.scheduler.call_later(0, source.lose_power)
-
-        state.changed.subscribe(cut_power_after_parent)
-        installation = draft.create_installation(order, sign_as_admin, {})
-        simulation.operator._on_roster_changed = lambda host: None
-        source.loop.spawn_task(install_recovery(source.peer.components, installation), "installation")
-        simulation.run_for(10.0)
+        source, others, voted_round = interrupt_installation(simulation)
         returning = others[2]
         restart_survivors(simulation, [source, returning])
         simulation.run_for(30.0)
 
         assert source.ledger.round == voted_round
         assert returning.ledger.round == voted_round - 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_voted_round_of_an_unfinished_recovery_is_no_fork_after_the_state_file_is_deleted(seed):
+    with open_simulation(*[1] * 7, seed=seed) as simulation:
+        source, others, voted_round = interrupt_installation(simulation)
+        voted_hash = source.ledger.record.hash
+        restart_survivors(simulation, others[2:])
+        wait_for_rounds(simulation, others[2:], voted_round + 2)
+        assert others[2].ledger.is_conflicting(voted_round, voted_hash)
+        frozen = [source, *others[:2]]
+        for host in frozen:
+            host.start()
+        simulation.run_for(30.0)
+
+        with pytest.raises(ConflictError, match=f"{source.name}.* stay frozen .* delete only its data/state"):
+            recover_fleet(simulation, others[2])
+        for host in frozen:
+            host.kill()
+            files = host.disk.files
+            host.restore_disk(
+                {path: files.read_durable(path) for path in files.get_files() if path != store.STATE_PATH}
+            )
+            host.start()
+
+        simulation.run_until(
+            lambda: all(host.get_status().is_voter for host in frozen), 300, "the end of the fences"
+        )
+        assert not any(host.get_status().fork for host in simulation.hosts)
+        view = simulation.call_peer(source, lambda peer: peer.get_round(voted_round))
+        assert view.record_hash == others[2].ledger.find_record_hash(voted_round).hex()

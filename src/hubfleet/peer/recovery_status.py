@@ -12,7 +12,7 @@ from hubfleet.ledger.fork import Branches, find_own_branch, remove_enrolment_ent
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import ModelManifest
-from hubfleet.ledger.roster import PeerId
+from hubfleet.ledger.roster import PeerId, Roster
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_participant import GetParent, InstallRecovery, ReportStore
 from hubfleet.peer.recovery_plan import (
@@ -47,6 +47,13 @@ class Installation(msgspec.Struct, frozen=True):
     request: InstallRecovery
 
 
+def describe_frozen_peers(roster: Roster, peer_ids: Collection[int]) -> str:
+    return (
+        f"{format_list(sorted(roster.list_names(peer_ids)))} stay frozen by an earlier recovery; "
+        "unless that took effect, stop each, delete only its data/state, and start it"
+    )
+
+
 async def collect_recovery_status(
     components: PeerComponents, genesis: Genesis, order: FreezeOrder | None, first_verified_round: int = 0
 ) -> RecoveryStatus:
@@ -73,6 +80,12 @@ async def collect_recovery_status(
     rejoining = [report for report in reports if _is_on_other_branch(report, ledger, branches)]
     fork = _plan_fork(branches, ledger, reports, rejoining) if own else None
     if rejoining and not fork:
+        # The proposal that an unfinished recovery has kept may have lost its round to a returning majority.
+        frozen = [report.peer_id for report in reports if report.awaited_timeline_id is not None]
+        if frozen and ledger.roster.is_quorum(
+            make_bitmap(item.peer_id for item in reports if item.is_intact)
+        ):
+            raise ConflictError(f"a quorum is intact; {describe_frozen_peers(ledger.roster, frozen)}")
         raise ConflictError(
             f"peer {ledger.roster.get_name(rejoining[0].peer_id)} is on another branch of the history; "
             "run the command again once it has rejoined, or `hubfleet status` reports the fork"

@@ -30,6 +30,8 @@ async def open_store(
     must_save = await state.load()
     await finish_abandonment(components)
     await components.store.load()
+    if state.fence:  # Frozen or lost. In an intact store, _find_damage must be the first to read a record.
+        await _discard_kept_proposal(components)
     if (damage := await _find_damage(components)) and state.fence is None:
         state.set_fence(damage)
         must_save = True
@@ -70,6 +72,21 @@ async def _sync_store(components: PeerComponents, sync_files: Callable[[Sequence
     await components.context.disk.run(sync_all_but_archive)
     if is_copy:
         await store.sync_archive()
+
+
+async def _discard_kept_proposal(components: PeerComponents) -> None:
+    """A newest record without voters is that of a recovery, or a proposal that an unfinished one has kept.
+
+    Only a frozen state file may continue from that proposal, since a majority can still commit another record.
+    """
+    store = components.store
+    round_number = max(filter(store.has_record, store.recent_rounds | store.archived_rounds), default=0)
+    commit = await store.read_commit(round_number) if round_number > components.context.ledger.round else None
+    if commit and not commit.voters and round_number not in store.archived_rounds:
+        change = commit.record.body.change
+        if not (change and change.decode().timeline):
+            logger.warning("the stored record of round %d is from an unfinished recovery", round_number)
+            store.discard_record(round_number)
 
 
 async def _discard_foreign_records(components: PeerComponents) -> None:

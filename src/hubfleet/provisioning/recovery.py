@@ -12,10 +12,9 @@ from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Timeline
 from hubfleet.peer.recovery_participant import InstallRecovery
 from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, FreezeOrder, create_timeline_id
-from hubfleet.peer.recovery_status import Installation, RecoveryStatus
+from hubfleet.peer.recovery_status import Installation, RecoveryStatus, describe_frozen_peers
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow, compute_staleness_limit
-from hubfleet.runtime.text import format_list
 
 Signer: TypeAlias = Callable[[str, bytes], bytes]
 
@@ -39,11 +38,7 @@ class RecoveryDraft:
         if not recovery_status.plan.is_needed:
             remedy = "remove lost peers with `hubfleet members remove`"
             if frozen := recovery_status.plan.frozen:
-                names = Ledger.from_genesis(recovery_status.genesis).roster.list_names(frozen)
-                remedy = (
-                    f"{format_list(sorted(names))} stay frozen by an earlier recovery; unless that took effect, "
-                    "stop each, delete only its data/state, and start it"
-                )
+                remedy = describe_frozen_peers(Ledger.from_genesis(recovery_status.genesis).roster, frozen)
             raise ConflictError(
                 f"{len(recovery_status.plan.intact)} intact peers answer, "
                 f"and a quorum is {recovery_status.plan.quorum_size}, so "
