@@ -118,7 +118,7 @@ double per round. I first bounded it by a multiple of the median. But a trainer 
 
 ## One coefficient per batch
 A relay applies the rule to its own inputs and the last record, with a margin of 2, and sends a doubtful update after its site's batch. Without the margin, a count near the limit cost its site
-a second upload in round 1 (simulated). The relay can still be wrong, as when most of a site is faulty in round 1.
+a second upload in round 1 (simulated). [Later rounds](needless-second-upload.md) have no margin on counts. The relay can still be wrong, as when most of a site is faulty in round 1.
 
 | option | why not |
 | --- | --- |

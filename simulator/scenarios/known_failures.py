@@ -2,7 +2,6 @@
 
 KNOWN_FAILURES: frozenset[str] = frozenset(
     {
-        "capacity/sweep-70-percent",
         "capacity/sweep-100-percent",
         "capacity/sweep-100-percent-client-loops",
         "failover/H2-fastest-sites-cut-others-slow",

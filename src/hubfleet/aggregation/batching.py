@@ -30,13 +30,15 @@ def group_inputs(
         return [[0]]
     updates = [item for manifest in manifests for item in manifest.measured_updates]
     limits = Limits.from_ledger(ledger, updates, layout)
+    # The last record gives a relay the counts from which the coordinator's limit starts too.
+    count_margin = 1.0 if any(ledger.record.size_history.sample_counts) else SEPARATION_MARGIN
     groups: dict[tuple[int, int], list[int]] = {}
     for index, manifest in enumerate(manifests):
         items = manifest.measured_updates
         excess = SEPARATION_MARGIN * max(map(limits.measure_excess, items))
         level = math.ceil(math.log(min(max(1.0, excess), sys.float_info.max), MAX_NORM_RATIO))
         is_alone = alone[index] or any(
-            SEPARATION_MARGIN * item.update.sample_count > limits.max_sample_count
+            count_margin * item.update.sample_count > limits.max_sample_count
             or limits.find_rejection_reason(item)
             for item in items
         )

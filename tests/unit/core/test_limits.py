@@ -399,6 +399,18 @@ def test_relay_sends_ordinary_updates_first_and_together():
     assert group_inputs(fleet.ledger, manifests, LAYOUT, [False] * 6) == [[2, 3, 4], [5], [1], [0]]
 
 
+@pytest.mark.parametrize(
+    ("has_history", "count", "expected_groups"),
+    [(True, 9_000, [[0, 1, 2]]), (True, 11_000, [[0, 1], [2]]), (False, 9_000, [[0, 1], [2]])],
+)
+def test_count_below_the_limit_is_separated_only_without_a_history(has_history, count, expected_groups):
+    fleet = Fleet(20)
+    if has_history:
+        fleet.commit_norms([1] * 20)
+    manifests = list(map(fleet.create_manifest, range(3), [1] * 3, [100, 100, count]))
+    assert group_inputs(fleet.ledger, manifests, LAYOUT, [False] * 3) == expected_groups
+
+
 def test_metrics_of_one_peer_do_not_displace_those_of_the_others():
     fleet = Fleet()
     junk = {f"junk_{index}": 1.7e308 for index in range(MAX_METRIC_COUNT)}
