@@ -67,7 +67,8 @@ After the first two fixes, 200 seeds passed (`HUBFLEET_FORK_SEED_COUNT=200 pytes
 ## Limits
 
 - A round of store version 1 or 2 that was pruned has no hash on any reachable peer. Refusing to catch up
-  would break P4 for every honest peer that was off during the upgrade, so the peer logs a warning and goes on.
+  would break P4 for every honest peer that was off during the upgrade, so the peer logged a warning and went on. It [now waits](crossing-branches.md), and
+  `test_peer_without_a_fork_catches_up_from_a_round_that_an_older_release_has_pruned` is expected to fail.
 - Votes are not signed, so a removed peer cannot prove a fork, and believing it would let a stolen box stop the fleet.
 - Further ways between the branches were [closed later](crossing-branches.md).
 

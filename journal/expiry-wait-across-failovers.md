@@ -19,10 +19,14 @@ before, since it waits for dead boxes without an update.
 **Cost.** Wire protocol version 6. A 202 in an update's last round takes up to one heartbeat longer. After a restart of the majority, or of a coordinator
 that succeeds itself, an absent box can keep one round open until 32.5 s after its collect timeout or early close.
 The other message sizes shift every simulated run: `capacity/sweep-70-percent` misses its throughput on 4 of 12 seeds instead of 3. On the further one, seed 0,
-an update with a large sample count now leaves its site alone, which costs a second upload.
+an update with a large sample count now leaves its site alone, which costs a second upload. That was [fixed later](needless-second-upload.md).
 
 **Open.** Past the latest close, a site that is silent for 19.5 s counts as dead. With a failover at 534 s and an outage of 20 s, its updates expired
 in a round of 554 s, before and after this fix. The coordinator cannot tell that outage from a dead site, and the wait for a dead site is what missed P5.
+`test_late_failover_waits_for_the_accepted_update_of_a_site_with_an_outage` is expected to fail.
+
+An update that was acknowledged without its coordinator, as in an earlier round, is still forgotten if that coordinator fails within one heartbeat of the first report, and its site then stays silent.
+`test_successor_waits_for_an_acknowledged_update_that_was_reported_just_before_the_failover` is expected to fail.
 
 **Tests.** `tests/unit/core/test_round_silent_owners.py`, `tests/simulation/test_last_round_failover.py`.
 `test_successor_waits_for_an_update_that_was_awaited_just_before_the_failover` now starts its failover when the heartbeat that releases the 202 has left.

@@ -82,7 +82,7 @@ verified (`tests/simulation/test_membership.py`).
 ## Left open
 - The command cannot cancel a change, and does not resume after an interruption. It says where the new directories are.
 - If the peer that the command talks to restarts in mid-round, a refusal for lack of a live majority may be reported
-  although an earlier coordinator of that round still commits the change. `members replace` then issues the lost directory.
+  although an earlier coordinator of that round still commits the change. `members replace` then issues the lost directory. That was [fixed later](refused-change-commits.md).
 
 ## A change after a healed partition
 The cut-off minority had promised higher ballots, so it could not promise the coordinator's. The coordinator had a quorum without it, and never raised its ballot.

@@ -13,3 +13,5 @@
 - **Tests.** `tests/simulation/test_restarted_coordinator.py`, `test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit`,
   `test_restarted_coordinator_keeps_the_wait_for_an_expiring_update` and `test_unknown_commit_time.py`. The last three set up an unknown commit time directly.
   Their scripted peers now report it, and their limits are unchanged.
+- **Open.** After a restart of every peer, the collect timeout starts again. A restart 290 s after a commit gave a gap of 693 s with `--collect-timeout 400` (simulated).
+  No store has that time, and agreement uses no wall clock. `test_restart_of_every_peer_does_not_move_the_close_past_the_commit_interval` is expected to fail.

@@ -11,7 +11,7 @@ The suite of 782c75e ran none of these seeds. Any change of timing moves a failu
 | row | marked seeds | failed at 782c75e | failed later | verdict |
 | --- | --- | --- | --- | --- |
 | `coordinator-loses-power-2-times` | 1 | 3 of 24 | 11 of 24 | **Regression.** A round after two failovers more often defers most of its updates. Of seeds 0 to 15, 2 fail at 782c75e, 1 just before 7af50fa, 3 at 1e6d77c and 8 at its child 22acd47 |
-| `only-fast-source-was-slow` | 1, 5 | 5 of 16 | 5 of 16 | The same rate, on other seeds. The miss of P5 is open |
+| `only-fast-source-was-slow` | 1, 5 | 5 of 16 | 5 of 16 | The same rate, on other seeds. The miss of P5 was [fixed later](slow-round-without-a-failover.md) |
 | `no-survivor-is-isolated`, with the random disk delay | All | 6 of 40 | 2 of 40 | No regression. The row of 782c75e, with a constant delay, must still pass. Seeds 0 to 7 pass, so 22 and 24 were added to show the bug |
 
 ## Weaker than necessary, and restored
@@ -80,3 +80,18 @@ No change was found to hide a wrong model, a fork, or a lost round or update. On
 | `test_liveness` | 10 flags instead of 8 | Still exact |
 | ca7048b | `recover` waits longer | It changes the product, and no check |
 | `KNOWN_FAILURES` | No mark is strict | Holds. The only strict row is fixed, and must pass |
+
+## From d989f50 to 992364f
+
+The modified and deleted lines of that range were read in the same way. No change was found to hide a wrong model, a fork or a lost round.
+
+| check | change | verdict |
+| --- | --- | --- |
+| `capacity/sweep-70-percent` | 992364f made it a known failure. Its seed fell from 0.835 to 0.791, for a limit of 0.8 | **Weakened, and restored** with the same seed and limit, by [a fix](needless-second-upload.md). Of seeds 0 to 11, 3 failed at d989f50 |
+| `test_restarted_coordinator_without_a_known_plan…` | It passed with an unknown commit time. Its scripted peers now report that time | **Easier set-up.** The old state, a known opening without a known commit, no longer exists. A new test has the same limit with neither, and passes |
+| `test_restarted_coordinator_keeps_the_wait…` | No longer expected to fail, with the same reports | **Narrowed.** A new test has the same limit without them, and passes |
+| `test_restarted_coordinator_closes_as_early…` | Likewise | **Narrowed.** If no peer knows the time, the round closes late. That is [open](restarted-coordinator-missed-the-close.md), with an expected failure and a known issue |
+| `test_successor_waits_for_an_update_that_was_awaited…` | No longer expected to fail. The failover now follows the heartbeat that releases the 202 | **Narrowed.** An update that had its 202 earlier is still forgotten. That is [open](expiry-wait-across-failovers.md), with an expected failure and a known issue |
+| `test_alerts.py` | An isolated peer also has `hubfleet_has_quorum` 0 | Holds. A real one reports that, and the expected alerts are the same |
+| `test_recovery_with_new_peers.py`, `test_abandoned_deltas.py`, `test_removal_restarts.py`, `test_absent_holders.py` | Shared set-up, fewer marks and more cases | The old cases keep their steps and assertions |
+| `test_peer_catches_up_in_time_while…` | 48 s instead of 60 s | Stricter |

@@ -93,14 +93,14 @@ The exchange still takes 17 to 19 s. Two requests per receiver form a closed que
 | --- | --- | --- |
 | 23005526 | **A wrong model committed**: 3 of 5 peers dropped the same delta, and outvoted the others. The removed model checksum would have found that | Each peer checks a sample of its model by another computation. A shared mistake that misses the sample still commits |
 | 23002418 | A holder confirmed an update that it had dropped after a misread during the sync | A dropped copy is not confirmed |
-| 23008323 | All disks were at the voting space. Each refused vector withdrew its peer's vote, and replaced hubs returned in turn, which postponed the close without bound | Open. A replaced hub no longer returns in its ballot, which is not enough. Keeping the vote after a refusal fixed the seed, but a round then lacked updates in `test_working_space.py`, so it is reverted |
+| 23008323 | All disks were at the voting space. Each refused vector withdrew its peer's vote, and replaced hubs returned in turn, which postponed the close without bound | [Fixed later](refused-vector-withdrew-vote.md). A replaced hub no longer returns in its ballot, which is not enough. Keeping the vote after a refusal fixed the seed, but a round then lacked updates in `test_working_space.py`, so it is reverted |
 
 Later runs found four more:
 
 | seed | cause | fix |
 | --- | --- | --- |
 | 24003625 | The hubs of a draft had restarted and lost their shards. Without stated rates a hub is overdue only after half the collect timeout, which was after the coordinator's stall timeout, so **every successor waited for the same draft** | A coordinator that stalls drops the draft |
-| 25002804 | Three hubs got disks of 8 s per call. They are replaced one at a time, and each backup doubles the allowance, so a roster change waited for over 90 s | Open |
+| 25002804 | Three hubs got disks of 8 s per call. They are replaced one at a time, and each backup doubles the allowance, so a roster change waited for over 90 s | [Fixed later](slow-hubs-in-turn.md) |
 | 25007596 | A peer whose log of changes was damaged held an update of an owner that it no longer knew, and exited with a `KeyError` | An unknown owner has no site |
 | 24001112 | A roster change waited for over 90 s on 877dbdc | Not traced. The seed passes on db5248f |
 

@@ -9,4 +9,5 @@
 - **Result.** 0 of 12 such runs miss P5 (simulated).
 - **Cost.** A round that would have committed in its last 18 s defers its updates. A fleet that is too slow for P5 commits up to two more empty rounds, also after each restart of its coordinator.
 - **Limit.** P5 still yields to an update in its last round, and to a third round in a row that the links cannot carry.
+  For the former, `test_late_failover_closes_within_the_commit_interval_without_a_slow_update` is expected to fail. The latter is outside the link rates that P5 assumes.
 - **Tests.** The row `only-fast-uplink-stays-slow`, `tests/unit/core/test_round_deadlines.py`.

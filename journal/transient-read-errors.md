@@ -13,6 +13,6 @@ as safe as a fence, since to the protocol it is a silent peer. A missing file or
 
 **Cost.** A file that stays damaged, and that no other peer has, is read once per 30 heartbeats.
 
-**Limit.** A peer that starts during the errors is still fenced.
+**Limit.** A peer that starts during the errors is still fenced. If a majority does, the fleet needs `recover`: `test_fleet_continues_after_a_transient_read_error_during_the_start_of_all_peers` is expected to fail.
 
 **Tests.** `test_round_returns_after_a_transient_read_error_on_all_holders`, `test_fleet_continues_after_a_transient_read_error_on_all_peers`.

@@ -156,3 +156,20 @@ def test_peer_that_can_read_no_copy_of_its_voted_model_reports_its_disk(monkeypa
         monkeypatch.undo()
         simulation.wait_for_round(record.round + 1, hosts)
         assert simulation.call_peer(hosts[0], get_metric) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start takes EIO for damage, and fences")
+def test_fleet_continues_after_a_transient_read_error_during_the_start_of_all_peers():
+    with run_fleet(*[1] * 5) as simulation:
+        for host in simulation.hosts:
+            host.kill()
+            host.corrupt_reads(errno.EIO, ("rounds/", "archive/"))
+            host.start()
+        simulation.run_for(30.0)
+        last_round = simulation.history.latest_round
+        for host in simulation.hosts:
+            host.repair_reads()
+
+        simulation.run_for(600.0)
+
+        assert simulation.history.latest_round > last_round

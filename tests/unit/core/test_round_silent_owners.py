@@ -153,3 +153,47 @@ def test_late_failover_waits_for_the_accepted_update_of_a_site_with_an_outage():
     script.submit(PEERS[:6])
     script.run_for(25.0)
     assert script.phase == Phase.COLLECT
+
+
+@pytest.mark.parametrize(
+    "failover_delay",
+    [
+        pytest.param(
+            0.0,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no heartbeat has named it"),
+        ),
+        5.0,
+    ],
+)
+def test_successor_waits_for_an_acknowledged_update_that_was_reported_just_before_the_failover(
+    failover_delay,
+):
+    """The update got its 202 earlier, as on an isolated site, so no heartbeat has had to name it."""
+    script = RoundScript(create_ledger(max_staleness=0))
+    script.run_for(5.0)
+    script.round.on_expiring_update((6, 0), script.now, is_uploading=True)
+    script.run_for(failover_delay)
+    assert start_successor(script).phase == Phase.COLLECT
+
+
+@pytest.mark.parametrize(
+    "max_staleness",
+    [
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="P3 takes precedence")
+        ),
+        288,
+    ],
+)
+def test_late_failover_closes_within_the_commit_interval_without_a_slow_update(max_staleness):
+    """Peer 6 responds, but its resend does not arrive."""
+    ledger = commit_round(create_ledger(max_staleness=max_staleness, round_period=530.0))
+    script = RoundScript(ledger, open_time=530.0, spare_deferral_count=2)
+    script.respond(expiring_owners=() if max_staleness else tuple(PEERS))
+    script.submit()
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    for _ in range(2):
+        script.fail_shard(script.heartbeat.hubs[-1])
+        script.submit(PEERS[:6])
+        script.run_until(lambda: script.phase != Phase.COLLECT)
+    assert script.now < 600

@@ -200,6 +200,17 @@ def test_child_in_another_session_ends_after_a_crash_of_the_trainer():
     assert not has_survived
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a daemon is no descendant of the trainer")
+@pytest.mark.parametrize("fit", ["time.sleep(90)", "pass"], ids=["timeout", "stop"])
+def test_daemon_of_the_trainer_ends_with_it(fit):
+    write_trainer("os.system('setsid sleep 90 & echo $! > pid; sleep 1')", fit)
+    run_rounds(1, fit_timeout=2)
+    pid = int(Path("pid").read_text())
+    if has_survived := is_running(pid):
+        os.kill(pid, signal.SIGKILL)
+    assert not has_survived
+
+
 def test_log_entry_does_not_wait_for_a_blocked_write_of_trainer_output(monkeypatch, capsys):
     is_writing, may_finish, stream = threading.Event(), threading.Event(), shared_stderr.SharedStderr()
 
