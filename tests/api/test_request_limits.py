@@ -14,6 +14,7 @@ from hubfleet.api.schema import BadRequestError
 from hubfleet.api.server import serve_api
 from hubfleet.errors import InvalidUpdateError
 from tests.api.support import create_delta, wait_for_unused_round
+from tests.cluster.workload import wait_until
 
 
 @pytest.mark.parametrize(
@@ -85,3 +86,16 @@ def test_connection_with_an_unread_response_is_closed_at_the_connection_limit(mo
                 return sum(transport.get_write_buffer_size() > 0 for transport in transports)
 
     assert asyncio.run(run_scenario()) == 2
+
+
+def test_client_omits_a_metric_that_is_not_finite(fleet):
+    client = fleet.clients[0]
+    metrics = {"loss": float("nan"), "ratio": float("inf"), "accuracy": 0.5}
+    base_round = wait_for_unused_round(client)
+
+    update_id = client.submit_update(
+        create_delta(client, 0.25), base_round=base_round, sample_count=1, metrics=metrics
+    )
+
+    included_round = wait_until(lambda: client.get_update_status(update_id).round, "the update is included")
+    assert client.get_round(included_round).metrics == {"accuracy": 0.5}

@@ -143,3 +143,11 @@ def test_misspelled_batch_bits_is_refused_and_an_unrelated_column_is_ignored(tmp
     with pytest.raises(ConfigurationError, match="rename it to batch_bits"):
         read_batch_bits(tmp_path, ["8", "", ""], "batch_bit")
     assert read_batch_bits(tmp_path, ["8", "64", ""], "batch_size") == [None] * 3
+
+
+@pytest.mark.parametrize("note", ["Contact: Bob, ext. 4\nShed 2, north gate", "Open Mon, Tue, 10:30\nShed 2"])
+def test_note_with_a_line_break_is_ignored(tmp_path, note):
+    lines = [f"n{index},north,10.0.0.{index + 1}:7400," for index in range(3)]
+    text = "\n".join(["name,site,address,Notes", *lines])
+
+    assert read_text(tmp_path, f'{text}"{note}"\n') == read_text(tmp_path, text)

@@ -174,7 +174,8 @@ class Client:
         body = [delta] if isinstance(delta, bytes) else encode_parts(delta)
         query: dict[str, int | str] = {"base_round": base_round, "sample_count": sample_count}
         if metrics:
-            query["metrics"] = json.dumps({name: float(value) for name, value in metrics.items()})
+            values = ((name, float(value)) for name, value in metrics.items())
+            query["metrics"] = json.dumps({name: value for name, value in values if math.isfinite(value)})
         if record_hash := self._base_hashes.find_hash(base_round):
             query["base_record_hash"] = record_hash
         try:
