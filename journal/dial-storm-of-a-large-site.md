@@ -24,7 +24,7 @@ answered a probe. Requests redialled at once too. Behind the full queue, a hands
 
 **Still open.** A site of 32 at that rate misses the 60 s. Uploads, downloads and black hole diagnoses still dial without a limit for the site once it has quorum contact.
 
-**Cost.** A path that only standby gateways have is dialled 2 to 6 heartbeats later if it leads to several members, or answers after over 0.8 s.
+**Cost.** A path that only standby gateways have was dialled late, which is [fixed](paused-members-block-the-only-path.md).
 After an isolation, a gateway of a site of 6 or more dials its links one at a time.
 
 **Failed attempt.** Limiting only the overlay's dials fixed 13 peers. With 20, the redials of model reads kept the link full.

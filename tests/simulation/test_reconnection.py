@@ -116,3 +116,49 @@ def test_refused_dials_and_probes_share_the_flow_limit_of_a_site(monkeypatch):
 
         counts = [bisect.bisect(flow_times, time + 4.9) - index for index, time in enumerate(flow_times)]
         assert 0 < max(counts) <= 5 * reachability.SITE_PROBES_PER_SECOND
+
+
+def cut_off_site(simulation, site, paused=()):
+    """Return the cut's id once site has missed two rounds. No other member can dial site afterwards."""
+    others = simulation.list_other_hosts(site)
+    cut_id = simulation.partition(site, others)
+    simulation.network.dropped_dials.update((other.id, host.id) for other in others for host in site)
+    for host in paused:
+        host.pause()
+    simulation.wait_for_round(simulation.history.latest_round + 2)
+    return cut_id
+
+
+@pytest.mark.parametrize("source_id", [0, 19], ids=["gateway", "standby gateway"])
+@pytest.mark.parametrize(
+    ("paused_ids", "is_reachable_by_site"),
+    [(range(20, 32), False), (range(20, 32), True), (range(1, 7), True), (range(1, 13), True)],
+    ids=["remote for the source", "remote for the site", "6 in the site", "12 in the site"],
+)
+def test_paused_members_do_not_block_the_only_path(source_id, paused_ids, is_reachable_by_site):
+    with run_regular_fleet(20, 13, 20, 20) as simulation:
+        hosts = simulation.hosts
+        site, paused = hosts[:20], [hosts[index] for index in paused_ids]
+        cut_id = cut_off_site(simulation, site, paused)
+        simulation.partition(site, hosts[33:] + [host for host in hosts[20:32] if host not in paused])
+        blocked_targets = [hosts[32]] if is_reachable_by_site else hosts[20:33]
+        simulation.partition([host for host in site if host.id != source_id], blocked_targets)
+        simulation.heal_partition(cut_id)
+
+        running_hosts = [host for host in site if host not in paused]
+        assert simulation.wait_for_round(simulation.history.latest_round, running_hosts) < 60
+
+
+def test_standby_gateway_with_the_only_path_dials_within_one_scan():
+    with run_regular_fleet(20, 13, 20, 20) as simulation:
+        site, others = simulation.hosts[:20], simulation.hosts[20:]
+        cut_id = cut_off_site(simulation, site)
+        simulation.partition(site[:-1], others)
+        simulation.partition(site, others[:-2])
+        links = site[-1].peer.components.links
+        generation = links._partition.generation
+        simulation.run_until(lambda: links._partition.generation > generation, 20, "the end of a scan")
+        simulation.run_for(3.5)  # The last probes of that scan have been retransmitted for the last time.
+        simulation.heal_partition(cut_id)
+
+        simulation.run_until(links.list_remote, 18, "a link to another site")

@@ -113,7 +113,8 @@ class Links:
             limit = (
                 math.inf if self._scan.is_standby_gateway() else cost_seconds
             )  # A selected one must import.
-            self._backoff_end_time = get_time() + min(limit, draw_dial_backoff(self._context, cost_seconds))
+            backoff_seconds = draw_dial_backoff(self._context, cost_seconds, len(self._context.site_peer_ids))
+            self._backoff_end_time = get_time() + min(limit, backoff_seconds)
 
     def add_link(self, peer_id: int) -> None:
         """Dial peer_id unless it is a neighbour. As in a redraw, the oldest dialled link is then retired."""
@@ -350,7 +351,7 @@ class Links:
 
     def _on_gossip(self, channel: Channel, gossip: PartitionGossip) -> None:
         if self._scan.is_running:
-            self._partition.merge_gossip(gossip)
+            self._partition.merge_gossip(channel.peer_id, gossip)
 
     def _add(self, channel: Channel, is_dialled: bool, is_resumed: bool = False) -> None:
         channel.is_link = True

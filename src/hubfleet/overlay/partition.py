@@ -16,6 +16,8 @@ GOSSIP_DELAY_SECONDS = 0.2
 class PartitionGossip(Message, frozen=True):
     generation: Annotated[int, msgspec.Meta(ge=0, le=2**48)]
     members: bytes
+    dialling_peers: bytes = b""
+    dialled_members: bytes = b""
 
 
 class PartitionMembership:
@@ -25,20 +27,33 @@ class PartitionMembership:
         self.generation = 0
         self.members = 0
         """Bitmap of the peers that are known to have joined this generation."""
+        self.dialling_peers = 0
+        """Bitmap of the site's peers that have had a probe answer from another site to dial in this generation."""
+        self.dialled_members = 0
+        """Bitmap of the members that the site's peers have dialled after a probe in this generation."""
         self.generation_changed = Signal()
         self._context = context
         self._timer = Debouncer(lambda: broadcast(self.build_gossip()))
 
     def build_gossip(self) -> PartitionGossip:
-        return PartitionGossip(self.generation, encode_bitmap(self.members))
+        bitmaps = self.members, self.dialling_peers, self.dialled_members
+        return PartitionGossip(self.generation, *map(encode_bitmap, bitmaps))
 
     def start_generation(self, generation: int, members: int = 0) -> None:
         self.generation, self.members = generation, members | 1 << self._context.peer_id
+        self.dialling_peers = self.dialled_members = 0
         self._timer.schedule(0.0)
         self.generation_changed.notify()
 
-    def merge_gossip(self, gossip: PartitionGossip) -> None:
-        members = decode_bitmap(gossip.members) & self._context.roster.bitmap
+    def add_dials(self, dialling_peers: int = 0, dialled_members: int = 0) -> None:
+        if dialling_peers & ~self.dialling_peers or dialled_members & ~self.dialled_members:
+            self.dialling_peers |= dialling_peers
+            self.dialled_members |= dialled_members
+            self._timer.schedule(GOSSIP_DELAY_SECONDS)
+
+    def merge_gossip(self, sender: int, gossip: PartitionGossip) -> None:
+        enrolled = self._context.roster.bitmap
+        members = decode_bitmap(gossip.members) & enrolled
         if gossip.generation > self.generation:
             self.start_generation(gossip.generation, members)
         elif gossip.generation < self.generation:
@@ -46,3 +61,8 @@ class PartitionMembership:
         elif members & ~self.members:
             self.members |= members
             self._timer.schedule(GOSSIP_DELAY_SECONDS)
+        if gossip.generation == self.generation and self._context.is_in_site(sender):
+            self.add_dials(
+                decode_bitmap(gossip.dialling_peers) & enrolled,
+                decode_bitmap(gossip.dialled_members) & enrolled,
+            )

@@ -10,7 +10,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 from hubfleet.context import PeerContext
-from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.bitmap import has_bit, list_bits
 from hubfleet.overlay.gateways import select_gateways
 from hubfleet.overlay.partition import PartitionMembership
 from hubfleet.runtime.tasks import Signal, get_time, run_concurrently
@@ -22,19 +22,18 @@ SITE_PROBES_PER_SECOND = 250
 SCAN_RATE_SHARE = 0.95  # Of SITE_PROBES_PER_SECOND. The rest is left for dials.
 MAX_PENDING_PROBE_COUNT = 250
 DIALS_PER_HEARTBEAT = 4
-MAX_QUEUED_DIAL_COUNT = 32
 SITE_HANDSHAKE_COUNT = 6
 """The concurrent handshakes of a reconnecting site. At 128 kbit/s, they take about 1 s."""
 CONGESTED_PROBE_SECONDS = 0.8  # A probe that is answered later was queued or retransmitted.
 STANDBY_DELAY_HEARTBEATS = (2, 6)  # The range of the time that a standby gateway leaves to the selected ones.
 
 
-def draw_dial_backoff(context: PeerContext, dial_seconds: float) -> float:
-    """Return a delay after a dial with which the site has SITE_HANDSHAKE_COUNT dials in progress on average.
+def draw_dial_backoff(context: PeerContext, dial_seconds: float, peer_count: int) -> float:
+    """Return a delay after a dial with which peer_count peers have SITE_HANDSHAKE_COUNT dials in progress on average.
 
     dial_seconds grows with the link's queue, so the site's dial rate follows the link without a stated rate.
     """
-    mean_seconds = dial_seconds * (len(context.site_peer_ids) / SITE_HANDSHAKE_COUNT - 1)
+    mean_seconds = dial_seconds * (peer_count / SITE_HANDSHAKE_COUNT - 1)
     return context.rng.uniform(0, 2 * mean_seconds) if mean_seconds > 0 else 0.0
 
 
@@ -48,8 +47,10 @@ class ReachabilityScan:
         self._partition = partition
         self._dial = dial
         self._task: asyncio.Task[None] | None = None
-        self._reachable: list[int] = []
-        """The members that have answered a probe, and have not been dialled since."""
+        self._reachable: dict[int, float] = {}
+        """When each member answered a probe, if it has not been dialled since."""
+        self._dial_times: dict[int, float] = {}
+        """When each member was last seen in partition.dialled_members during this isolation."""
         self._probe_answered = Signal()
         self._is_congested = False
         """A probe has exceeded CONGESTED_PROBE_SECONDS since _reachable was last empty. It suspends the probes."""
@@ -85,6 +86,7 @@ class ReachabilityScan:
     def set_running(self, is_running: bool) -> None:
         if is_running and self._task is None:
             self._reachable.clear()
+            self._dial_times.clear()
             self._is_congested = False
             # A generation above 0 would restart the scans of the peers that were isolated earlier.
             self._partition.start_generation(0)
@@ -154,31 +156,67 @@ class ReachabilityScan:
     async def _probe_member(self, peer_id: int, timeout: float, delay: float = 0.0) -> None:
         await asyncio.sleep(delay)
         start_time = get_time()
-        is_reachable = await self._context.messenger.is_listening(peer_id, timeout)
-        if is_reachable and len(self._reachable) < MAX_QUEUED_DIAL_COUNT:
-            self._reachable.append(peer_id)
+        if await self._context.messenger.is_listening(peer_id, timeout):
+            self._reachable[peer_id] = get_time()
             self._is_congested |= get_time() - start_time > CONGESTED_PROBE_SECONDS
             self._probe_answered.notify()
 
     async def _dial_reachable(self) -> None:
-        """Limit the rate and the concurrency of handshakes, since every probe succeeds once a partition heals."""
-        context = self._context
-        slots = asyncio.Semaphore(math.ceil(SITE_HANDSHAKE_COUNT / max(1, len(context.site_peer_ids))))
+        """Limit the rate and the concurrency of handshakes, since every probe succeeds once a partition heals.
+
+        The site's peers with answers from other sites share SITE_HANDSHAKE_COUNT, and the first of them go first.
+        A peer with the only path therefore has all handshakes, of which each paused member holds one until its timeout.
+        """
+        context, partition = self._context, self._partition
+        remote_dials: list[asyncio.Task[None]] = []
+        standby_end_time: float | None = None
         while True:
             if not self._reachable:
-                self._is_congested = False
+                self._is_congested, standby_end_time = False, None
                 await self._probe_answered.wait()
+            if not all(map(context.is_in_site, self._reachable)):
+                partition.add_dials(dialling_peers=1 << context.peer_id)
+            dialling_peers = partition.dialling_peers  # A new generation may reset it during the sleep.
             await asyncio.sleep(self._heartbeat_interval / DIALS_PER_HEARTBEAT)
-            # A single prompt answer may be the only path. Otherwise the selected gateways probably have one too.
-            if (self._is_congested or len(self._reachable) > 1) and self.is_standby_gateway():
-                await asyncio.sleep(context.rng.uniform(*STANDBY_DELAY_HEARTBEATS) * self._heartbeat_interval)
-            self._reachable = [item for item in self._reachable if not has_bit(self._partition.members, item)]
-            if self._reachable and not slots.locked():
-                await slots.acquire()
-                context.tasks.spawn(self._dial_member(self._reachable.pop(0), slots))
+            dialling_peers |= partition.dialling_peers | 1 << context.peer_id
+            self._drop_outdated_answers()
+            self._dial_times.update(dict.fromkeys(list_bits(partition.dialled_members), get_time()))
+            if standby_end_time is None:
+                delay = context.rng.uniform(*STANDBY_DELAY_HEARTBEATS) * self._heartbeat_interval
+                standby_end_time = get_time() + delay
+            is_selected = context.peer_id in select_gateways(list_bits(dialling_peers), dialling_peers)
+            remote_dials = [task for task in remote_dials if not task.done()]
+            has_slot = len(remote_dials) * dialling_peers.bit_count() < SITE_HANDSHAKE_COUNT
+            may_dial_remote = has_slot and (is_selected or get_time() >= standby_end_time)
+            if candidates := [
+                item for item in self._reachable if may_dial_remote or context.is_in_site(item)
+            ]:
+                peer_id = self._pop_candidate(candidates)
+                task = context.tasks.spawn(self._dial_member(peer_id, dialling_peers.bit_count()))
+                if not context.is_in_site(peer_id):
+                    remote_dials.append(task)
+                    standby_end_time = None
 
-    async def _dial_member(self, peer_id: int, slots: asyncio.Semaphore) -> None:
+    def _drop_outdated_answers(self) -> None:
+        """Drop the partition's members, and answers that are older than a scan: the path may have failed again."""
+        oldest_time = get_time() - SCAN_HEARTBEATS * self._heartbeat_interval
+        self._reachable = {
+            peer_id: time
+            for peer_id, time in self._reachable.items()
+            if time >= oldest_time and not has_bit(self._partition.members, peer_id)
+        }
+
+    def _pop_candidate(self, candidates: list[int]) -> int:
+        """Take the one that the site dialled longest ago, since a paused member answers the probe of every scan."""
+        self._context.rng.shuffle(candidates)
+        peer_id = min(candidates, key=lambda item: self._dial_times.get(item, -math.inf))
+        del self._reachable[peer_id]
+        self._partition.add_dials(dialled_members=1 << peer_id)
+        return peer_id
+
+    async def _dial_member(self, peer_id: int, dialling_count: int) -> None:
+        """Return after the dial and its backoff, which lasts at most one scan."""
         start_time = get_time()
         await self._dial(peer_id)
-        await asyncio.sleep(draw_dial_backoff(self._context, get_time() - start_time))
-        slots.release()
+        backoff_seconds = draw_dial_backoff(self._context, get_time() - start_time, dialling_count)
+        await asyncio.sleep(min(backoff_seconds, SCAN_HEARTBEATS * self._heartbeat_interval))
