@@ -2,12 +2,15 @@
 
 import asyncio
 
+import asyncio
+
 import pytest
 
+from hubfleet.aggregation.upload import Upload
 from hubfleet.ledger.roster import Settings
 from hubfleet.transport.messenger import Messenger
 from simulator import Simulation, Site
-from tests.simulation.fleets import create_config, run_to_round
+from tests.simulation.fleets import create_config, list_included_keys, run_to_round
 
 MODEL_BYTES = 10**6
 
@@ -62,3 +65,34 @@ def test_uploaded_batch_enters_a_round_that_is_shorter_than_two_requests(monkeyp
         assert {update.peer for view in views for update in view.updates} >= {
             host.name for host in slow_hosts
         }
+
+
+@pytest.mark.parametrize("outage_seconds", [0.0, 14.0])
+def test_owner_leaves_a_stalled_relay_between_repeated_outages(monkeypatch, outage_seconds):
+    config = create_config(
+        (Site(3, 100.0, 100.0), Site(3, 100.0, 100.0), Site(2, 10.0, 100.0)),
+        settings=Settings(round_period=20.0, collect_timeout=15.0, max_staleness=30, hub_count=2),
+        training_time=1.0,
+    )
+    with Simulation(config) as simulation:
+        run_to_round(simulation, 1)
+        site, relay_ids, run_upload = simulation.hosts[-2:], [], Upload.run
+
+        async def stall_first_relay(upload, on_delivered):
+            peer_id = upload._context.peer_id
+            if peer_id >= site[0].id and relay_ids in ([], [peer_id]):
+                relay_ids[:] = [peer_id]
+                await asyncio.Event().wait()
+            return await run_upload(upload, on_delivered)
+
+        monkeypatch.setattr(Upload, "run", stall_first_relay)
+        simulation.run_until(lambda: relay_ids, 60, "the relay's upload")
+        for _ in range(8):
+            cut_id = simulation.partition(site, simulation.list_other_hosts(site))
+            simulation.run_for(outage_seconds)
+            simulation.heal_partition(cut_id)
+            simulation.run_for(10.0)
+
+        views = simulation.history.views.values()
+        keys = {key for view in views for key in list_included_keys(simulation, view)}
+        assert any((host.id, 1) in keys for host in site)

@@ -61,6 +61,7 @@ class StallMonitor:
         self._start_round = self._progress_round = context.ledger.round
         self._start_time = get_time()
         self._stalled_seconds = 0.0
+        self._may_restart_timeout = True
 
     def check_progress(self, count: int) -> bool:
         """Call once per heartbeat. Return whether count has changed, or raise TimeoutError if the holder stalls.
@@ -68,15 +69,18 @@ class StallMonitor:
         The timeout runs while a plan collects updates, once the vector has missed a commit. In the vector's last
         round it runs from the collect deadline, since the round stays open for it (promise P3).
         It stops while no heartbeat confirms the plan: the site's link may be down, which stalls every holder.
+        A long outage restarts it, but only once for each count, or repeated outages would keep a stalled holder.
         """
         context, current_plan, ledger = self._context, self._current_plan, self._context.ledger
         if count != self._count:
             self._count, self._progress_round, self._stalled_seconds = count, ledger.round, 0.0
+            self._may_restart_timeout = True
             return True
         is_last_round = ledger.roster.get_last_round(self._base_round) == ledger.round + 1
         plan_age = get_time() - current_plan.publish_time
-        if plan_age > context.settings.progress_window:  # Longer than a failover. The holder must dial again.
-            self._stalled_seconds = 0.0
+        is_outage = plan_age > context.settings.progress_window  # Longer than a failover.
+        if is_outage and self._stalled_seconds and self._may_restart_timeout:  # The holder must dial again.
+            self._stalled_seconds, self._may_restart_timeout = 0.0, False
         is_collecting = current_plan.plan and plan_age < MAX_PLAN_AGE_HEARTBEATS * context.heartbeat_interval
         if is_collecting and (
             ledger.round > self._progress_round or (is_last_round and current_plan.deadline < get_time())
