@@ -1,10 +1,12 @@
 """A path with a wrong MTU passes liveness checks and offers, but no update or model."""
 
 import io
+from contextlib import suppress
 
 import pytest
 
 from hubfleet.ledger.roster import Settings
+from hubfleet.transport.black_holes import PADDING, Probe
 from simulator import Simulation, Site
 from simulator.runner import run_seed
 from tests.simulation.fleets import create_config, run_to_round
@@ -37,3 +39,28 @@ def test_interruption_of_a_diagnosis_is_no_black_hole(fault):
         simulation.run_for(10.0)
 
         assert ("check the MTU" in timeline.getvalue()) == (fault == "black-hole")
+
+
+IS_DETECTED_LATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a diagnosis takes 11 sequential round trips"
+)
+
+
+@pytest.mark.parametrize(
+    "round_trip_time", [0.05, *(pytest.param(seconds, marks=IS_DETECTED_LATE) for seconds in (0.3, 0.5))]
+)
+def test_black_hole_is_detected_in_about_10_seconds(round_trip_time):
+    sites, timeline = (Site(1, 100.0, 100.0, round_trip_time=round_trip_time),) * 3, io.StringIO()
+    with Simulation(create_config(sites, settings=Settings()), 0, timeline, True) as simulation:
+        run_to_round(simulation, 1)
+        host, remote, _ = simulation.hosts
+        context = host.peer.components.context
+
+        async def send_large_request():
+            with suppress(OSError):
+                await context.messenger.call(remote.id, Probe(2 * PADDING), bytes)
+
+        simulation.partition([host], [remote], is_black_hole=True)
+        host.loop.run_callback(lambda: context.tasks.spawn(send_large_request()))
+
+        simulation.run_until(lambda: "check the MTU" in timeline.getvalue(), 12, "the detection")
