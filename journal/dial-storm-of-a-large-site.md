@@ -1,4 +1,4 @@
-# The dials of a large site congest its slow link (fixed up to 20 peers at 128 kbit/s)
+# The dials of a large site congest its slow link (fixed for 13 peers at 128 kbit/s)
 
 **Found by** an independent test of link outages on real processes.
 
@@ -22,7 +22,8 @@ answered a probe. Requests redialled at once too. Behind the full queue, a hands
 | 20 peers | isolated after 111 s, in one run without any outage | within 42 s |
 | 32 peers | not measured | within 86 s |
 
-**Still open.** A site of 32 at that rate misses the 60 s. Uploads, downloads and black hole diagnoses still dial without a limit for the site once it has quorum contact.
+**Still open.** A site of 32 at that rate misses the 60 s. So does a site of 20 in repeated outages with rounds of 30 s, on a busy machine: in 2 of 10 catch-ups with this fix,
+and in 3 of 9 with [the next](paused-members-block-the-only-path.md). In the traced ones, it regained quorum contact late or lost it again. Uploads, downloads and black hole diagnoses still dial without a limit for the site once it has quorum contact.
 
 **Cost.** A path that only standby gateways have was dialled late, which is [fixed](paused-members-block-the-only-path.md).
 After an isolation, a gateway of a site of 6 or more dials its links one at a time.
