@@ -2,8 +2,6 @@
 
 import asyncio
 
-import asyncio
-
 import pytest
 
 from hubfleet.aggregation.upload import Upload
