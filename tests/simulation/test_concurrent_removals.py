@@ -64,17 +64,37 @@ def test_drain_of_an_abandoned_removal_does_not_block_another_removal():
         assert_updates_commit(simulation, update_ids)
 
 
+def copy_unacknowledged_update_to_leaving_peer(simulation):
+    """Return the owner and the holder."""
+    stop_updates(simulation)
+    owner, holder, other = simulation.hosts
+    start_drain(simulation, [holder, other])
+    with pytest.raises(UnavailableError, match="no second peer"):
+        submit_update(simulation, owner)
+    (entry,) = owner.peer.components.replicator.list_own()
+    repair = owner.peer.components.drain._repair
+    owner.peer.components.replicator._transfers.is_drained = lambda: True
+    assert simulation.call_peer(owner, lambda _: repair.ensure_other_copy(entry, {other.id})) == holder.id
+    return owner, holder
+
+
 def test_owner_does_not_acknowledge_with_a_hand_over_copy_on_a_leaving_peer():
     with run_fleet(3, settings=Settings(), is_audited=False) as simulation:
-        stop_updates(simulation)
-        owner, holder, other = simulation.hosts
-        start_drain(simulation, [holder, other])
-        with pytest.raises(UnavailableError, match="no second peer"):
-            submit_update(simulation, owner)
-        (entry,) = owner.peer.components.replicator.list_own()
-        repair = owner.peer.components.drain._repair
-        owner.peer.components.replicator._transfers.is_drained = lambda: True
-        assert simulation.call_peer(owner, lambda _: repair.ensure_other_copy(entry, {other.id})) == holder.id
+        owner, _ = copy_unacknowledged_update_to_leaving_peer(simulation)
 
         with pytest.raises(UnavailableError, match="no second peer"):
             submit_update(simulation, owner)
+
+
+def test_owner_does_not_acknowledge_with_a_hand_over_copy_after_a_restart_of_its_holder():
+    with run_fleet(3, settings=Settings(), is_audited=False) as simulation:
+        owner, holder = copy_unacknowledged_update_to_leaving_peer(simulation)
+        holder.kill()
+        holder.start()
+        simulation.run_for(10.0)
+        assert holder.peer.components.drain.is_leaving
+
+        with pytest.raises(UnavailableError, match="no second peer"):
+            submit_update(simulation, owner)
+
+        assert holder.peer.components.vector_store.count_held_updates() == 1

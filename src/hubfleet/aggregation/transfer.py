@@ -363,7 +363,10 @@ class Transfers:
             raise RefusedError("an update of this batch is already settled")
         manifest = offer.manifest
         known = self._vector_store.entries.get((manifest.id, offer.kind))
-        is_new_update = offer.kind == VectorKind.UPDATE and (not known or known in self._removal_copies)
+        # A restart clears _removal_copies, so on a leaving peer any loaded update may be one.
+        is_new_update = offer.kind == VectorKind.UPDATE and (
+            not known or known in self._removal_copies or (known.is_loaded and self.is_leaving())
+        )
         if is_new_update:
             # A removal would miss this copy, with which sender would acknowledge the update.
             if not self.takes_updates() or (self.is_leaving() and not isinstance(offer, RemovalOffer)):
