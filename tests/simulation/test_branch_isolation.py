@@ -462,7 +462,7 @@ def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_reco
         end_old_release()
         settings = msgspec.structs.replace(simulation.settings, max_staleness=2)
         commit_change(simulation, others[0], settings=settings)
-        commit_change(simulation, others[0], pruned_round_count=4)
+        commit_change(simulation, others[0], pruned_round_count=4, extends_window=False)
         run_rounds(simulation, simulation.hosts, 2)
         stop_hosts(simulation.hosts)
         remove_records(simulation.hosts, range(4))
@@ -473,6 +473,33 @@ def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_reco
         commit_change(simulation, others[0], removed=(dead.id,), abandoned_update_owners=(dead.id,))
 
         assert dead.id not in others[0].ledger.roster.by_id
+
+
+def test_one_dead_peer_is_removed_although_another_missed_a_prune_of_store_version_3(end_old_release):  # noqa: F811
+    with open_simulation(*[1] * 9) as simulation:
+        hosts = list(simulation.hosts)
+        run_rounds(simulation, hosts, 10)
+        end_old_release()
+        commit_change(
+            simulation, hosts[0], settings=msgspec.structs.replace(simulation.settings, max_staleness=2)
+        )
+        run_rounds(simulation, hosts, 2)
+        commit_change(simulation, hosts[0], pruned_round_count=8, extends_window=False)
+        run_rounds(simulation, hosts, 2)
+        stop_hosts(hosts)
+        absent = next(host for host in hosts if 0 < len(list_stored_records(host, range(1, 8))) < 7)
+        via, dead, *others = simulation.list_other_hosts([absent])
+        remove_records([via, dead, *others], range(8))
+        start_hosts([via, absent, *others])
+        run_rounds(simulation, [via, absent, *others], 2)
+
+        commit_change(simulation, via, removed=(dead.id,), abandoned_update_owners=(dead.id,))
+
+        assert dead.id not in via.ledger.roster.by_id
+
+
+def list_stored_records(host, rounds):
+    return [number for number in rounds if store.has_durable_record(host.disk.files, number)]
 
 
 def test_stepwise_removal_of_the_stopped_holders_of_a_pruned_migrated_record_is_refused(end_old_release):  # noqa: F811
@@ -536,7 +563,7 @@ def test_records_that_an_older_release_has_deleted_block_no_series_of_removals(
             end_old_release()
         settings = msgspec.structs.replace(simulation.settings, max_staleness=2)
         commit_change(simulation, hosts[0], settings=settings)
-        commit_change(simulation, hosts[0], pruned_round_count=4)
+        commit_change(simulation, hosts[0], pruned_round_count=4, extends_window=False)
         end_old_release()
         run_rounds(simulation, hosts, 2)
         stop_hosts(hosts)

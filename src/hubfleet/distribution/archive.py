@@ -126,7 +126,6 @@ class Archive:
             self._context,
             self._history,
             self._holders,
-            self._placement,
             self._disseminator,
             self._is_left_to_holders,
             skipped,

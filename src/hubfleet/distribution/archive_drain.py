@@ -59,7 +59,6 @@ class ArchiveDrain:
         context: PeerContext,
         history: History,
         holders: ArchiveHolders,
-        placement: Placement,
         disseminator: ModelDisseminator,
         is_left_to_holders: Callable[[int], bool],
         skipped: frozenset[int],
@@ -69,7 +68,6 @@ class ArchiveDrain:
         self._context = context
         self._history = history
         self._holders = holders
-        self._placement = placement
         self._disseminator = disseminator
         self._last_round = -1
         """The latest round that the peers have listed."""
@@ -169,25 +167,14 @@ class ArchiveDrain:
     def _count_deleted_records(self) -> int:
         """Return the round below which the prunes of earlier releases have deleted the migrated records.
 
-        The ledger identifies a prune of store version 2. One of version 3 shows only in its result: no peer lists any
-        record below its limit, although the holders of one answer, and the absent leaving peers cannot have all copies.
+        Every prune of store version 4 has extends_window, and no earlier one has.
         """
-        ledger, deleted_count = self._context.ledger, 0
-        migrated_rounds, last_legacy_round = ledger.ancestry.migrated_rounds, ledger.ancestry.first_round
-        if not migrated_rounds:
+        ledger = self._context.ledger
+        if not ledger.ancestry.migrated_rounds:
             return 0
-        first_listed = min(filter(migrated_rounds.__contains__, self._stored_by), default=last_legacy_round)
-        first_missing = next(filter(self._has_answering_holders, migrated_rounds), last_legacy_round)
-        may_remove_all_copies = len(self._leaving & self._unreachable) >= MIN_COPY_COUNT
-        for prune_round, limit in list_record_limits(ledger.roster, ledger.changes, last_legacy_round):
-            has_left_no_record = first_missing < min(limit, last_legacy_round) <= first_listed
-            if prune_round <= last_legacy_round or (has_left_no_record and not may_remove_all_copies):
-                deleted_count = limit
-        return deleted_count
-
-    def _has_answering_holders(self, round_number: int) -> bool:
-        holders = self._placement.select_holders(round_number, lambda _: True)
-        return len(set(holders) - self._unreachable) >= MIN_COPY_COUNT
+        earlier_rounds = {entry.round for entry in ledger.changes if not entry.signed.decode().extends_window}
+        limits = list_record_limits(ledger.roster, ledger.changes, ledger.ancestry.first_round)
+        return max((limit for prune_round, limit in limits if prune_round in earlier_rounds), default=0)
 
     def _has_absent_leaving_peer(self) -> bool:
         return not self._leaving.isdisjoint(self._unreachable)

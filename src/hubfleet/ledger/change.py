@@ -50,7 +50,8 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     abandoned_update_owners: tuple[PeerId, ...] = ()
     """The peers whose unsettled updates the operator accepts to lose through this change."""
     extends_window: bool = False
-    """No update expires with this change's round. See sign_change. Store versions 1 to 3 never set it."""
+    """No update expires with this change's round. See sign_change. Store versions 1 to 3 never set it,
+    which also identifies their prunes."""
     recovery_generation: _Count = 0
     """The Unix time in milliseconds at which a recovery was signed, or more if that does not exceed the value of
     the recovery before it. Store versions 1 to 3 never set it."""
