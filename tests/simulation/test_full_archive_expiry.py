@@ -1,10 +1,13 @@
-"""No acknowledged update expires with a round whose hubs had no disk space for it (promise P3)."""
+"""Changes while no disk has space for an update: none expires (promise P3), and a hand-over waits."""
+
+from collections import Counter
 
 import msgspec
 import pytest
 
 from hubfleet.distribution import archive_space
 from hubfleet.ledger.roster import Settings
+from hubfleet.peer.member_drain import PrepareChange, Step
 from tests.simulation import test_concurrent_removals
 from tests.simulation.test_membership import commit_change, retire_hosts, run_fleet, submit_change
 from tests.simulation.test_working_space import set_free_rounds
@@ -106,3 +109,41 @@ def test_lower_max_staleness_is_refused_for_updates_in_an_extended_window():
 
         assert "the lower --max-staleness expires the deferred updates" in str(request.error)
         assert_updates_commit(simulation, update_ids)
+
+
+def test_hand_over_without_space_for_its_copies_names_the_remedy():
+    with run_fleet(3, 2) as simulation:
+        update_ids, hosts = defer_updates_without_vector_space(simulation), list(simulation.hosts)
+
+        request = submit_change(simulation, hosts[0], removed=hosts[3:])
+        simulation.run_for(60.0)
+
+        assert request.error is None
+        assert "if the archive is full, free disk space for the copies" in request.waiting_for
+        assert_updates_commit(simulation, update_ids)
+        simulation.run_until(lambda: request.round, 120, "the removal")
+        retire_hosts(hosts[3:])
+
+
+def test_peer_whose_connections_reset_during_its_hand_over_does_not_count_as_absent(monkeypatch):
+    with run_fleet(3, 2) as simulation:
+        via, leaving = simulation.hosts[0], simulation.hosts[3:]
+        history = via.peer.components.history
+        call, reset_counts = history.call, Counter()
+
+        async def reset_first_drains(peer_id, request, *arguments, **options):
+            if (
+                isinstance(request, PrepareChange)
+                and request.step == Step.DRAIN
+                and reset_counts[peer_id] < 3
+            ):
+                reset_counts[peer_id] += 1
+                raise ConnectionError(f"the connection to peer {peer_id} closed")
+            return await call(peer_id, request, *arguments, **options)
+
+        monkeypatch.setattr(history, "call", reset_first_drains)
+
+        commit_change(simulation, via, removed=leaving)
+
+        assert reset_counts == {host.id: 3 for host in leaving}
+        retire_hosts(leaving)

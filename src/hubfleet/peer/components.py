@@ -104,7 +104,7 @@ class PeerComponents:
             layout.vector_size,
             lambda: self.follower.quorum_time,
             lambda: state.space_error_count,
-            self._is_coordinator_idle,
+            self.is_coordinator_idle,
         )
 
         follower = Follower(context, links, records)
@@ -156,7 +156,7 @@ class PeerComponents:
     def _has_quorum_contact(self) -> bool:
         return self.follower.is_connected() or self.catch_up.is_quorum_read_recent()
 
-    def _is_coordinator_idle(self) -> bool:
+    def is_coordinator_idle(self) -> bool:
         """Return whether a quorum has promised without reporting a vote, and no round has opened."""
         heartbeat = self.follower.live_heartbeat
         return bool(heartbeat and heartbeat.has_quorum and not (heartbeat.plan_id or heartbeat.is_closed))

@@ -12,6 +12,8 @@ import math
 from collections.abc import Collection
 from contextlib import suppress
 
+import msgspec
+
 from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import OFFER_TIMEOUT_FACTOR, SignedChange
@@ -204,7 +206,13 @@ class MemberDrain:
         if not (pending := pending or self._list_unreplaced_peers()):
             return None
         name = self._context.roster.get_name(pending[0])
-        return f"{DRAIN_STEP} of updates: {len(pending)} peers left, such as {name}"
+        description = f"{DRAIN_STEP} of updates: {len(pending)} peers left, such as {name}"
+        if self._components.is_coordinator_idle():
+            description += (
+                "; no round is open, so if the archive is full, "
+                "free disk space for the copies with `hubfleet prune`"
+            )
+        return description
 
     def _list_affected_peers(self) -> Collection[int]:
         """A lower max_staleness can expire the updates of any peer."""
@@ -221,13 +229,18 @@ class MemberDrain:
 
     async def _request_step(self, peer_ids: Collection[int], step: Step) -> None:
         """Put the answers into _states, and drop from it the peers that cannot be reached."""
-        request = PrepareChange(self._signed, step)
 
-        async def fetch_state(peer_id: int) -> PreparationState:
+        async def fetch_state(peer_id: int, step: Step = step) -> PreparationState:
+            request = PrepareChange(self._signed, step)
             try:
                 return (await self._components.history.call(peer_id, request, PreparationState))[0]
             except BusyError:  # Any other refusal may come from a forwarding peer that cannot reach peer_id.
                 return PreparationState(1)
+            except ConnectionError:
+                if step not in (Step.DRAIN, Step.REPLACE_COPIES):
+                    raise
+            # These steps wait for copies, and the sender of a refused copy resets the connection that it used.
+            return msgspec.structs.replace(await fetch_state(peer_id, Step.QUERY), pending_count=1)
 
         peer_ids = [peer_id for peer_id in peer_ids if peer_id not in self._skipped]
         states = await collect_responses(peer_ids, fetch_state, MAX_CONCURRENT_REQUESTS)
