@@ -127,19 +127,16 @@ def collect_metrics(
 ) -> dict[str, tuple[tuple[float, int], ...]]:
     """Return each update's value and sample count, for at most MAX_BATCH_METRIC_COUNT names.
 
-    capped_counts replaces the sample_count of each manifest.
+    An item of capped_counts that is below the sample_count of its manifest limits the counts of its metrics too.
     """
     collected: dict[str, list[tuple[float, int]]] = {}
     for index, manifest in enumerate(manifests):
+        cap = capped_counts[index] if capped_counts else manifest.sample_count
         for name, pairs in (
             {name: (pair,) for name, pair in manifest.metrics.items()} | manifest.batch_metrics
         ).items():
             collected.setdefault(name, []).extend(
-                (
-                    value,
-                    max(1, count * capped_counts[index] // manifest.sample_count) if capped_counts else count,
-                )
-                for value, count in pairs
+                (value, count if cap == manifest.sample_count else min(count, cap)) for value, count in pairs
             )
     # A name that is among the first of a union is among the first of each subset, so no relay has dropped it.
     complete_names = set(sorted(collected, key=lambda name: (len(name), name))[:MAX_BATCH_METRIC_COUNT])

@@ -392,6 +392,19 @@ def test_clipped_site_shares_one_batch_and_one_factor():
     assert fleet.commit(Manifest.combine(manifests)) == {0: (100, 1e-3), 1: (100, 1e-3)}
 
 
+def test_clipped_updates_of_dissimilar_norms_do_not_share_a_factor():
+    fleet = Fleet(7)
+    manifests = list(map(fleet.create_manifest, range(7), [20, 1e3, 1e3, 1, 1, 1, 1]))
+    assert group_inputs(fleet.ledger, manifests[:3], LAYOUT, [False] * 3) == [[0, 1, 2]]
+    admission = BatchAdmission(fleet.ledger, LAYOUT)
+    assert not any(map(admission.add, [Manifest.combine(manifests[:3]), *manifests[3:]]))
+
+    assert admission.return_mixed_batches(admission.compute_limits()) == [(0, 0), (1, 0), (2, 0)]
+
+    assert admission.separated_peers == 0b111
+    assert fleet.commit(*manifests) == {0: (100, 0.05), 1: (100, 1e-3), 2: (100, 1e-3)}
+
+
 def test_relay_sends_ordinary_updates_first_and_together():
     fleet = Fleet(20)
     fleet.commit_norms([1] * 20)

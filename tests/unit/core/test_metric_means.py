@@ -52,3 +52,16 @@ def test_faulty_metric_is_left_out_of_small_batches(losses):
 def test_limit_of_a_metric_follows_the_median_of_the_round_and_not_of_a_site(values, expected):
     means = compute_round_metrics([[{"loss": value} for value in site] for site in values])
     assert means == {"loss": pytest.approx(expected)}
+
+
+@pytest.mark.parametrize(
+    ("metric", "expected_count"), [((1.0, 150), 150), ((1.0, 500), 200), ((1.0, 10**9), 200), (1.0, 200)]
+)
+def test_metric_of_a_capped_update_keeps_its_count_up_to_the_cap(metric, expected_count):
+    """The cap is 200. The other updates keep metric counts above their sample_count of 100."""
+    fleet = Fleet(3)
+    others = [fleet.create_manifest(peer, 1, metrics={"error": (0.0, 500)}) for peer in (1, 2)]
+    assert fleet.commit(fleet.create_manifest(0, 1, 50_000, metrics={"error": metric}), *others) == {
+        0: (200, 1)
+    }
+    assert fleet.weighting.metrics == {"error": pytest.approx(expected_count / (expected_count + 1000))}
