@@ -102,3 +102,22 @@ def test_deltas_in_memory_do_not_grow_with_the_lagging_sites():
                 delta_counts.append(sum(buffer.is_delta and buffer.is_complete for buffer in buffers))
 
         assert 1 <= max(delta_counts) <= 3  # The third is that of the download in progress.
+
+
+@pytest.mark.xfail(raises=(AssertionError, Violation), reason="each peer paces its uploads, not the site")
+def test_site_with_a_saturated_uplink_and_a_fast_downlink_catches_up_in_time(monkeypatch):
+    monkeypatch.setattr(connection, "UNSHAPED_FRAME_BYTES", 0)  # Requests queue behind the uploads.
+    monkeypatch.setattr(connection, "FRAME_OVERHEAD_BYTES", 160)
+    config = FleetConfig(
+        (Site(7, 100.0, 100.0), Site(2, 100.0, 100.0), Site(6, 0.128, 100.0)),
+        Settings(round_period=2.0, collect_timeout=5.0),
+        training_time=0.1,
+        irregular_update_probability=0.0,
+        coordinates_per_peer=100_000 // 15,
+        chunk_count=16,
+    )
+    with Simulation(config, 0) as simulation:
+        simulation.start_all()
+        simulation.wait_for_round(1)
+
+        assert measure_max_lag(simulation, simulation.hosts[-6:], 240) <= 60
