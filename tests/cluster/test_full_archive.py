@@ -3,12 +3,14 @@
 import re
 import subprocess
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from hubfleet.api.probing_client import ProbingClient
+from hubfleet.cluster.ports import LOOPBACK_HOST, reserve_ports
 from hubfleet.errors import PrunedError
 from hubfleet.model.files import encode_weights
 from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
@@ -185,3 +187,31 @@ def test_init_says_when_the_disks_will_be_full(tmp_path: Path) -> None:
 
     match = re.search(r"([\d.]+) MB per day.* is full in [\d,]+ rounds \(about", result.stdout)
     assert match and float(match[1]) == pytest.approx(288 * MODEL_SIZE / 2 / 1e6, rel=0.05), result
+
+
+def test_new_peers_of_a_recovery_copy_every_round_while_the_archive_stays_full(
+    start_small_fleet: Callable[[list[int]], Workload], tmp_path: Path
+) -> None:
+    workload = start_small_fleet([26] * 5)
+    fleet, (survivor, *lost) = workload.fleet, workload.fleet.names
+    last_round = run_rounds_until_stalled(workload)
+    fleet.kill(*lost)
+
+    with ExitStack() as stack:
+        addresses = [f"{LOOPBACK_HOST}:{port}" for port in stack.enter_context(reserve_ports(4))]
+        rows = [f"{name},new,{addresses.pop()},{addresses.pop()}" for name in ("new-1", "new-2")]
+        (tmp_path / "new.csv").write_text("\n".join(["name,site,address,api_address", *rows]))
+        options = "--inventory", tmp_path / "new.csv", "--yes", "--json"
+        [report] = parse_lines(run_as_admin(fleet, survivor, "recover", *options))
+        for directory in report["directories"]:
+            stack.callback(stack.enter_context(subprocess.Popen(build_command("run", directory))).kill)
+
+        client = fleet.clients[survivor]
+        wait_until(
+            lambda: all(len(client.get_holders(number)) == 3 for number in range(last_round + 1)),
+            f"each round up to {last_round} has 3 holders",
+        )
+        assert (
+            client.get_status().is_disk_full
+            and client.wait_for_round(report["round"], 60).round == report["round"]
+        )

@@ -159,11 +159,22 @@ class Archive:
         self._declined_check_time = -math.inf
 
     def _select_present_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
-        """Every present peer has a new round, so a substitute for an absent holder costs no transfer."""
-        live_peers, is_down = self._context.ledger.record.live_peers, self._holders.is_down
-        return self._placement.select_holders(
-            round_number, lambda item: has_bit(live_peers, item) and not is_down(item) and is_able(item)
-        )
+        """Every present peer has a new round, so a substitute for an absent holder costs no transfer.
+
+        If those are too few, the peers that the latest record enrols follow. Only a further record could list them
+        as present, and a full archive commits none.
+        """
+        record, roster, is_down = self._context.ledger.record, self._context.roster, self._holders.is_down
+
+        def select_among(peers: int) -> list[int]:
+            return self._placement.select_holders(
+                round_number, lambda item: has_bit(peers, item) and not is_down(item) and is_able(item)
+            )
+
+        holders = select_among(record.live_peers)
+        if (missing_count := get_min_holder_count(roster) - len(holders)) > 0:
+            holders += select_among(roster.bitmap & ~roster.get_electorate(record.round))[:missing_count]
+        return holders
 
     def _select_lasting_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
         """An unreachable holder is replaced only after its grace period."""
