@@ -4,6 +4,5 @@
 - **Cause.** A start synced only directories, since the peer names its own files after their fsync. `mv` and `cp` sync nothing. The same held for a round that was restored into `archive/`, and for a copied key.
 - **Fix.** Each start calls `syncfs` for the peer directory and for `data/` before it reads them. `members` also syncs the final names of new directories. `init` already did. Fsyncs of single files [have replaced that](start-waited-for-other-programs.md).
 - **Cost.** A start waits for all dirty data of those file systems, also that of other programs.
-- **Limit.** A failed `syncfs` is only logged, since it does not say which file failed. The periodic verifications then find the damage.
 - **Rejected.** An fsync for each file takes a time that grows with the archive. Syncing only moved stores misses a restored round.
 - **Test.** `test_moved_store_survives_a_power_loss_once_its_peer_votes`.

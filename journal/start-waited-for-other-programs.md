@@ -7,6 +7,6 @@
   A moved or restored store also waits for `archive/` and `abandoned/`. Any other syncs `archive/` in the background, and until then answers an unverified check of those rounds as pending.
   New peer directories get an fsync for each file. `init` keeps `syncfs`, since nothing waits for it and it writes thousands of directories.
 - **Cost.** Two fsyncs for each archived round after every start. On ext4 over a loop device in memory, one took 0.09 ms for a clean file and 0.5 ms for a dirty one. The start of a copied store grows with its archive.
-- **Limit.** A failed fsync outside `archive/` is only logged. In `archive/`, the round counts again after a verification.
+- **A failed fsync** is logged, and the file's cached pages are dropped, so its checksum is checked against the device (`test_copy_whose_fsync_fails_is_read_from_the_device`). In `archive/`, the round counts again after a verification.
 - **Rejected.** Change times cannot show a round that was copied in while the previous process ran, and they depend on the clock.
 - **Tests.** `test_peer_listens_while_the_sync_of_its_files_hangs`, `test_only_files_of_the_peer_are_synced`, `test_only_a_copied_store_waits_for_its_archive_and_no_store_confirms_an_unsynced_round`.

@@ -5,15 +5,16 @@ import shutil
 import socket
 import subprocess
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
-from hubfleet.provisioning.files import sync_path
+from hubfleet.provisioning.files import sync_file_system, sync_path
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.transport.address import parse_address
+from tests.cluster.test_stores import fill_disk, mount_tmpfs  # noqa: F401
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, WorkloadFactory, wait_until
 from tests.compatibility.stored_fleet import build_command
 
@@ -138,3 +139,31 @@ def test_only_files_of_the_peer_are_synced(
     names += ["initial.safetensors", "data/state", "data/updates", "data/updates/file"]
     assert synced_paths >= {root, root.parent, *(root / name for name in names)}
     assert synced_paths.isdisjoint(root / name for name in ("images/file", "data/archive/file"))
+
+
+def test_copy_whose_fsync_fails_is_read_from_the_device(
+    tmp_path: Path,
+    mount_tmpfs: Callable[[Path], None],  # noqa: F811
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    if shutil.which("mkfs.ext4") is None:
+        pytest.skip("mkfs.ext4 is not installed")
+    (device_path := tmp_path / "device").mkdir()
+    mount_tmpfs(device_path)
+    subprocess.run(["mkfs.ext4", "-q", "-O", "^has_journal", device_path / "image", "64M"], check=True)
+    directory, content = PeerDirectory(tmp_path / "peer"), os.urandom(2**20)
+
+    with mount_image(device_path / "image", directory.path):
+        (path := directory.data_path / "updates/copy").parent.mkdir(parents=True)
+        path.touch()
+        sync_file_system(directory.path)
+        fill_disk(device_path / "ballast")  # The sparse image now refuses each write to a new block.
+        path.write_bytes(content)
+
+        directory.sync_files(["updates"])
+
+        assert f"cannot sync {path}" in caplog.text
+        is_intact = False
+        with suppress(OSError):  # The device returns an error or zeros.
+            is_intact = path.read_bytes() == content
+        assert not is_intact

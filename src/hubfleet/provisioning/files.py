@@ -23,6 +23,19 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def sync_or_evict(path: Path) -> None:
+    """Like sync_path. A failed fsync leaves the pages clean, so drop them: the next read reaches the device."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno != errno.EROFS:
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        raise
+    finally:
+        os.close(descriptor)
+
+
 def list_tree(directory: Path) -> list[Path]:
     """Return directory and everything under it. Symbolic links under it are listed, but not entered."""
     return [directory, *directory.rglob("*")]
