@@ -79,6 +79,14 @@ def test_crash_of_the_core_exits_with_its_traceback(paths, tmp_path):
     assert "Traceback" in log and log.endswith("AssertionError: broken invariant\n")
 
 
+def test_prepare_move_explains_a_missing_state_file(paths):
+    assert_error_line(run_command("prepare-move", paths[0]), "has never started, so move it without")
+    shutil.rmtree(paths[0] / "data")
+    assert_error_line(
+        run_command("prepare-move", paths[0]), "data/state is missing, so the peer will be fenced"
+    )
+
+
 def test_shares_form_one_fleet_and_a_prepared_move_is_not_fenced(paths, tmp_path):
     client = Client.from_peer_directory(paths[2])
     command = ("cluster", "start", "--trainer", "noop", "--log-directory", tmp_path)

@@ -125,6 +125,12 @@ def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
 def mark_portable(disk: Disk) -> None:
     """Let the directory of a stopped peer be copied elsewhere, and started there once, without a fence."""
     try:
+        if STATE_PATH not in (names := disk.list_directory(".")):
+            raise ConfigurationError(
+                "the peer has never started, so move it without this command"
+                if UNUSED_MARKER in names
+                else f"data/{STATE_PATH} is missing, so the peer will be fenced when it starts, moved or not"
+            )
         state, _, _, is_original = _read_state(disk)
         if not is_original:
             raise ConfigurationError("the store is already a copy, so it will be fenced when it starts")
