@@ -4,11 +4,14 @@ import pytest
 
 from hubfleet.errors import ConflictError
 from hubfleet.peer.recovery_status import install_recovery
+from hubfleet.provisioning.recovery import RecoveryDraft
 from simulator import store
 from simulator.keyring import sign_as_admin
 from tests.simulation.test_recovery import (
+    collect_status,
     freeze_survivors,
     get_vote,
+    lose_majority_after_votes,
     open_simulation,
     recover_fleet,
     verify_history,
@@ -58,6 +61,11 @@ def interrupt_installation(simulation):
     simulation.run_until(lambda: voters and not voters[0].is_running, 600, "the first vote")
     source, *others = [*voters, *simulation.list_other_hosts(voters)]
     restart_survivors(simulation, [source, *others[:2]])
+    return source, others, crash_after_parent(simulation, source)
+
+
+def crash_after_parent(simulation, source):
+    """Return the round of the proposal that source has saved."""
     assert get_vote(source)
     draft, order = freeze_survivors(simulation, source)
     state, voted_round = source.peer.components.state, draft.parent.round
@@ -71,7 +79,15 @@ def interrupt_installation(simulation):
     simulation.operator._on_roster_changed = lambda host: None
     source.loop.spawn_task(install_recovery(source.peer.components, installation), "installation")
     simulation.run_for(10.0)
-    return source, others, voted_round
+    return voted_round
+
+
+def delete_state_file(host):
+    host.kill()
+    files = host.disk.files
+    host.restore_disk(
+        {path: files.read_durable(path) for path in files.get_files() if path != store.STATE_PATH}
+    )
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -102,11 +118,7 @@ def test_voted_round_of_an_unfinished_recovery_is_no_fork_after_the_state_file_i
         with pytest.raises(ConflictError, match=f"{source.name}.* stay frozen .* delete only its data/state"):
             recover_fleet(simulation, others[2])
         for host in frozen:
-            host.kill()
-            files = host.disk.files
-            host.restore_disk(
-                {path: files.read_durable(path) for path in files.get_files() if path != store.STATE_PATH}
-            )
+            delete_state_file(host)
             host.start()
 
         simulation.run_until(
@@ -115,3 +127,29 @@ def test_voted_round_of_an_unfinished_recovery_is_no_fork_after_the_state_file_i
         assert not any(host.get_status().fork for host in simulation.hosts)
         view = simulation.call_peer(source, lambda peer: peer.get_round(voted_round))
         assert view.record_hash == others[2].ledger.find_record_hash(voted_round).hex()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_round_that_an_unfinished_recovery_has_kept_is_served_with_its_voters(seed):
+    """The majority has committed the same record. The source restarts as soon as it has skipped that round."""
+    with open_simulation(*[1] * 7, seed=seed) as simulation:
+        survivors, voted_round = lose_majority_after_votes(simulation)
+        source = simulation.hosts[
+            RecoveryDraft(collect_status(simulation, survivors[0]), []).recovery_status.plan.source
+        ]
+        crash_after_parent(simulation, source)
+        lost = simulation.list_other_hosts(survivors)
+        restart_survivors(simulation, lost)
+        wait_for_rounds(simulation, lost, voted_round + 4)
+        delete_state_file(source)
+        source.start()
+        state = source.peer.components.state
+        simulation.run_until(
+            lambda: state.saved and state.saved.acceptor.round > voted_round + 1, 60, "the skip"
+        )
+        source.kill()
+
+        source.start()
+
+        view = simulation.call_peer(source, lambda peer: peer.get_round(voted_round))
+        assert len(view.voters) >= simulation.quorum_size

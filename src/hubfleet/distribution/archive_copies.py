@@ -311,7 +311,7 @@ class ArchiveCopies:
                 return
             if not self.has_files(round_number):
                 commit = None
-            if commit and not store.is_archived(round_number):
+            if commit and not store.is_archived(round_number) and not history.is_undecided(commit):
                 try:
                     await store.move_to_archive(commit)
                 except OSError as error:

@@ -400,9 +400,13 @@ class History:
     async def _serve_commit(self, sender: int, request: GetCommit, payload: Buffer) -> Reply:
         self.check_branch(request.branch)
         commit = await self._store.read_commit(request.branch.round)
-        if commit is None:
+        if commit is None or self.is_undecided(commit):
             raise RefusedError(f"the record of round {request.branch.round} is not here")
         return StoredCommit.from_commit(commit), b""
+
+    def is_undecided(self, commit: Commit) -> bool:
+        """Return whether commit is from an unfinished recovery. No archive may take it, since it has no voters."""
+        return commit.round >= self._context.ledger.round and commit.is_kept_proposal
 
     async def _serve_confirmation(self, sender: int, request: ConfirmRound, payload: Buffer) -> Reply:
         self.check_branch(request.branch)

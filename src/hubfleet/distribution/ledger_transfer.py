@@ -88,8 +88,7 @@ class LedgerTransfer:
     async def fetch_ledger(self, source: Channel, must_skip: bool = False) -> Ledger:
         """Return a descendant of this peer's ledger. Raises OSError, or ValueError if source has none."""
         later = await self._receive_ledger(source, self._context.ledger, must_skip)
-        timeline = later.roster.timeline
-        if not later.commit.voters and not (timeline and timeline.first_round == later.round):
+        if later.commit.is_kept_proposal:
             # Unless that recovery takes effect, a majority can still commit another record.
             raise RefusedError(
                 f"peer {source.peer_id} has round {later.round} only from an unfinished recovery"

@@ -390,6 +390,10 @@ class RoundStore:
         self._records.discard(round_number)
         self._commits.pop(round_number, None)
 
+    def remove_record_file(self, round_number: int) -> None:
+        """Delete the file of a discarded record in RECENT_DIRECTORY, so that no later start indexes it. Blocks."""
+        self._disk.remove(f"{RECENT_DIRECTORY}/{_format_record_name(round_number)}")
+
     async def read_model_range(self, round_number: int, sha256: bytes, offset: int, size: int) -> bytes:
         """Return bytes that the caller must verify. Raises OSError."""
         name = _format_model_name(round_number, sha256)

@@ -219,3 +219,9 @@ class Commit:
     @property
     def round(self) -> int:
         return self.record.round
+
+    @property
+    def is_kept_proposal(self) -> bool:
+        """Whether a recovery has adopted the record as its parent. It is decided only with that recovery's round."""
+        change = self.record.body.change
+        return self.round > 0 and not self.voters and not (change and change.decode().timeline)

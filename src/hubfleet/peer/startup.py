@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
@@ -75,18 +76,15 @@ async def _sync_store(components: PeerComponents, sync_files: Callable[[Sequence
 
 
 async def _discard_kept_proposal(components: PeerComponents) -> None:
-    """A newest record without voters is that of a recovery, or a proposal that an unfinished one has kept.
-
-    Only a frozen state file may continue from that proposal, since a majority can still commit another record.
-    """
+    """Only a frozen state file may continue from the proposal of an unfinished recovery: it may lose its round."""
     store = components.store
     round_number = max(filter(store.has_record, store.recent_rounds | store.archived_rounds), default=0)
     commit = await store.read_commit(round_number) if round_number > components.context.ledger.round else None
-    if commit and not commit.voters and round_number not in store.archived_rounds:
-        change = commit.record.body.change
-        if not (change and change.decode().timeline):
-            logger.warning("the stored record of round %d is from an unfinished recovery", round_number)
-            store.discard_record(round_number)
+    if commit and commit.is_kept_proposal and round_number not in store.archived_rounds:
+        logger.warning("the stored record of round %d is from an unfinished recovery", round_number)
+        store.discard_record(round_number)
+        with suppress(OSError):  # A store on a failed disk must still open.
+            await components.context.disk.run(lambda: store.remove_record_file(round_number))
 
 
 async def _discard_foreign_records(components: PeerComponents) -> None:
