@@ -5,7 +5,7 @@
 
 | symptom | cause | fix |
 | --- | --- | --- |
-| The lost majority did not halt | It denied the new member's certificate like a superseded one, and closed the connection before it had read the signed recovery. Earlier, only a lower generation had that effect. | A certificate that does not stem from the id's enrolment is treated like an unknown id: served nothing, asked for its ledger, and then denied. The signed recovery of such a peer counts like that of a member. |
+| The lost majority did not halt | It denied the new member's certificate like a superseded one, and closed the connection before it had read the signed recovery. Earlier, only a lower generation had that effect. | A certificate that does not stem from the id's enrolment is treated like an unknown id: served nothing, asked for its ledger, and then denied. The signed recovery of such a peer counts if it continues the receiver's timeline. |
 | Two boxes that did not accept each other exchanged no recovery | Each waited for the other's ledger until the connection timed out | Such a request is answered with the recovery |
 | A lost box whose row the recovery had enrolled earlier did not halt | Only a lower generation than the recovery's counted as another box | Any other generation does |
 | A fork was not reported through a box with a reused id | The same denial | The same fix. On another branch, that id is listed as `#7`, and `recover` does not take it for the member. |

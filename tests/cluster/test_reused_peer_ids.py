@@ -1,6 +1,7 @@
 """Two branches of the history have each enrolled a box with the same peer id, and meet only through such a box."""
 
 import shutil
+import time
 from contextlib import closing
 
 import pytest
@@ -14,6 +15,12 @@ SETTINGS = Settings(round_period=300.0, collect_timeout=180.0, heartbeat_interva
 SURVIVORS = ("north-1", "north-2")
 LOST = tuple(f"south-{number}" for number in range(1, 6))
 
+PROGRAM_WITH_CLOCK_AHEAD = (
+    "python -c 'import runpy, time; seconds, nanoseconds = time.time, time.time_ns; "
+    "time.time, time.time_ns = lambda: seconds() + 3600, lambda: nanoseconds() + 3600 * 10**9; "
+    'runpy.run_module("hubfleet", run_name="__main__")\''
+)
+
 
 @pytest.fixture
 def fleet(tmp_path):
@@ -21,7 +28,7 @@ def fleet(tmp_path):
         yield fleet
 
 
-def run_enrolment(fleet, command, running_names, added_names, output_directory):
+def run_enrolment(fleet, command, running_names, added_names, output_directory, program="hubfleet"):
     """Run command through the first of running_names, with only those peers running."""
     fleet.start(*running_names)
     wait_until(
@@ -29,7 +36,7 @@ def run_enrolment(fleet, command, running_names, added_names, output_directory):
         f"{running_names} are connected",
     )
     fleet.run_script(
-        f"hubfleet {command} --inventory {fleet.write_inventory('new.csv', added_names)} "
+        f"{program} {command} --inventory {fleet.write_inventory('new.csv', added_names)} "
         f"--output-directory {output_directory}",
         HUBFLEET_PEER_DIRECTORY=str(fleet.get_peer_directory(running_names[0])),
     )
@@ -95,6 +102,44 @@ def test_lost_majority_halts_through_a_new_member_with_a_reused_id(
 
     wait_until_halted(LOST)
     assert fleet.clients[recovered_names[0]].get_status().fence_reason is None
+
+
+def start_with_new_peer_of_rival_recovery(fleet, is_rival_first):
+    """Recover two disjoint sets of peers, and run one with east-1 of the other, whose recovery has the higher rank.
+
+    Return the names of the running survivors, after they have had time to dial east-1.
+    """
+    survivors = LOST[:3]
+    fleet.provision([*SURVIVORS, *LOST], encode_weights(create_tensors(0)))
+    fleet.start(*SURVIVORS, *LOST)
+    fleet.wait_until_voting(*SURVIVORS, *LOST)
+    stop_peers(fleet, *SURVIVORS, *LOST)
+    steps = [
+        (survivors, ["east-1"], "own"),
+        (SURVIVORS, ["east-1"], "rival", PROGRAM_WITH_CLOCK_AHEAD if is_rival_first else "hubfleet"),
+    ]
+    for step in reversed(steps) if is_rival_first else steps:
+        run_enrolment(fleet, "recover --yes", *step)
+    join_fleet(fleet, "rival", "east-1", SURVIVORS)
+    stop_peers(fleet, *SURVIVORS)
+    fleet.start(*survivors)
+    wait_until(lambda: all(fleet.clients[name].get_status() for name in survivors), "the survivors run")
+    time.sleep(10 * SETTINGS.failure_timeout)
+    return survivors
+
+
+def test_new_peer_of_an_abandoned_recovery_with_a_higher_rank_does_not_halt_the_fleet(fleet):
+    survivors = start_with_new_peer_of_rival_recovery(fleet, is_rival_first=True)
+
+    assert not any(fleet.clients[name].get_status().fence_reason for name in survivors)
+    fleet.wait_until_voting(*survivors)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later recovery may be an abandoned one")
+def test_earlier_recovery_halts_through_a_new_peer_of_a_later_one(fleet):
+    survivors = start_with_new_peer_of_rival_recovery(fleet, is_rival_first=False)
+
+    assert all(fleet.clients[name].get_status().fence_reason for name in survivors)
 
 
 @pytest.mark.parametrize("bridge", ["east-1", "west-1"])

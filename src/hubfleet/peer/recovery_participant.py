@@ -10,6 +10,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.consensus.registry import get_sponsors
@@ -99,7 +100,7 @@ class RecoveryParticipant:
         context.messenger.serve(RestoreInitialRound, self._serve_initial_round, slot_count=1)
         context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
         context.messenger.admission.denial_callbacks.append(self._on_denied)
-        context.messenger.admission.on_unknown_proof = self._apply_proof
+        context.messenger.admission.on_unknown_proof = partial(self._apply_proof, is_from_member=False)
         context.messenger.admission.get_halt_proof = lambda: self._state.halt_proof
         context.messenger.admission.lacks_halt_proof = lambda: (
             context.is_halted and not self._state.halt_proof
@@ -327,7 +328,7 @@ class RecoveryParticipant:
     def _on_denied(self, denied: Denied) -> None:
         self._apply_proof(denied.proof)
 
-    def _apply_proof(self, proof: bytes) -> None:
+    def _apply_proof(self, proof: bytes, is_from_member: bool = True) -> None:
         context = self._context
         if not proof or (context.is_halted and self._state.halt_proof):
             return
@@ -336,6 +337,9 @@ class RecoveryParticipant:
         except ValueError as error:
             logger.debug("ignoring an invalid proof of removal: %s", error)
             return
+        timeline_ids = [b"", *(change.timeline.id for change in changes if change.timeline)]
+        if not is_from_member and context.ledger.timeline_id not in timeline_ids:
+            return  # This peer's own recovery may have abandoned those of proof, whatever their recovery_rank.
         for change in changes:
             # A later recovery may have started from a side that an earlier, abandoned one had removed.
             is_later = change.recovery_rank > context.ledger.recovery_rank
