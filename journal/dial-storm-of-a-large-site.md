@@ -23,7 +23,8 @@ answered a probe. Requests redialled at once too. Behind the full queue, a hands
 | 32 peers | not measured | within 86 s |
 
 **Still open.** A site of 32 at that rate misses the 60 s. So does a site of 20 in repeated outages with rounds of 30 s, on a busy machine: in 2 of 10 catch-ups with this fix,
-and in 3 of 9 with [the next](paused-members-block-the-only-path.md). In the traced ones, it regained quorum contact late or lost it again. Uploads, downloads and black hole diagnoses still dial without a limit for the site once it has quorum contact.
+and in 3 of 9 with [the next](paused-members-block-the-only-path.md). In the traced ones, it regained quorum contact late or lost it again.
+A site of 13 met the limit in 4 of 4 catch-ups with either fix behind a queue of 34 KB. Behind 8 KB, it missed it in 2 and 1 of 4, with up to 73 and 90 s. Uploads, downloads and black hole diagnoses still dial without a limit for the site once it has quorum contact.
 
 **Cost.** A path that only standby gateways have was dialled late, which is [fixed](paused-members-block-the-only-path.md).
 After an isolation, a gateway of a site of 6 or more dials its links one at a time.

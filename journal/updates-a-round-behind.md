@@ -22,7 +22,8 @@ has not measured a dissemination yet. A minimum of the time since the plan began
 
 **Cost.** A round that is past its collect timeout and has a stuck or very slow update lasts up to 6.5 s longer. Heartbeat responses have another flag bit, and a submission has its upload time.
 
-**Left.** A round that loses both hubs still needs 44 s, so an update that misses the close before it can exceed the limit.
+**Left.** A round that loses both hubs still needs 44 s, so an update that misses the close before it can exceed the limit. Four later runs passed, with inclusions of up to 36, 43, 53 and 56 s.
+`test_update_is_included_in_time_when_hubs_fail_during_a_dissemination` runs the scenario, and is expected to fail on some runs.
 
 **Tests.** `test_round_waits_longer_for_its_last_update_if_most_uploads_were_slow`, `test_site_with_a_slow_uplink_sends_updates_that_are_crossing_its_lan_in_one_batch` and `test_stale_update_completes_a_round_unless_its_peer_has_submitted_a_current_one`.
 `test_round_waits_past_its_timeout_while_that_costs_less_than_a_further_round` expects the new minimum, with the same tolerance.

@@ -1,4 +1,4 @@
-"""Scenarios that fail on some runs, and that the simulator does not reproduce. Each takes about 8 minutes."""
+"""Scenarios that fail on some runs, and that the simulator does not reproduce. Each takes 8 to 12 minutes."""
 
 import os
 import subprocess
@@ -7,20 +7,24 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="needs root"),
+    pytest.mark.xfail(strict=False, raises=AssertionError, reason="listed in the README's known issues"),
+]
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="listed in the README's known issues")
-def test_site_with_a_saturated_uplink_has_its_updates_included_in_time(tmp_path):
-    arguments = [
-        sys.executable,
-        "-m",
-        "promise_check",
-        "run",
-        "--seed=19047",
-        tmp_path,
-        "slow_upload_outages",
-    ]
+
+def run_scenario(name, output_directory):
+    """Return the exit status of the promise check."""
+    arguments = [sys.executable, "-m", "promise_check", "run", "--seed=19047", output_directory, name]
     result = subprocess.run(arguments, cwd=Path(__file__).parents[2], start_new_session=True)
-    if not (tmp_path / "slow_upload_outages" / "report.json").exists():
+    if not (output_directory / name / "report.json").exists():
         pytest.skip("the scenario wrote no report; it needs network namespaces, nft and tc")
-    assert result.returncode == 0
+    return result.returncode
+
+
+def test_site_with_a_saturated_uplink_has_its_updates_included_in_time(tmp_path):
+    assert run_scenario("slow_upload_outages", tmp_path) == 0
+
+
+def test_update_is_included_in_time_when_hubs_fail_during_a_dissemination(tmp_path):
+    assert run_scenario("dissemination_outages", tmp_path) == 0
