@@ -135,6 +135,28 @@ def test_new_peer_of_an_abandoned_recovery_with_a_higher_rank_does_not_halt_the_
     fleet.wait_until_voting(*survivors)
 
 
+def test_new_peer_of_a_recovery_by_removed_peers_does_not_halt_the_fleet(fleet):
+    fleet.provision([*SURVIVORS, *LOST], encode_weights(create_tensors(0)))
+    fleet.start(*SURVIVORS, *LOST)
+    fleet.wait_until_voting(*SURVIVORS, *LOST)
+    stop_peers(fleet, *SURVIVORS)
+    fleet.run_script(
+        f"hubfleet members remove {' '.join(SURVIVORS)} --accept-update-loss {','.join(SURVIVORS)}",
+        HUBFLEET_PEER_DIRECTORY=str(fleet.get_peer_directory(LOST[0])),
+    )
+    stop_peers(fleet, *LOST)
+    run_enrolment(fleet, "members add", LOST, ["east-1"], "own")
+    run_enrolment(fleet, "recover --yes", SURVIVORS, ["east-1"], "rival")
+    join_fleet(fleet, "rival", "east-1", SURVIVORS)
+    stop_peers(fleet, *SURVIVORS)
+
+    fleet.start(*LOST)
+    time.sleep(10 * SETTINGS.failure_timeout)
+
+    assert not any(fleet.clients[name].get_status().fence_reason for name in LOST)
+    fleet.wait_until_voting(*LOST)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later recovery may be an abandoned one")
 def test_earlier_recovery_halts_through_a_new_peer_of_a_later_one(fleet):
     survivors = start_with_new_peer_of_rival_recovery(fleet, is_rival_first=False)

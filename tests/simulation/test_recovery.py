@@ -45,8 +45,9 @@ def freeze_survivors(simulation, via):
     return RecoveryDraft(collect_status(simulation, via, order), [], preview.recovery_status), order
 
 
-def install_draft(simulation, via, draft, order):
-    installation = draft.create_installation(order, sign_as_admin, {}, int(1000 * simulation.now))
+def install_draft(simulation, via, draft, order, clock_offset=0.0):
+    unix_time_ms = int(1000 * (simulation.now + clock_offset))
+    installation = draft.create_installation(order, sign_as_admin, {}, unix_time_ms)
     hosts = tuple(simulation.all_hosts[peer_id] for peer_id in draft.recovery_status.plan.survivors)
     simulation.membership.pending[installation.request.change.data] = RosterVersion(
         hosts, simulation.settings
@@ -54,9 +55,9 @@ def install_draft(simulation, via, draft, order):
     return simulation.call_peer(via, lambda peer: install_recovery(peer.components, installation))
 
 
-def recover_fleet(simulation, via):
+def recover_fleet(simulation, via, clock_offset=0.0):
     draft, order = freeze_survivors(simulation, via)
-    assert install_draft(simulation, via, draft, order) == draft.parent.round + 1
+    assert install_draft(simulation, via, draft, order, clock_offset) == draft.parent.round + 1
     return draft
 
 

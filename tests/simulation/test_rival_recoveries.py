@@ -16,15 +16,15 @@ def is_halted(host):
     return host.peer.components.context.is_halted
 
 
-def recover_two_sites(simulation):
+def recover_two_sites(simulation, first_clock_offset=0.0):
     """Recover one site and lose it. Then recover a second site, in a lower round. Return the hosts of both."""
     first_site, second_site = simulation.hosts[:3], simulation.hosts[3:7]
     commit_without(simulation, second_site, 5)
     allow_several_histories(simulation)
     recovery_rounds = []
-    for survivors in (first_site, second_site):
+    for survivors, clock_offset in ((first_site, first_clock_offset), (second_site, 0.0)):
         restart_survivors(simulation, survivors)
-        recovery_rounds.append(recover_fleet(simulation, survivors[0]).parent.round + 1)
+        recovery_rounds.append(recover_fleet(simulation, survivors[0], clock_offset).parent.round + 1)
         wait_for_rounds(simulation, survivors, recovery_rounds[-1] + 2)
     assert recovery_rounds[1] < recovery_rounds[0]
     return first_site, second_site
@@ -41,9 +41,10 @@ def restart_wiped_member(simulation, wiped, reachable_hosts):
     simulation.heal_all()
 
 
-def test_abandoned_recovery_does_not_halt_the_members_of_a_later_one():
+@pytest.mark.parametrize("first_clock_offset", [0.0, 3600.0])
+def test_abandoned_recovery_does_not_halt_the_members_of_a_later_one(first_clock_offset):
     with open_simulation(3, 4, 2) as simulation:
-        abandoned, (*members, wiped) = recover_two_sites(simulation)
+        abandoned, (*members, wiped) = recover_two_sites(simulation, first_clock_offset)
 
         restart_wiped_member(simulation, wiped, abandoned[:1])
         simulation.run_for(120.0)

@@ -17,6 +17,7 @@ from hubfleet.consensus.registry import get_sponsors
 from hubfleet.context import NO_TIMELINE_ID, encode_proof
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
@@ -320,6 +321,13 @@ class RecoveryParticipant:
             return has_other_certificate or context.member not in recovery.members
         return context.peer_id in recovery.removed
 
+    def _has_removed_survivors(self, recovery: Change) -> bool:
+        """Return whether the changes that recovery would abandon have removed every one of its survivors."""
+        roster, abandoned = self._context.roster, self._context.ledger.changes[recovery.base_version :]
+        base_members = roster.get_electorate(abandoned[0].round) if abandoned else 0
+        survivors = base_members & ~make_bitmap(recovery.removed)
+        return bool(survivors) and not survivors & roster.bitmap
+
     async def _fetch_halt_proof(self, channel: Channel) -> None:
         """A member sends no Denied if its roster has reused this peer's id, and accepts this certificate."""
         report, _ = await channel.call(GetBranch(0), BranchReport, self._context.settings.request_timeout)
@@ -338,8 +346,12 @@ class RecoveryParticipant:
             logger.debug("ignoring an invalid proof of removal: %s", error)
             return
         timeline_ids = [b"", *(change.timeline.id for change in changes if change.timeline)]
-        if not is_from_member and context.ledger.timeline_id not in timeline_ids:
+        continues_timeline = context.ledger.timeline_id in timeline_ids
+        if not is_from_member and not continues_timeline:
             return  # This peer's own recovery may have abandoned those of proof, whatever their recovery_rank.
+        if not (context.is_halted or (is_from_member and continues_timeline)):
+            # Each side has locked out the other, and nothing proves which one the operator has kept.
+            changes = [change for change in changes if not self._has_removed_survivors(change)]
         for change in changes:
             # A later recovery may have started from a side that an earlier, abandoned one had removed.
             is_later = change.recovery_rank > context.ledger.recovery_rank
