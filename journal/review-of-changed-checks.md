@@ -95,3 +95,15 @@ The modified and deleted lines of that range were read in the same way. No chang
 | `test_alerts.py` | An isolated peer also has `hubfleet_has_quorum` 0 | Holds. A real one reports that, and the expected alerts are the same |
 | `test_recovery_with_new_peers.py`, `test_abandoned_deltas.py`, `test_removal_restarts.py`, `test_absent_holders.py` | Shared set-up, fewer marks and more cases | The old cases keep their steps and assertions |
 | `test_peer_catches_up_in_time_while…` | 48 s instead of 60 s | Stricter |
+
+## From 992364f to 3a4d922
+
+The modified and deleted lines of that range were read in the same way. No check was found to be weakened, and no passing case got a mark.
+
+| check | change | verdict |
+| --- | --- | --- |
+| The staleness window in the checkers of the simulator and the promise check, and in `test_last_round_of_an_update_is_where…` | It is one round longer at a change | Holds. That is the new rule, and only at those rounds. The checkers derive it from the operator's commands, and now reject the earlier expiry |
+| Two tests of records that an older release has deleted | Their prune has `extends_window=False` | Holds. It stands for a prune of that release |
+| `test_returning_majority_does_not_adopt…`, `test_owner_does_not_acknowledge_with_a_hand_over_copy…`, `test_open_scenarios.py` | Shared set-up | The same steps, seeds and assertions |
+| `test_majority_that_cannot_store_a_model_is_no_quorum`, `sweep-70-percent` on seed 7 | No longer expected to fail | Stricter, with the same set-up |
+| `test_committed_change_reports_the_directories…` | The sync is no longer mocked | Stricter |
