@@ -145,8 +145,16 @@ def test_misspelled_batch_bits_is_refused_and_an_unrelated_column_is_ignored(tmp
     assert read_batch_bits(tmp_path, ["8", "64", ""], "batch_size") == [None] * 3
 
 
-@pytest.mark.parametrize("note", ["Contact: Bob, ext. 4\nShed 2, north gate", "Open Mon, Tue, 10:30\nShed 2"])
-def test_note_with_a_line_break_is_ignored(tmp_path, note):
+@pytest.mark.parametrize("address", ["10.0.0.3:7400", '"10.0.0.3:7400"', "10.0.0.3:74O0"])
+def test_unclosed_quote_of_a_note_is_refused(tmp_path, address):
+    text = f'{INVENTORY.splitlines()[0]},Notes\na,north,10.0.0.1:7400,,,,"Shed 2\nb,north,{address}\n'
+
+    with pytest.raises(ConfigurationError, match="row 2 has an unclosed quote"):
+        read_text(tmp_path, text)
+
+
+def test_note_with_a_line_break_is_ignored(tmp_path):
+    note = "Contact: Bob, ext. 4\nShed 2, north gate"
     lines = [f"n{index},north,10.0.0.{index + 1}:7400," for index in range(3)]
     text = "\n".join(["name,site,address,Notes", *lines])
 

@@ -17,7 +17,6 @@ from hubfleet.provisioning.validation import (
     InventoryRow,
     validate_rows,
 )
-from hubfleet.transport.address import parse_address
 
 __all__ = ["InventoryRow", "read_inventory"]
 
@@ -79,27 +78,13 @@ def _parse_inventory(text: str, is_partial: bool) -> list[InventoryRow]:
     return rows
 
 
-def _is_address(text: str) -> bool:
-    try:
-        parse_address(text.strip())
-    except ValueError:
-        return False
-    return True
-
-
-def _spans_rows(cell: str, delimiter: str) -> bool:
-    """Return whether cell has a line break and the cells of a peer's row. A note of several lines has no address."""
-    if "\n" not in cell or cell.count(delimiter) < len(_REQUIRED_COLUMNS) - 1:
-        return False
-    return any(map(_is_address, cell.replace("\n", delimiter).split(delimiter)))
-
-
 def _iterate_rows(text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
     row_number = 0
     reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
     try:
         for row_number, cells in enumerate(reader, start=1):
-            if any(_spans_rows(cell, delimiter) for cell in cells):
+            lines = (line for cell in cells if "\n" in cell for line in cell.split("\n"))
+            if any(line.count(delimiter) >= 2 and ":" in line for line in lines):
                 raise ConfigurationError(f"row {row_number} has an unclosed quote that spans other rows")
             yield row_number, [cell.strip() for cell in cells]
     except csv.Error as error:
