@@ -146,11 +146,12 @@ def test_misspelled_batch_bits_is_refused_and_an_unrelated_column_is_ignored(tmp
 
 
 @pytest.mark.parametrize("address", ["10.0.0.3:7400", '"10.0.0.3:7400"', "10.0.0.3:74O0"])
-def test_unclosed_quote_of_a_note_is_refused(tmp_path, address):
+@pytest.mark.parametrize("line_end", ["\n", "\r"])
+def test_unclosed_quote_of_a_note_is_refused(tmp_path, address, line_end):
     text = f'{INVENTORY.splitlines()[0]},Notes\na,north,10.0.0.1:7400,,,,"Shed 2\nb,north,{address}\n'
 
     with pytest.raises(ConfigurationError, match="row 2 has an unclosed quote"):
-        read_text(tmp_path, text)
+        read_text(tmp_path, text.replace("\n", line_end))
 
 
 def test_note_with_a_line_break_is_ignored(tmp_path):

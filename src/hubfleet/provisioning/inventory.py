@@ -83,7 +83,7 @@ def _iterate_rows(text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
     reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
     try:
         for row_number, cells in enumerate(reader, start=1):
-            lines = (line for cell in cells if "\n" in cell for line in cell.split("\n"))
+            lines = (line for cell in cells if re.search("[\r\n]", cell) for line in cell.splitlines())
             if any(line.count(delimiter) >= 2 and ":" in line for line in lines):
                 raise ConfigurationError(f"row {row_number} has an unclosed quote that spans other rows")
             yield row_number, [cell.strip() for cell in cells]
