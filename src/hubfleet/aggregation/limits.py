@@ -34,8 +34,8 @@ FLOOR_MAGNITUDES = 2.0
 """A clipped norm keeps this many model magnitudes, since a fleet that starts converged has no large peak."""
 MAX_FLOOR_FACTOR = 0.5
 """An update above the threshold is scaled down even if it is below the floor."""
-MAX_SHARED_EXCESS_RATIO = 8.0
-"""For the clipped updates of one batch. Twice batching.MAX_NORM_RATIO, since a relay has other medians."""
+MAX_SHARED_FACTOR_RATIO = 8.0
+"""For the clip factors of one batch. Twice batching.MAX_NORM_RATIO, since a relay has other medians."""
 
 _Item = TypeVar("_Item")
 _Number = TypeVar("_Number", int, float)
@@ -236,9 +236,10 @@ class Limits:
         if rejected_count or len(batch) == 1:
             return rejected_count in (0, len(batch))
         is_capped = any(update.sample_count > self.max_sample_count for update, _ in batch)
-        excesses = list(map(self.measure_excess, batch))
-        low, high = min(excesses), max(excesses)
-        return not is_capped and (high <= 1 or (low > 1 and high <= MAX_SHARED_EXCESS_RATIO * low))
+        if is_capped or len({self.measure_excess(item) > 1 for item in batch}) > 1:
+            return False
+        factors = list(map(self.compute_clip_factor, batch))
+        return max(factors) <= MAX_SHARED_FACTOR_RATIO * min(factors)
 
     def is_ordinary(self, item: MeasuredUpdate) -> bool:
         return (

@@ -405,6 +405,18 @@ def test_clipped_updates_of_dissimilar_norms_do_not_share_a_factor():
     assert fleet.commit(*manifests) == {0: (100, 0.05), 1: (100, 1e-3), 2: (100, 1e-3)}
 
 
+def test_clipped_update_does_not_share_the_factor_of_a_far_larger_one_with_a_large_count():
+    fleet = Fleet()
+    fleet.commit_norms([1] * 10)
+    batch = Manifest.combine([fleet.create_manifest(0, 17), fleet.create_manifest(1, 280, 9_900)])
+    admission = BatchAdmission(fleet.ledger, LAYOUT)
+    assert not admission.add(batch)
+    limits = admission.compute_limits()
+    assert all(limits.compute_clip_factor(item) < 1 for item in batch.measured_updates)
+
+    assert admission.return_mixed_batches(limits) == [(0, 1), (1, 1)]
+
+
 def test_relay_sends_ordinary_updates_first_and_together():
     fleet = Fleet(20)
     fleet.commit_norms([1] * 20)
