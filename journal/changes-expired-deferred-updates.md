@@ -8,5 +8,8 @@
   If hubs refuse vectors for lack of space and the record would omit a reported update in its last round, the coordinator steps down before it proposes.
 - **Rejected.** An extension that the coordinator decides needs a new stored field, since a peer that skips rounds derives the roster from the signed changes alone.
 - **Cost.** No format changes. Each change adds 16 bytes to its record and one number to the roster. An included update can exceed the setting by one round per consecutive change, also with free disks.
-  While an update is in its last round and no hub has space, a change that needs fenced members waits for a prune or for disk space, and any other change waits 5 failure timeouts for the update.
+  While an update is in its last round and no hub has space, a change that needs fenced members waits for a prune or for disk space.
+- **A related stall.** An independent test with 4.6 rounds free and `--max-staleness 0` showed `members update` waiting over 150 s for its round to close, which an extended window can repeat for every change.
+  Hubs took a part of each upload before refusing it, and that progress renews the wait for an update in its last round. Without space, the round of an extending change now skips that wait, and the same command took under 4 s.
+  A successor that inherits such a draft without the change steps down too.
 - **Tests.** `test_full_archive_expiry.py`, `test_extended_window.py`.

@@ -618,6 +618,9 @@ class Round:
             self._on_time |= self.liveness.get_contributing(now)
         if self._is_draft_finishing(now) and not self._has_all_members():
             return False
+        is_extended = self._staging and self._staging.extends_window
+        if is_extended and now >= timing.early_close_time and self._lacks_vector_space(now):
+            return True  # No update expires with the change, and each refused upload would renew the wait.
         is_expiring = bool(self._list_missing_keys())
         missing_count = (
             self.liveness.pending & self.liveness.get_live_peers(now) & ~self._get_arrived_peers()
@@ -743,7 +746,9 @@ class Round:
                 return
             logger.warning("proposing round %d without its roster change", ledger.round + 1)
             staging = self._staging = None
-        if not staging and self._lacks_vector_space(now) and self._would_expire_updates(members, now):
+        # An earlier ballot may have closed its draft for a change, without waiting for the expiring updates.
+        lacks_space = self._lacks_vector_space(now) or (self._content is None and self._is_archive_full(now))
+        if not staging and lacks_space and self._would_expire_updates(members, now):
             # Promise P3: only a change can extend the window. The next ballot waits for disk space or a change.
             logger.warning("not proposing round %d: no hub has space for its last updates", ledger.round + 1)
             self._draft, self._late_failover_count, self._is_abandoned = None, 0, True

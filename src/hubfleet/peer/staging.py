@@ -32,6 +32,7 @@ class Staging:
         """roster results from applying change to old_roster."""
         self.change = change
         self.changes_membership = roster.bitmap != old_roster.bitmap
+        self.extends_window = roster.extended_rounds != old_roster.extended_rounds
         self.unconfirmed_peers = 0
         """For Record.unconfirmed_peers."""
         self._roster = roster

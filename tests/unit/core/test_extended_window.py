@@ -6,11 +6,12 @@ import sys
 import msgspec
 import pytest
 
+from hubfleet.consensus.messages import Flag
 from hubfleet.ledger.change import list_record_limits, sign_change
 from hubfleet.ledger.record import Commit
 from hubfleet.peer.change_loss import get_expiring_base_rounds
-from hubfleet.peer.round import Phase
-from tests.unit.core.round_script import RoundScript, create_ledger
+from hubfleet.peer.round import Outcome, Phase
+from tests.unit.core.round_script import PEERS, RESULT, USUAL_FLAGS, RoundScript, create_ledger
 
 
 def commit_empty_round(ledger, **fields):
@@ -83,3 +84,36 @@ def test_window_extends_over_more_consecutive_changes_than_the_recursion_limit()
     roster = create_ledger(max_staleness=0).roster
     roster = msgspec.structs.replace(roster, extended_rounds=tuple(range(2, count + 2)))
     assert roster.get_max_staleness(count + 1) == count
+
+
+def start_change_without_vector_space():
+    """Peer 6 holds an update in its last round."""
+    script = RoundScript(create_ledger(max_staleness=0), live_peers=())
+    script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.FULL)
+    script.flags[5] |= Flag.QUARANTINED
+    script.respond(expiring_owners=(6,))
+    script.propose_change(settings=script.settings)
+    return script
+
+
+def test_refused_uploads_do_not_keep_the_round_of_a_change_open():
+    script = start_change_without_vector_space()
+    for _ in range(3):
+        script.round.on_expiring_update((6, 0), script.now, is_uploading=True)
+        script.run_for(script.settings.heartbeat_interval)
+    assert script.phase > Phase.COLLECT
+
+
+def test_successor_does_not_propose_the_draft_of_a_change_without_it_on_a_full_archive():
+    first = start_change_without_vector_space()
+    first.run_until(lambda: first.phase == Phase.DISSEMINATE)
+    draft, members = first.round._draft
+    script = RoundScript(
+        first.ledger, live_peers=(), previous=first.heartbeat, members=members, now=7.0, ballot=(2, 0, 1, 0)
+    )
+    script.flags = dict.fromkeys(PEERS[1:], USUAL_FLAGS | Flag.FULL)
+    script.respond(expiring_owners=(6,))
+
+    script.report_draft({RESULT: PEERS[1:]}, draft=draft)
+
+    assert (script.record, script.outcome, script.heartbeat.draft) == (None, Outcome.STEPPED_DOWN, None)
