@@ -43,6 +43,7 @@ class Clients:
         self.statuses: dict[str, dict] = {}
         self.trainer_peers: set[str] = set()
         self.lost_peers: set[str] = set()  # A recovery may abandon what these report.
+        self.download_peers: set[str] = set()  # Their clients download each base round's model first.
         self.override_sample_count: Callable[[str, int], int | None] = lambda peer, base_round: None
         self.lateness: dict[str, int] = {}  # By peer: the rounds by which its updates' base rounds lag.
         self.statistics: dict[int, np.ndarray] = {}  # By round. Filled by the auditor.
@@ -156,6 +157,10 @@ class Clients:
                 continue
             if self.settings.has_statistic and number not in self.statistics:
                 continue
+            if peer in self.download_peers:
+                code, _ = await self.send_request(peer, f"rounds/{number}/model")
+                if code != 200:
+                    continue
             base_round = number
             sample_count = self.override_sample_count(peer, base_round) or self.random.choice(SAMPLE_COUNTS)
             key = {"peer": peer, "base_round": base_round, "sample_count": sample_count}

@@ -41,6 +41,8 @@ async def recover_fleet(fleet: Fleet, lost: list[str], added: tuple[str, ...] = 
     held_rounds = {int(path.name[:10]) for path in faults.list_files(fleet, survivors, "*/0*.safetensors")}
     committed_round = fleet.clients.latest_round
     fleet.clients.lost_peers.update(lost)
+    # A survivor that has lost its store accepts a delta without a hash only for a model that it has served again.
+    fleet.clients.download_peers.update(fenced_peers)
     fleet.members, fleet.impaired = [*survivors, *added], set()
     fleet.stopped.update(added)
     fleet.cut_off = (
