@@ -2,6 +2,11 @@
 
 import pytest
 
+from hubfleet.context import encode_proof
+from hubfleet.ledger.change import CommittedChange, apply_changes, sign_change
+from hubfleet.ledger.roster import Timeline
+from simulator.keyring import sign_as_admin
+from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
 from tests.simulation.test_recovery import open_simulation, recover_fleet, wait_for_rounds
 from tests.simulation.test_recovery_halts import wait_until_halted
 from tests.simulation.test_recovery_survivors import commit_without, restart_survivors
@@ -62,6 +67,29 @@ def test_wiped_member_rejoins_after_meeting_a_peer_of_an_abandoned_recovery():
         simulation.run_for(120.0)
 
         assert not is_halted(wiped)
+
+
+def test_recovery_that_continues_one_by_removed_peers_halts_no_later_member():
+    with run_fleet(*[1] * 7, spares=(0,), is_audited=False) as simulation:
+        removed, staying = simulation.hosts[:3], simulation.hosts[3:]
+        (late,), roster = simulation.operator.list_spares(), staying[0].ledger.roster
+        commit_change(simulation, staying[0], removed=removed)
+        commit_change(simulation, staying[0], added_count=1)
+        run_rounds(simulation, 1)
+        recoveries = []
+        for number, removed_ids in ((1, tuple(host.id for host in staying)), (2, ())):
+            timeline = Timeline(bytes([number]) * 16, number)
+            recoveries.append(
+                sign_change(roster, number - 1, sign_as_admin, removed=removed_ids, timeline=timeline)
+            )
+            roster = apply_changes(roster, [CommittedChange(number, recoveries[-1])])
+
+        async def show_proof(peer):
+            peer.components.context.messenger.admission.on_unknown_proof(encode_proof(recoveries))
+
+        simulation.call_peer(late, show_proof)
+
+        assert not is_halted(late)
 
 
 def test_recovered_majority_halts_for_a_later_recovery_in_a_lower_round():

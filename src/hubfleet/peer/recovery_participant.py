@@ -11,6 +11,7 @@ import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import takewhile
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.consensus.registry import get_sponsors
@@ -323,6 +324,8 @@ class RecoveryParticipant:
 
     def _has_removed_survivors(self, recovery: Change) -> bool:
         """Return whether the changes that recovery would abandon have removed every one of its survivors."""
+        if not recovery.timeline or recovery.timeline.id in self._context.ledger.recoveries:
+            return False
         roster, abandoned = self._context.roster, self._context.ledger.changes[recovery.base_version :]
         base_members = roster.get_electorate(abandoned[0].round) if abandoned else 0
         survivors = base_members & ~make_bitmap(recovery.removed)
@@ -351,7 +354,8 @@ class RecoveryParticipant:
             return  # This peer's own recovery may have abandoned those of proof, whatever their recovery_rank.
         if not (context.is_halted or (is_from_member and continues_timeline)):
             # Each side has locked out the other, and nothing proves which one the operator has kept.
-            changes = [change for change in changes if not self._has_removed_survivors(change)]
+            # That also holds for the recoveries after such a one, which continue its side.
+            changes = list(takewhile(lambda change: not self._has_removed_survivors(change), changes))
         for change in changes:
             # A later recovery may have started from a side that an earlier, abandoned one had removed.
             is_later = change.recovery_rank > context.ledger.recovery_rank
