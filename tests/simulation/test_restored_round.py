@@ -98,3 +98,26 @@ def test_restored_round_whose_fsync_fails_is_not_confirmed(is_running):
             simulation.run_for(1.0)
             assert not host.peer.components.store.unsynced_rounds
         assert request_copy_state(simulation, host, 1) != CopyState.KEPT
+
+
+SYNCS_WHOLE_ARCHIVE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the start of a copied store syncs each round in turn"
+)
+
+
+@pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=SYNCS_WHOLE_ARCHIVE)])
+def test_peer_with_slow_fsyncs_and_a_large_archive_catches_up_in_time(is_moved):
+    """The 300 rounds at 0.25 s each stand for 2,500 rounds at 15 ms per fsync."""
+    with open_simulation(1, 1, 1, 1) as simulation:
+        host = simulation.hosts[0]
+        for round_number in range(10, 301, 10):
+            simulation.wait_for_round(round_number, simulation.hosts)
+        host.kill()
+        if is_moved:
+            host.move_store()
+        host.disk.min_latency = 0.25
+
+        host.start()
+        simulation.run_for(60.0)
+
+        assert (host.get_status().round or 0) >= 300
