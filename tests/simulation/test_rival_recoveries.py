@@ -69,6 +69,39 @@ def test_wiped_member_rejoins_after_meeting_a_peer_of_an_abandoned_recovery():
         assert not is_halted(wiped)
 
 
+@pytest.mark.parametrize(
+    "is_wiped",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a lost majority gets the same proof from a member"
+            ),
+        ),
+    ],
+)
+def test_recovery_by_removed_peers_does_not_halt_the_fleet_through_a_member(is_wiped):
+    with open_simulation(3, 5) as simulation:
+        removed, (*members, bridge) = simulation.hosts[:3], simulation.hosts[3:]
+        commit_without(simulation, removed, 2)
+        commit_change(simulation, members[0], removed=removed, skips_drain=True)
+        run_rounds(simulation, 1)
+        allow_several_histories(simulation)
+        restart_survivors(simulation, removed)
+        recover_fleet(simulation, removed[0])
+        if is_wiped:
+            bridge.wipe_disk()
+
+        bridge.start()
+        simulation.run_for(60.0)
+        for host in members:
+            host.start()
+        simulation.run_for(120.0)
+
+        assert list(filter(is_halted, members)) == []
+
+
 def test_recovery_that_continues_one_by_removed_peers_halts_no_later_member():
     with run_fleet(*[1] * 7, spares=(0,), is_audited=False) as simulation:
         removed, staying = simulation.hosts[:3], simulation.hosts[3:]
