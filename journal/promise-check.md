@@ -704,7 +704,7 @@ Both were changed while the drafts still ran, and both drafts then failed.
 
 ## The check of 0.3.0
 
-All 59 small scenarios ran on real processes, on a 32-core VM that other work shared. Each passed at least once, but **no run had all of them on one commit**,
+In these runs, which precede [the final one](#the-final-check-of-030), all 59 small scenarios ran on real processes, on a 32-core VM that other work shared. Each passed at least once, but **no run had all of them on one commit**,
 and three still fail on some runs. No safety check failed, and no check or limit changed. The seed is 19047 unless stated.
 
 | code | passed | failed | load average |
@@ -733,3 +733,20 @@ In the first run, the peers ran for 1% of the time and waited for a core for 45 
 | 43 | An accepted update got 503 in its last round | [Fixed](accepted-update-got-503.md) |
 | 44 | `black_hole_staleness`, 2 of 6 runs: a coordinator behind the black hole commits an empty round, and the next takes 47 or 58 s. In the traced run, it waited for an update that its owner could never copy | [Fixed later](wait-for-an-unacknowledged-update.md) |
 | 45 | `slow_upload_outages`, 1 of 5 runs: the slow site had a hub in rounds 3 to 6, none got a backup, and the fast sites' updates waited for 92 s | [Fixed later](hub-with-a-slow-uplink.md) |
+
+## The final check of 0.3.0
+
+One run each, with seed 19047, on a 32-core VM. The test suite and simulator runs shared it with the small fleets.
+
+| code | scenarios | result |
+| --- | --- | --- |
+| 137dc48, 12 at a time | All 60 small fleets, with the upgrade from 782c75e | 59 passed, with 3,915 rounds and 27,585 acknowledged updates. `founding` failed: finding 46 |
+| 6a2ff20 | `large` | **Failed** `commit_gap` only: finding 47. All 20,261 acknowledged updates of its 22 rounds were included. The longest catch-up took 48.2 s |
+| 992364f | `large`, beside other work | **Failed**: nothing committed for 240 s after round 1, before any fault. The load average reached 1,900, an fsync took 25 s, and the disk was nearly full |
+
+| | finding | outcome |
+| --- | --- | --- |
+| 46 | After `recover`, three re-imaged survivors answered 422 to a delta without a hash, for a model that the client had never downloaded. That is the [documented refusal](delta-on-a-wiped-survivor.md) | The check was wrong. The client of such a survivor now downloads each base model first, and the checker still accepts no such 422. An independent review found no assertion loosened, but noted that a failed download only delays that client's update |
+| 47 | No round committed for 86.8 s, against a limit of 60 s, when the 300 peers of F3 started again. About 900 peers lost their coordinator meanwhile | Open. Rounds without a fault took 20 to 40 s, since all peers shared 32 cores and a disk of 0.8 GB/s. That may be the whole cause, but no earlier release ran `large` on that machine, so a regression is not ruled out |
+
+Under the overload of the first `large` run, peers replaced update copies up to 7 times, and diagnosed black holes on slow connections. Both added to the load.

@@ -1,4 +1,4 @@
-"""Scenarios that fail on some runs, and that the simulator does not reproduce. Each takes 8 to 12 minutes."""
+"""Scenarios that fail on some runs, and that the simulator does not reproduce. Each takes 8 to 15 minutes."""
 
 import os
 import subprocess
@@ -28,3 +28,8 @@ def test_site_with_a_saturated_uplink_has_its_updates_included_in_time(tmp_path)
 
 def test_update_is_included_in_time_when_hubs_fail_during_a_dissemination(tmp_path):
     assert run_scenario("dissemination_outages", tmp_path) == 0
+
+
+@pytest.mark.xfail(run=False, reason="a known issue; needs 32 idle cores, 70 GB of memory and 50 GB of disk")
+def test_large_fleet_on_one_machine_commits_in_time_while_peers_restart(tmp_path):
+    assert run_scenario("large", tmp_path) == 0
