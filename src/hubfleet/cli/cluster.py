@@ -10,7 +10,13 @@ from typing import Annotated
 import typer
 
 from hubfleet.api.monitoring.diagnosis import format_count
-from hubfleet.cli.common import JsonOption, TrainerOption, print_diagnostic
+from hubfleet.cli.common import (
+    AcknowledgementOption,
+    JsonOption,
+    MaxUpdateNormOption,
+    TrainerOption,
+    print_diagnostic,
+)
 from hubfleet.cli.progress import JsonReporter, TextReporter
 from hubfleet.cluster.local_fleet import FleetOptions, open_local_fleet
 from hubfleet.cluster.monitor import FleetMonitor
@@ -66,6 +72,8 @@ def run_local_fleet(
     update_limits: Annotated[
         bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
     ] = None,
+    acknowledgement: AcknowledgementOption = None,
+    max_update_norm: MaxUpdateNormOption = None,
     seed: Annotated[int | None, typer.Option(min=0, help="Seed of the initial model. [default: 0]")] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -81,6 +89,8 @@ def run_local_fleet(
         "heartbeat_interval": heartbeat_interval,
         "hub_count": hub_count,
         "update_limits": update_limits,
+        "acknowledgement": acknowledgement,
+        "max_update_norm": max_update_norm,
     }
     given_options = {name: value for name, value in options.items() if value is not None}
     raise_interrupt_on_signal()

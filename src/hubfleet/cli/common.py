@@ -9,6 +9,8 @@ from typing import Annotated, TypeAlias
 import msgspec
 import typer
 
+from hubfleet.ledger.roster import Acknowledgement
+
 PEER_DIRECTORY_VARIABLE = "HUBFLEET_PEER_DIRECTORY"
 
 PeerDirectoryOption: TypeAlias = Annotated[
@@ -23,6 +25,14 @@ PeerDirectoryOption: TypeAlias = Annotated[
 JsonOption: TypeAlias = Annotated[bool, typer.Option("--json", help="Print one JSON object per line.")]
 TrainerOption: TypeAlias = Annotated[
     str | None, typer.Option("--trainer", metavar="SPEC", help="synthetic, noop or MODULE:FACTORY.")
+]
+AcknowledgementOption: TypeAlias = Annotated[
+    Acknowledgement | None,
+    typer.Option(help="Whether the second copy of an update is in its own site (the default) or in another."),
+]
+MaxUpdateNormOption: TypeAlias = Annotated[
+    float | None,
+    typer.Option(metavar="NORM", help="Scale an update down to this L2 norm. 0, the default, is no limit."),
 ]
 
 

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from hubfleet.cli.common import AcknowledgementOption, MaxUpdateNormOption
 from hubfleet.cli.disk_forecast import describe_archive_growth
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
@@ -44,6 +45,8 @@ def init_fleet(
     update_limits: Annotated[
         bool, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
     ] = True,
+    acknowledgement: AcknowledgementOption = None,
+    max_update_norm: MaxUpdateNormOption = None,
 ) -> None:
     """Create a fleet's credentials and one directory to copy to each box."""
     settings = Settings(
@@ -53,6 +56,8 @@ def init_fleet(
         max_staleness=max_staleness,
         heartbeat_interval=heartbeat_interval,
         update_limits=_DEFAULTS.update_limits if update_limits else False,
+        acknowledgement=acknowledgement or _DEFAULTS.acknowledgement,
+        max_update_norm=max_update_norm or _DEFAULTS.max_update_norm,
     )
     rows = read_inventory(inventory)
     roster = build_roster(rows, settings)

@@ -15,7 +15,9 @@ from hubfleet.cli.changes import (
 )
 from hubfleet.cli.common import (
     PEER_DIRECTORY_VARIABLE,
+    AcknowledgementOption,
     JsonOption,
+    MaxUpdateNormOption,
     PeerDirectoryOption,
     print_json,
     print_table,
@@ -99,9 +101,11 @@ def list_members(
         f"Roster version {view.roster_version} at round {view.round}: {len(view.members)} members, "
         f"quorum {view.quorum_size}."
     )
-    settings = (
-        msgspec.structs.asdict(view.settings) | {"update_limits": view.settings.has_update_limits}
-    ).items()
+    unset_values = {"update_limits": True, "acknowledgement": "site", "max_update_norm": "none"}
+    settings = [
+        (name, unset_values[name] if value is msgspec.UNSET else value)
+        for name, value in msgspec.structs.asdict(view.settings).items()
+    ]
     print(
         "Settings:", ", ".join(f"{name} {'default' if value is None else value}" for name, value in settings)
     )
@@ -193,6 +197,8 @@ def update_members(
     update_limits: Annotated[
         bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
     ] = None,
+    acknowledgement: AcknowledgementOption = None,
+    max_update_norm: MaxUpdateNormOption = None,
     accept_update_loss: UpdateLossOption = None,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
@@ -210,6 +216,8 @@ def update_members(
         "max_staleness": max_staleness,
         "heartbeat_interval": heartbeat_interval,
         "update_limits": update_limits,
+        "acknowledgement": acknowledgement,
+        "max_update_norm": max_update_norm,
     }
     has_link = any(value is not None for value in link.values())
     if (address is not None and name is None) or (has_link and name is None and site is None):

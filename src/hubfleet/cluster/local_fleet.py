@@ -12,7 +12,7 @@ import msgspec
 from hubfleet.cluster.ports import LOOPBACK_HOST, reclaim_ports, reserve_ports
 from hubfleet.cluster.resources import check_resources
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Settings
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Acknowledgement, Settings
 from hubfleet.provisioning.fleet import create_fleet
 from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.provisioning.peer_directory import PeerDirectory
@@ -37,6 +37,8 @@ class FleetOptions(msgspec.Struct, frozen=True):
     heartbeat_interval: float = Settings().heartbeat_interval
     hub_count: int | None = None
     update_limits: bool = True
+    acknowledgement: Acknowledgement = Acknowledgement.SITE
+    max_update_norm: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -112,6 +114,8 @@ def _provision_fleet(directory: Path, given_options: Mapping[str, Any], resource
         hub_count=options.hub_count,
         heartbeat_interval=options.heartbeat_interval,
         update_limits=options.update_limits,
+        acknowledgement=options.acknowledgement,
+        max_update_norm=options.max_update_norm or msgspec.UNSET,
     )
     create_fleet(rows, model, settings, directory)
     (directory / OPTIONS_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(options)) + b"\n")

@@ -1,6 +1,7 @@
 """The enrolled peers and the settings that they share."""
 
 import bisect
+import enum
 import math
 from collections.abc import Iterable, Sequence
 from functools import cached_property
@@ -24,6 +25,13 @@ MAX_CATCH_UP_HEARTBEAT_SECONDS = 2.0
 COMMIT_INTERVAL_SECONDS = 600.0  # Promise P5.
 
 PeerId: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=MAX_PEER_ID)]
+
+
+class Acknowledgement(enum.StrEnum):
+    """Where the second copy of an update is: in the site of its owner, or in another."""
+
+    SITE = "site"
+    REMOTE = "remote"
 
 
 def compute_quorum_size(member_count: int) -> int:
@@ -68,6 +76,14 @@ class Settings(msgspec.Struct, frozen=True):
     update_limits: bool | msgspec.UnsetType = msgspec.UNSET
     """False turns off the capping, clipping and rejection of updates. Unset means True, and is not encoded, which
     preserves the digests of rosters that have no such field."""
+    acknowledgement: Acknowledgement | msgspec.UnsetType = msgspec.UNSET
+    """Unset means SITE."""
+    max_update_norm: float | msgspec.UnsetType = msgspec.UNSET
+    """An update is scaled down to this L2 norm. Unset means no limit."""
+
+    @property
+    def has_remote_acknowledgement(self) -> bool:
+        return self.acknowledgement is Acknowledgement.REMOTE
 
     @property
     def has_update_limits(self) -> bool:

@@ -83,11 +83,12 @@ class RosterEdit:
             raise ConfigurationError(f"no site is named {site!r}{_suggest(site, sites)}")
         self._site_values[site].update({key: item for key, item in values.items() if item is not None})
 
-    def update_settings(self, **values: float | None) -> None:
-        """None keeps a setting, and a hub_count of 0 restores the default."""
+    def update_settings(self, **values: object) -> None:
+        """None keeps a setting, and a hub_count or max_update_norm of 0 restores the default."""
         given = {name: value for name, value in values.items() if value is not None}
-        if given.get("hub_count") == 0:
-            given["hub_count"] = None  # type: ignore[assignment]
+        for name in ("hub_count", "max_update_norm"):
+            if given.get(name) == 0:
+                given[name] = getattr(Settings(), name)
         self.settings = msgspec.structs.replace(self.settings, **given)
 
     def build_roster(self) -> Roster:

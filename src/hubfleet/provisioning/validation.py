@@ -186,6 +186,8 @@ def validate_settings(settings: Settings, peer_count: int) -> None:
         raise ConfigurationError(
             f"--hub-count must be between 1 and the number of peers ({peer_count}), not {settings.hub_count}"
         )
+    if (norm := settings.max_update_norm) and not (math.isfinite(norm) and norm > 0):
+        raise ConfigurationError(f"--max-update-norm must be finite and at least 0, not {norm:g}")
     validate_max_staleness(settings.max_staleness, peer_count)
 
 
