@@ -1,8 +1,9 @@
 """Adapts a PyTorch module to the Trainer protocol. Needs the `torch` extra; nothing else imports this."""
 
-import warnings
+import contextlib
+import logging
 from collections import OrderedDict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import TypeAlias
 
 import numpy as np
@@ -16,6 +17,8 @@ from hubfleet.training.trainer import FitContext, FitResult, Weights
 TrainFunction: TypeAlias = Callable[[torch.nn.Module, FitContext], tuple[int, Mapping[str, float]] | None]
 """Trains the module in place. Returns the sample count and metrics, or None if there is no new data."""
 EvaluateFunction: TypeAlias = Callable[[torch.nn.Module, FitContext], Mapping[str, float]]
+
+_logger = logging.getLogger(__name__)
 
 
 def export_weights(module: torch.nn.Module) -> dict[str, Array]:
@@ -41,10 +44,7 @@ def export_weights(module: torch.nn.Module) -> dict[str, Array]:
 
 def load_weights(module: torch.nn.Module, weights: Weights) -> None:
     """Copy weights into module, with load_state_dict(strict=True). A tied tensor needs only one of its names."""
-    with warnings.catch_warnings():
-        # The tensors are only read, so a read-only array needs no copy.
-        warnings.filterwarnings("ignore", "The given NumPy array is not writable")
-        state_dict = OrderedDict((name, _convert_array(values)) for name, values in weights.items())
+    state_dict = OrderedDict((name, _copy_array(values)) for name, values in weights.items())
     tensors = module.state_dict(keep_vars=True)
     if missing_names := tensors.keys() - state_dict.keys():
         loaded = {_locate_memory(tensor) for name, tensor in tensors.items() if name in state_dict}
@@ -60,16 +60,50 @@ def _locate_memory(tensor: torch.Tensor) -> tuple[torch.device, int, int]:
     return tensor.device, tensor.data_ptr(), tensor.nbytes
 
 
-def _convert_array(values: Array) -> torch.Tensor:
-    # PyTorch supports no unaligned array, and no negative stride.
-    values = np.require(values, requirements=("C", "ALIGNED"))
+def _copy_array(values: Array) -> torch.Tensor:
+    """A tensor cannot be read-only, and set_extra_state or a load hook may keep or modify the one it receives."""
+    values = np.array(values, order="C")
     if is_bfloat16(values.dtype):
         return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(values)
 
 
+@contextlib.contextmanager
+def _preserve_module(module: torch.nn.Module) -> Iterator[None]:
+    """Undo the body's changes to module, except to the values of its state_dict, which the caller loads again.
+
+    A deep copy is no alternative: it fails for a pruned module, and a closure would still reach the original.
+    """
+    classes = [(submodule, type(submodule)) for submodule in module.modules()]
+    attributes = [vars(submodule) for submodule in module.modules()]
+    # These hold the parameters, buffers, submodules and hooks.
+    registries = [values.get(name) for name in vars(torch.nn.Module()) for values in attributes]
+    containers = [(item, item.copy()) for item in (*attributes, *registries) if isinstance(item, dict | set)]
+    tensors = [(tensor, tensor.data) for tensor in (*module.parameters(), *module.buffers())]
+    gradients = [(parameter, parameter.requires_grad, parameter.grad) for parameter in module.parameters()]
+    buffers = [
+        (buffer, buffer.detach().clone()) for buffer in module.buffers() if buffer.layout == torch.strided
+    ]
+    module.zero_grad(set_to_none=True)
+    try:
+        yield
+    finally:
+        for submodule, submodule_class in classes:
+            object.__setattr__(submodule, "__class__", submodule_class)
+        for container, contents in containers:
+            container.clear()
+            container.update(contents)
+        for tensor, data in tensors:
+            tensor.data = data
+        for parameter, requires_grad, gradient in gradients:
+            parameter.requires_grad, parameter.grad = requires_grad, gradient
+        for buffer, values in buffers:
+            if not torch.equal(buffer, values):  # An expanded or mapped buffer cannot be written.
+                buffer.data.copy_(values)
+
+
 class TorchTrainer:
-    """Each fit loads the committed weights, calls evaluate on them without gradients, and calls train."""
+    """Each fit calls evaluate and then train, both on the committed weights. evaluate cannot affect the update."""
 
     accepts_shared_weights = True
 
@@ -86,17 +120,24 @@ class TorchTrainer:
     def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
         load_weights(self._module, weights)
         aliases = self._module.state_dict().keys() - weights.keys()
-        evaluation_metrics: Mapping[str, float] = {}
+        metrics: dict[str, float] = {}
         if self._evaluate:
-            self._module.eval()
-            with torch.no_grad():
-                evaluation_metrics = self._evaluate(self._module, context)
+            with _preserve_module(self._module), torch.no_grad():
+                self._module.eval()
+                try:
+                    metrics = {
+                        name: float(value) for name, value in self._evaluate(self._module, context).items()
+                    }
+                except Exception:
+                    _logger.exception(
+                        "evaluate failed on round %d, so its metrics are omitted", context.base_round
+                    )
+            load_weights(self._module, weights)
         self._module.train()
         result = self._train(self._module, context)
         if result is None:
             return None
         sample_count, training_metrics = result
-        metrics = dict(evaluation_metrics)
         preferred_names = {
             name: f"{TRAINING_PREFIX}{name}" if name in metrics else name for name in training_metrics
         }

@@ -1,0 +1,192 @@
+"""Neither evaluate nor a module's own loading code can change what TorchTrainer trains on."""
+
+import copy
+
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch", reason="the torch extra is not installed")
+
+from torch import nn  # noqa: E402
+from torch.nn.utils import parametrize, prune  # noqa: E402
+
+from hubfleet.training.pytorch import TorchTrainer, export_weights  # noqa: E402
+from hubfleet.training.trainer import FitContext  # noqa: E402
+
+INPUTS = torch.linspace(-1, 2, 24).view(8, 3)
+
+
+class Network(nn.Module):
+    def __init__(self):
+        super().__init__()
+        torch.manual_seed(1)
+        self.encoder, self.normalization, self.decoder = nn.Linear(3, 4), nn.BatchNorm1d(4), nn.Linear(4, 3)
+        self.decoder.weight = nn.Parameter(self.encoder.weight.t())
+        self.encoder.bias.requires_grad = False
+        self.register_buffer("scale", torch.tensor(0.1234567), persistent=False)
+        self.register_buffer("offset", torch.tensor(0.7654321).expand(8, 3), persistent=False)
+        self.register_buffer("adjacency", torch.eye(8).to_sparse(), persistent=False)
+
+    def forward(self, inputs):
+        return self.decoder(self.normalization(self.encoder(inputs * self.scale + self.offset)))
+
+
+def create_train_function(module):
+    """The optimizer keeps its parameters, its momentum and the gradients of the last step between rounds."""
+    optimizer = torch.optim.SGD(module.parameters(), lr=1e-3, momentum=0.9)
+
+    def train(module, context):
+        (module(INPUTS) - INPUTS).square().mean().backward()
+        optimizer.step()
+        return 8, {"steps": 1}
+
+    return train
+
+
+def run_rounds(module, evaluate, weights=None):
+    trainer = TorchTrainer(module, create_train_function(module), evaluate)
+    weights = weights or export_weights(module)
+    for base_round in range(3):
+        result = trainer.fit(copy.deepcopy(weights), FitContext(base_round, "peer", "site"))
+        weights = result.weights
+    return result
+
+
+def assert_weights_equal(actual, expected):
+    assert actual.keys() == expected.keys()
+    for name, values in expected.items():
+        np.testing.assert_array_equal(actual[name], values, name, strict=True)
+
+
+def backpropagate(module):
+    with torch.enable_grad():
+        module(INPUTS).sum().backward()
+
+
+def fuse_normalization(module):
+    module.encoder = nn.utils.fuse_linear_bn_eval(module.encoder, module.normalization)
+    del module.normalization
+    module.forward = lambda inputs: module.decoder(module.encoder(inputs))
+
+
+SIDE_EFFECTS = {
+    "float16_and_back": lambda module: module.half().float(),
+    "float16": lambda module: module.half(),
+    "float16_in_inference_mode": torch.inference_mode()(lambda module: module.half().float()),
+    "weights_in_place": lambda module: module.decoder.bias.mul_(2),
+    "batch_statistics": lambda module: module.train()(INPUTS + 5),
+    "non_persistent_buffer": lambda module: module.scale.add_(1),
+    "freezing": lambda module: module.requires_grad_(False),
+    "unfreezing": lambda module: module.requires_grad_(True),
+    "gradients": backpropagate,
+    "assigned_parameters": lambda module: module.load_state_dict(Network().state_dict(), assign=True),
+    "hook": lambda module: module.encoder.register_forward_hook(lambda _, __, output: output.relu()),
+    "attribute": lambda module: setattr(module.normalization, "momentum", 0.9),
+    "parametrization": lambda module: parametrize.register_parametrization(module.decoder, "bias", nn.Tanh()),
+    "fusion": fuse_normalization,
+}
+
+
+@pytest.mark.parametrize("side_effect", SIDE_EFFECTS)
+def test_side_effect_of_evaluate_does_not_reach_the_update(side_effect):
+    def evaluate(module, context):
+        SIDE_EFFECTS[side_effect](module)
+        return {"loss": 2}
+
+    result = run_rounds(Network(), evaluate)
+
+    assert result.metrics == {"loss": 2, "steps": 1}
+    assert_weights_equal(result.weights, run_rounds(Network(), None).weights)
+
+
+def create_pruned_module():
+    return prune.l1_unstructured(nn.Linear(3, 3), "weight", 0.5)
+
+
+class RecurrentNetwork(nn.GRU):
+    def forward(self, inputs):
+        return super().forward(inputs)[0]
+
+
+MODULE_FACTORIES = {
+    "pruned": create_pruned_module,
+    "lazy": lambda: nn.LazyLinear(3),
+    "recurrent": lambda: RecurrentNetwork(3, 3),
+    "scripted": lambda: torch.jit.script(nn.Sequential(nn.Linear(3, 3), nn.BatchNorm1d(3))),
+    "compiled": lambda: torch.compile(nn.Linear(3, 3), backend="eager"),
+    "spectral_norm": lambda: nn.utils.parametrizations.spectral_norm(nn.Linear(3, 3)),
+}
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.parametrize("kind", MODULE_FACTORIES)
+def test_module_with_special_attributes_is_restored_after_evaluate(kind):
+    def evaluate(module, context):
+        return {"loss": module.half().float()(INPUTS).sum()}
+
+    initial_module = MODULE_FACTORIES[kind]()
+    initial_module(INPUTS)
+    weights = export_weights(initial_module)
+
+    result = run_rounds(MODULE_FACTORIES[kind](), evaluate, weights)
+
+    assert "loss" in result.metrics
+    assert_weights_equal(result.weights, run_rounds(MODULE_FACTORIES[kind](), None, weights).weights)
+
+
+@pytest.mark.parametrize("failure", [lambda: 1 / 0, lambda: None, lambda: {"accuracy": None}])
+def test_failed_evaluate_omits_only_its_metrics(failure, caplog):
+    def evaluate(module, context):
+        module.half()
+        return failure()
+
+    result = run_rounds(Network(), evaluate)
+
+    assert result.metrics == {"steps": 1}
+    assert_weights_equal(result.weights, run_rounds(Network(), None).weights)
+    assert "evaluate failed on round 2" in caplog.text
+
+
+def test_metric_that_is_a_parameter_has_its_value_before_the_training():
+    def train(module, context):
+        module.bias.data += 1
+        return 1, {}
+
+    trainer = TorchTrainer(nn.Linear(1, 1), train, lambda module, context: {"bias": module.bias})
+    weights = {"weight": np.float32([[0]]), "bias": np.float32([5])}
+    assert trainer.fit(weights, FitContext(0, "peer", "site")).metrics == {"bias": 5}
+
+
+class ExtraStateCounter(nn.Module):
+    count = torch.zeros(1)
+
+    def get_extra_state(self):
+        return self.count
+
+    def set_extra_state(self, state):
+        self.count = state
+
+
+class AssigningCounter(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("count", torch.zeros(1))
+
+    def _load_from_state_dict(self, state_dict, prefix, *_):
+        self.count = state_dict[f"{prefix}count"]
+
+
+@pytest.mark.parametrize("module_class", [ExtraStateCounter, AssigningCounter])
+def test_module_may_keep_and_modify_the_tensors_that_it_loads(module_class):
+    def train(module, context):
+        module.count.add_(1)
+        return 1, {}
+
+    module = module_class()
+    (name,) = module.state_dict()
+    shared_values = np.float32([4])
+    shared_values.flags.writeable = False
+
+    result = TorchTrainer(module, train).fit({name: shared_values}, FitContext(0, "peer", "site"))
+
+    assert (shared_values.item(), result.weights[name].item()) == (4, 5)
