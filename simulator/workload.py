@@ -124,6 +124,7 @@ class Workload:
                 submission.sample_count,
                 vector.tobytes(),
                 {"loss": abs(submission.value)},
+                host.peer.find_record_hash(submission.base_round),
             )
         except UnavailableError:
             return False

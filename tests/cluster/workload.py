@@ -17,6 +17,7 @@ from hubfleet.audit.live import run_audit
 from hubfleet.errors import UnavailableError
 from hubfleet.peer.views import RoundView
 from testbed.fleet import Fleet
+from tests.cluster.submission import submit_for_current_model
 
 TIMEOUT_SECONDS = 60.0
 NO_COLLECT_TIMEOUT = 500.0
@@ -83,8 +84,12 @@ class Workload:
 
     def submit_update(self, name: str, base_round: int, timeout: float = TIMEOUT_SECONDS) -> str:
         update = self.create_update(name, base_round)
-        update_id = self.fleet.clients[name].submit_update(
-            update.delta, base_round=base_round, sample_count=update.sample_count, timeout=timeout
+        update_id = submit_for_current_model(
+            self.fleet.clients[name],
+            update.delta,
+            base_round,
+            sample_count=update.sample_count,
+            timeout=timeout,
         )
         self.acknowledged[update_id] = update
         return update_id

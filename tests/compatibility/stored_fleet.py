@@ -18,6 +18,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from hubfleet import Client
+from tests.cluster.submission import submit_for_current_model
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 SITE_BY_PEER = {"a": "north", "b": "north", "c": "south", "d": "west"}
@@ -67,9 +68,10 @@ class StoredFleet:
             process.wait()
 
     def submit_update(self, name: str, base_round: int) -> str:
-        return self.clients[name].submit_update(
+        return submit_for_current_model(
+            self.clients[name],
             create_delta(name, base_round),
-            base_round=base_round,
+            base_round,
             sample_count=get_sample_count(name),
             metrics={"loss": 1 / (1 + base_round)},
             timeout=TIMEOUT_SECONDS,

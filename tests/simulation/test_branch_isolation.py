@@ -9,6 +9,7 @@ from hubfleet.aggregation.vector_store import Vector, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.round_ranges import parse_ranges
+from hubfleet.peer import rejoin
 from hubfleet.transport.channel import RefusedError
 from simulator import store
 from tests.simulation.test_forks import (
@@ -30,9 +31,26 @@ def remove_records(hosts, rounds):
             host.disk.files.remove(path)
 
 
-def submit_zeros(simulation, host, base_round):
+def submit_zeros(simulation, host, base_round, record_hash=None):
     vector = bytes(host.peer.layout.vector_size)
-    return simulation.call_peer(host, lambda peer: peer.submit_update(base_round, 1, vector))
+    return simulation.call_peer(host, lambda peer: peer.submit_update(base_round, 1, vector, {}, record_hash))
+
+
+def submit_current_zeros(simulation, host, base_round):
+    return submit_zeros(simulation, host, base_round, host.ledger.find_record_hash(base_round))
+
+
+@pytest.fixture
+def first_rounds(monkeypatch):
+    """A list that receives the first abandoned round of each peer that moves its files aside."""
+    rounds, move_files = [], rejoin._move_files
+
+    def record_move(disk, first_round, timeline_id):
+        rounds.append(first_round)
+        move_files(disk, first_round, timeline_id)
+
+    monkeypatch.setattr(rejoin, "_move_files", record_move)
+    return rounds
 
 
 def test_peer_with_a_damaged_state_does_not_adopt_a_round_that_it_does_not_store():
@@ -71,7 +89,7 @@ def test_update_does_not_pass_to_a_peer_that_has_not_noticed_the_fork():
             )
 
 
-def test_delta_for_an_abandoned_round_is_refused_until_the_current_model_is_downloaded():
+def test_delta_for_an_abandoned_round_is_refused_unless_it_names_the_current_record():
     with open_simulation(2, 1, 2) as simulation:
         minority, majority = create_fork(simulation, (8, 0))
         host, last_abandoned_round = minority[0], minority[0].ledger.round
@@ -89,8 +107,7 @@ def test_delta_for_an_abandoned_round_is_refused_until_the_current_model_is_down
         with pytest.raises(InvalidUpdateError, match="abandoned"):
             submit_zeros(simulation, host, base_round)
 
-        simulation.call_peer(host, lambda peer: peer.get_model(base_round))
-        assert submit_zeros(simulation, host, base_round)
+        assert submit_current_zeros(simulation, host, base_round)
 
 
 def rejoin_with_sparse_archive(simulation, minority, majority, kept_rounds):
@@ -114,7 +131,7 @@ def rejoin_with_sparse_archive(simulation, minority, majority, kept_rounds):
 
 
 @pytest.mark.parametrize("kept_rounds", [(), (2,), (1, 2, 3, 4), (2, 5)], ids=str)
-def test_delta_for_an_abandoned_round_without_a_stored_record_is_refused(kept_rounds):
+def test_delta_for_an_abandoned_round_without_a_stored_record_is_refused(kept_rounds, first_rounds):
     """The branches differ from round 3 on."""
     with open_simulation(2, 1, 2) as simulation:
         host = rejoin_with_sparse_archive(simulation, *create_fork(simulation, (8, 0)), kept_rounds)
@@ -122,8 +139,7 @@ def test_delta_for_an_abandoned_round_without_a_stored_record_is_refused(kept_ro
         with pytest.raises(InvalidUpdateError, match="abandoned"):
             submit_zeros(simulation, host, host.ledger.round - 1)
 
-        first_round = 3 if kept_rounds else 1
-        assert host.peer.components.state.abandoned_rounds == (first_round, host.ledger.round)
+        assert first_rounds[-1] == (3 if kept_rounds else 1)
 
 
 def test_stored_update_for_an_abandoned_round_without_a_stored_record_is_moved_aside():
@@ -235,7 +251,7 @@ def test_peer_without_a_fork_catches_up_from_a_round_that_an_older_release_has_p
         assert returning.ledger.round > stored_round
 
 
-def test_migrated_rounds_that_cannot_be_compared_are_abandoned(end_old_release):  # noqa: F811
+def test_migrated_rounds_that_cannot_be_compared_are_abandoned(end_old_release, first_rounds):  # noqa: F811
     """The branches differ from round 3 on, and the continuing one has lost its records of rounds 3 to 9."""
     with open_simulation(2, 1, 2) as simulation:
         minority, majority = create_fork(simulation, (8, 12))
@@ -250,7 +266,7 @@ def test_migrated_rounds_that_cannot_be_compared_are_abandoned(end_old_release):
         recover_fleet(simulation, majority[0])
 
         simulation.run_until(lambda: host.is_running and host.ledger.roster.timeline, 120, "the recovery")
-        assert host.peer.components.state.abandoned_rounds[0] == 3
+        assert set(first_rounds) == {3}
 
 
 def start_unproven_survivors(simulation, end_old_release):  # noqa: F811

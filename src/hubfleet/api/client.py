@@ -163,20 +163,22 @@ class Client:
         base_round: int,
         sample_count: int,
         metrics: Mapping[str, float] | None = None,
+        base_record_hash: str | None = None,
         timeout: float | None = None,
     ) -> str:
         """Submit trained weights minus the weights of base_round, and return the acknowledged update id.
 
         delta is a mapping of tensors or a safetensors file. It must not change during the call, since it is
-        sent again until timeout. After UnavailableError the outcome is unknown. If this client has returned the
-        model of base_round and a recovery has abandoned it, the call raises InvalidUpdateError.
+        sent again until timeout. After UnavailableError the outcome is unknown. base_record_hash defaults to that of
+        the model that this client has returned for base_round. Once the fleet has had a recovery, the call raises
+        InvalidUpdateError if there is none, or if that model is abandoned.
         """
         body = [delta] if isinstance(delta, bytes) else encode_parts(delta)
         query: dict[str, int | str] = {"base_round": base_round, "sample_count": sample_count}
         if metrics:
             values = ((name, float(value)) for name, value in metrics.items())
             query["metrics"] = json.dumps({name: value for name, value in values if math.isfinite(value)})
-        if record_hash := self._base_hashes.find_hash(base_round):
+        if record_hash := base_record_hash or self._base_hashes.find_hash(base_round):
             query["base_record_hash"] = record_hash
         try:
             response = self._post_with_retries(f"/v1/updates?{urlencode(query)}", body, timeout)

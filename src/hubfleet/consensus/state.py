@@ -92,8 +92,6 @@ class State(msgspec.Struct, frozen=True):
     """The location and the identity of the file that mark_portable wrote. A copy or a rename changes one of them."""
     is_move_source: bool = False
     """The moved store has started where it was prepared, so its destination may have run meanwhile."""
-    abandoned_rounds: tuple[int, int] | None = None
-    """The first and the last round of which this peer may have served the model of an abandoned branch."""
     claim_id: int | None = None
     """Set from the claim or migration of a store of incarnation 0 until its first activation, also across a move."""
     halt_proof: bytes = b""
@@ -180,7 +178,6 @@ class DurableState:
         self.saved_held: Commit | None = None
         """The latest held round that the state file names. A store restored from before that write is fenced."""
         self.first_abandoned_round: int | None = None
-        self.abandoned_rounds: tuple[int, int] | None = None
         self.halt_proof = b""
         self.storage_error: str | None = None
         self.space_error_count = 0
@@ -234,7 +231,7 @@ class DurableState:
             if (state.fleet_id, state.peer_id) != (self._fleet_id, context.peer_id):
                 raise ConfigurationError("the data directory belongs to another peer or another fleet")
             if state.first_abandoned_round is not None:
-                state = self._discard_ledger(state, state.first_abandoned_round)
+                state = self._discard_ledger(state)
             with self.refuse_failed_migration():
                 ledger = await self._load_ledger(state.snapshot)
         except StoreFormatError:
@@ -257,7 +254,7 @@ class DurableState:
         self.is_activated, self.is_move_source = state.is_activated, state.is_move_source
         if not state.is_unused and (state.claim_id or state.is_activated or state.incarnation != 0):
             self.claim_id = state.claim_id
-        self.abandoned_rounds, self.halt_proof = state.abandoned_rounds, state.halt_proof
+        self.halt_proof = state.halt_proof
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
         self.held_round, context.awaited_timeline_id = state.held_round, state.awaited_timeline_id
@@ -284,13 +281,10 @@ class DurableState:
         self.incarnation = None
         self.set_fence(reason)
 
-    def _discard_ledger(self, state: State, first_round: int) -> State:
+    def _discard_ledger(self, state: State) -> State:
         """Return state with the provisioned ledger. The fence stays, but its H was of the abandoned branch."""
-        bounds = [first_round, state.held_round, state.snapshot.commit.to_commit().round]
-        earlier = state.abandoned_rounds or (first_round, first_round)
         return msgspec.structs.replace(
             state,
-            abandoned_rounds=(min(first_round, earlier[0]), max(*bounds, earlier[1])),
             snapshot=self._context.ledger.to_snapshot(),
             fence=state.fence and Fence(state.fence.reason),
             acceptor=self.acceptor,
@@ -431,7 +425,6 @@ class DurableState:
             registry=self.registry,
             is_activated=self.is_activated,
             is_move_source=self.is_move_source,
-            abandoned_rounds=self.abandoned_rounds,
             claim_id=self.claim_id,
             halt_proof=self.halt_proof,
         )

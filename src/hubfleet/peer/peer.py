@@ -27,7 +27,6 @@ from hubfleet.peer.founding import Founding
 from hubfleet.peer.recovery_copies import RecoveryCopies
 from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.recovery_plan import is_recovered
-from hubfleet.peer.rejoin import UNKNOWN_LAST_ROUND
 from hubfleet.peer.round_driver import RoundDriver
 from hubfleet.peer.startup import open_store
 from hubfleet.peer.updates import Updates
@@ -85,8 +84,6 @@ class Peer:
         self._has_caught_up = False
         """It stays set while a roster change makes the peer repeat its quorum read."""
         self._skipped_round = -1
-        self._served_rounds: set[int] = set()
-        """The rounds in state.abandoned_rounds whose current model this process has returned."""
         self._changed = Signal(
             components.catch_up.changed,
             components.vector_store.changed,
@@ -331,20 +328,10 @@ class Peer:
 
     async def get_model(self, round_number: int) -> Buffer:
         """Return the verified safetensors file. Raises NotFoundError or UnavailableError."""
-        model = await self.components.history.fetch_model(await self._fetch_commit(round_number))
-        self._mark_served(round_number)
-        return model
+        return await self.components.history.fetch_model(await self._fetch_commit(round_number))
 
     def find_record_hash(self, round_number: int) -> bytes | None:
         return self._context.ledger.find_record_hash(round_number)
-
-    def _mark_served(self, round_number: int) -> None:
-        if self._was_abandoned(round_number):
-            self._served_rounds.add(round_number)
-
-    def _was_abandoned(self, round_number: int) -> bool:
-        bounds = self.components.state.abandoned_rounds
-        return bounds is not None and bounds[0] <= round_number <= bounds[1]
 
     async def get_holders(self, round_number: int) -> list[str]:
         """Raises NotFoundError or UnavailableError."""
@@ -396,34 +383,26 @@ class Peer:
             # The client may know base_round from a peer that received the commit earlier. Avoid a quorum read.
             await context.ledger_changed.wait(context.heartbeat_interval)
         await self._check_base_round(base_round, max_lead=0)
-        self._bound_abandoned_rounds()
         self._check_base_model(base_round, base_record_hash)
         update_id = await self._updates.submit(base_round, sample_count, vector, metrics or {})
         for callback in self.acknowledgement_callbacks:
             callback(update_id, submit_time)
         return update_id
 
-    def _bound_abandoned_rounds(self) -> None:
-        """With this update, the box's trainer has finished whatever it began before the store was lost."""
-        context, state = self._context, self.components.state
-        bounds = state.abandoned_rounds
-        if bounds and bounds[1] == UNKNOWN_LAST_ROUND and context.awaited_timeline_id is None:
-            state.abandoned_rounds = bounds[0], context.ledger.round
-            state.request_save()
-
     def _check_base_model(self, base_round: int, base_record_hash: bytes | None) -> None:
         """Reject a new update that may be trained on an abandoned branch. A retry gets the answer of its update."""
-        context = self._context
-        if base_record_hash and (record_hash := self.find_record_hash(base_round)):
-            is_current = base_record_hash == record_hash
-        else:
-            is_current = not self._was_abandoned(base_round) or base_round in self._served_rounds
-        if is_current:
-            return
+        context, record_hash = self._context, self.find_record_hash(base_round)
         pending_rounds = [entry.manifest.base_round for entry in self.components.replicator.list_own()]
-        if base_round not in pending_rounds and context.ledger.settled.is_open((context.peer_id, base_round)):
+        if base_round in pending_rounds or not context.ledger.settled.is_open((context.peer_id, base_round)):
+            return
+        if context.roster.timeline and not base_record_hash:
             raise InvalidUpdateError(
-                f"a recovery has abandoned the model that this peer had for base_round {base_round}; "
+                "base_record_hash is required, since a recovery of this fleet may have abandoned another model "
+                f"for base_round {base_round}; pass the Hubfleet-Record-Hash header of the model's download"
+            )
+        if base_record_hash and record_hash not in (None, base_record_hash):
+            raise InvalidUpdateError(
+                f"base_record_hash is not that of round {base_round}, so a recovery has abandoned that model; "
                 "download the current model, and train again"
             )
 
@@ -527,7 +506,6 @@ class Peer:
             if not self.components.replicator.list_own() and self._context.ledger.settled.is_open(
                 (self._context.peer_id, base_round)
             ):
-                self._mark_served(base_round)
                 return base_round
             await self._changed.wait()
 

@@ -33,7 +33,7 @@ from hubfleet.peer.recovery_plan import (
     find_awaited_timeline,
     list_kept_records,
 )
-from hubfleet.peer.rejoin import UNKNOWN_LAST_ROUND, RestartRequiredError
+from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.transport.admission import Denied
 from hubfleet.transport.channel import Channel, Message, RefusedError
@@ -124,14 +124,6 @@ class RecoveryParticipant:
             self._context.awaited_timeline_id = timeline_id
             self._components.catch_up.set_fence(reason)
 
-    def _mark_forgotten_rounds(self, first_round: int | None) -> None:
-        """A lost store may have served any abandoned round, unless data/abandoned/ shows the last one."""
-        state = self._state
-        if first_round is not None and state.incarnation is None:
-            known_first, known_last = state.abandoned_rounds or (first_round, -1)
-            last_round = known_last if known_last >= first_round else UNKNOWN_LAST_ROUND
-            state.abandoned_rounds = min(first_round, known_first), last_round
-
     async def abandon_rounds(
         self, first_round: int, timeline_id: bytes, recoveries: Sequence[SignedChange]
     ) -> None:
@@ -191,7 +183,6 @@ class RecoveryParticipant:
                 raise RefusedError("the freeze order is not signed with this fleet's admin key")
             if order.is_current(context.ledger, context.branches, context.awaited_timeline_id):
                 self._freeze(order.timeline_id, FROZEN_REASON)
-                self._mark_forgotten_rounds(order.first_abandoned_round)
                 await self._save_state()
         if context.is_halted:
             raise RefusedError("an earlier recovery has removed this peer")

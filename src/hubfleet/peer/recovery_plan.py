@@ -46,8 +46,6 @@ class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
     """A peer that knows a later round ignores the order, so that it cannot be replayed."""
     branch_hash: bytes = b""
     """The chosen Branch.record_hash. While a peer knows that fork, the order is valid after last_round too."""
-    first_abandoned_round: RoundNumber | None = None
-    """The lowest round whose number the recovery may use again, or None if it abandons no round."""
     known_timeline_ids: tuple[bytes, ...] = ()
     """A peer that awaits or has adopted another recovery ignores the order, which may be the older of the two."""
     signature: bytes = b""

@@ -11,7 +11,7 @@ from hubfleet.distribution.round_store import RECENT_DIRECTORY
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import Commit
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.rejoin import ABANDONED_DIRECTORY, find_last_abandoned_round, finish_abandonment
+from hubfleet.peer.rejoin import ABANDONED_DIRECTORY, finish_abandonment
 from hubfleet.storage.durable import STORE_VERSION, suppress_read_only
 
 logger = logging.getLogger(__name__)
@@ -145,17 +145,14 @@ async def _prepare_files(components: PeerComponents, read_initial_model: Callabl
     disk, ledger = components.context.disk, components.context.ledger
     is_unused = components.state.is_unused
 
-    def prepare_directories() -> list[str]:
-        names = disk.list_directory(".")
-        if UNUSED_MARKER in names:  # EROFS takes precedence over ENOENT.
+    def prepare_directories() -> None:
+        if UNUSED_MARKER in disk.list_directory("."):  # EROFS takes precedence over ENOENT.
             disk.remove(UNUSED_MARKER)
         if is_unused:  # Store version 2 published round 0 before the first quorum read.
             disk.remove(LATEST_MODEL_PATH)
         components.store.remove_partial_files()
-        return names
 
-    if ABANDONED_DIRECTORY in await disk.run(prepare_directories):
-        await _load_abandoned_rounds(components)
+    await disk.run(prepare_directories)
     await components.vector_store.load()
     await components.drain.load()
     await components.expiry_log.load()
@@ -166,13 +163,6 @@ async def _prepare_files(components: PeerComponents, read_initial_model: Callabl
             await components.store.save_model(0, manifest.sha256, model)
         else:
             logger.warning("the provisioned initial model is damaged, so it will be fetched from other peers")
-
-
-async def _load_abandoned_rounds(components: PeerComponents) -> None:
-    """The bounds start at round 1, since a peer keeps the files of only some of the rounds that it has served."""
-    disk, state = components.context.disk, components.state
-    if last_round := await disk.run(lambda: find_last_abandoned_round(disk)):
-        state.abandoned_rounds = 1, max((last_round, *(state.abandoned_rounds or ())))
 
 
 async def _replay_records(components: PeerComponents) -> None:

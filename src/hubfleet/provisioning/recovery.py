@@ -92,12 +92,10 @@ class RecoveryDraft:
 
     def create_freeze_order(self, sign: Signer) -> FreezeOrder:
         plan = self.recovery_status.plan
-        first_unknown_round = None if self.is_history_complete else plan.committed_round + 1
         order = FreezeOrder(
             create_timeline_id(max(plan.awaited_timeline_ids, default=None)),
             plan.committed_round,
             branch_hash=plan.fork.branch_hash if plan.fork else b"",
-            first_abandoned_round=plan.fork.first_round if plan.fork else first_unknown_round,
             known_timeline_ids=(
                 *self.parent.recoveries,
                 *plan.adopted_timeline_ids,

@@ -91,6 +91,7 @@ class TrainingRunner:
             async with self._executor_lock:
                 if get_time() < self._restart_time:
                     return False
+                record_hash = self._peer.find_record_hash(base_round)
                 # No variable holds the model, so that the executor can release it before the trainer runs.
                 update = await self._executor.fit(
                     await self._peer.get_model(base_round), FitContext(base_round, self._name, self._site)
@@ -101,7 +102,7 @@ class TrainingRunner:
                     self._on_submit(base_round)
                 await _retry_while_unavailable(
                     lambda: self._peer.submit_update(
-                        base_round, update.sample_count, update.vector, update.metrics
+                        base_round, update.sample_count, update.vector, update.metrics, record_hash
                     )
                 )
         except TrainerError as error:

@@ -55,7 +55,11 @@ class FakePeer:
     async def get_model(self, round_number):
         return self.model
 
-    async def submit_update(self, base_round, sample_count, vector, metrics):
+    def find_record_hash(self, round_number):
+        return round_number.to_bytes(16)
+
+    async def submit_update(self, base_round, sample_count, vector, metrics, base_record_hash):
+        assert base_record_hash == self.find_record_hash(base_round)
         self.layout.measure_norms(vector)
         self.attempts.append((sample_count, vector, metrics))
         if self.submit_errors:
