@@ -175,7 +175,9 @@ class PeerContext:
 
     def _get_enrolment_generation(self, peer_id: int) -> int:
         """Return the key generation with which peer_id was enrolled. peer_id must be below roster.id_count."""
-        version = bisect.bisect_right(self.roster.list_epochs(), peer_id, key=lambda epoch: epoch.id_count)
+        version = bisect.bisect_right(
+            self.roster.list_versions(), peer_id, key=lambda parameters: parameters.id_count
+        )
         if not version:
             return 0
         return self.ledger.changes[version - 1].signed.decode().key_generations.get(peer_id, 0)

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from hubfleet.ledger import fork
-from hubfleet.ledger.roster import Epoch, FormerMember, Roster
+from hubfleet.ledger.roster import FormerMember, Roster, VersionParameters
 from spec.branches import FORK_ROUND, Peer, find_reachable_states, search_states
 from tests.unit.core.builders import create_roster
 
@@ -19,7 +19,7 @@ def create_peers(record_hash, peer_ids, id_count, removed_ids=()):
         tuple(member for member in initial.members if member.id not in removed_ids),
         initial.settings,
         former_members=tuple(FormerMember(initial.by_id[peer_id], FORK_ROUND) for peer_id in removed_ids),
-        epochs=(Epoch(0, id_count, 0),),
+        versions=(VersionParameters(0, id_count, 0),),
     )
     return [Peer(peer_id, record_hash, roster) for peer_id in peer_ids]
 

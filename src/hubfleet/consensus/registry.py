@@ -176,7 +176,7 @@ def get_sponsors(ledger: Ledger, highest_round: int) -> int:
     roster = ledger.roster
     if roster.timeline is None or max(ledger.round, highest_round) != roster.timeline.first_round:
         return 0
-    survivors = roster.bitmap & (1 << roster.epochs[-2].id_count) - 1
+    survivors = roster.bitmap & (1 << roster.versions[-2].id_count) - 1
     return 0 if roster.is_quorum(survivors) else survivors
 
 

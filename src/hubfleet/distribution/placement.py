@@ -83,7 +83,7 @@ class Placement:
     def set_roster(self, roster: Roster) -> None:
         self.copy_count = min(ARCHIVE_COPY_COUNT, len(roster.members))
         self._roster = roster
-        self._first_ring = sorted(range(roster.list_epochs()[0].id_count), key=_get_position)
+        self._first_ring = sorted(range(roster.list_versions()[0].id_count), key=_get_position)
         self._ring = ring = sorted(roster.by_id, key=_get_position)
         self._positions = list(map(_get_position, ring))
         table = assign_holders([roster.by_id[peer_id].site for peer_id in ring])

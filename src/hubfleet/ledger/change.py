@@ -8,13 +8,13 @@ import msgspec
 
 from hubfleet.ledger.roster import (
     MIN_QUORUM_SIZE,
-    Epoch,
     FormerMember,
     Member,
     PeerId,
     Roster,
     Settings,
     Timeline,
+    VersionParameters,
 )
 
 SIGNATURE_PURPOSE = "roster-change"
@@ -153,22 +153,22 @@ def list_record_limits(
     for index, entry in enumerate(entries):
         if count := entry.signed.decode().pruned_round_count:
             if entry.round > last_legacy_round:
-                epochs = roster.epochs[: index + 1]
-                count = min(count, _compute_oldest_base_round(epochs, roster.extended_rounds, entry.round))
+                versions = roster.versions[: index + 1]
+                count = min(count, _compute_oldest_base_round(versions, roster.extended_rounds, entry.round))
             limit = max(limit, count)
             limits.append((entry.round, limit))
     return limits
 
 
 def _compute_oldest_base_round(
-    epochs: Sequence[Epoch], extended_rounds: Sequence[int], round_number: int
+    versions: Sequence[VersionParameters], extended_rounds: Sequence[int], round_number: int
 ) -> int:
     """Return the lowest base round that round_number can include. A larger max_staleness revives none."""
-    last_rounds = [epoch.first_round - 1 for epoch in epochs[1:]] + [round_number]
+    last_rounds = [parameters.first_round - 1 for parameters in versions[1:]] + [round_number]
     skipped_rounds = set(extended_rounds)
     limits = [
-        last_round - 1 - epoch.max_staleness
-        for epoch, last_round in zip(epochs, last_rounds, strict=True)
+        last_round - 1 - parameters.max_staleness
+        for parameters, last_round in zip(versions, last_rounds, strict=True)
         if last_round not in skipped_rounds
     ]
     return max([0, *limits])
@@ -179,7 +179,7 @@ class _Draft:
         self._members = dict(roster.by_id)
         self._settings = roster.settings
         self._former_members = list(roster.former_members)
-        self._epochs = list(roster.list_epochs())
+        self._versions = list(roster.list_versions())
         self._key_generations = dict(roster.key_generations)
         self._pruned_round_count = roster.pruned_round_count
         self._kept_record_count = roster.kept_record_count
@@ -187,7 +187,7 @@ class _Draft:
         self._extended_rounds = roster.extended_rounds
 
     def apply(self, change: Change, round_number: int) -> None:
-        id_count = self._epochs[-1].id_count
+        id_count = self._versions[-1].id_count
         for peer_id in change.removed:
             self._check_enrolled(peer_id)
             self._former_members.append(FormerMember(self._members.pop(peer_id), round_number))
@@ -217,7 +217,7 @@ class _Draft:
                 )
             # A prune of store version 2 may have deleted records inside the staleness window.
             deleted_record_count = self._pruned_round_count - self._kept_record_count
-            base_round = _compute_oldest_base_round(self._epochs, self._extended_rounds, round_number)
+            base_round = _compute_oldest_base_round(self._versions, self._extended_rounds, round_number)
             oldest_record_round = max(deleted_record_count, base_round)
             self._pruned_round_count = count
             self._kept_record_count = max(0, count - oldest_record_round)
@@ -225,7 +225,7 @@ class _Draft:
         if change.extends_window:
             self._extended_rounds += (round_number + 1,)
         self._settings = change.settings or self._settings
-        self._epochs.append(Epoch(round_number + 1, id_count, self._settings.max_staleness))
+        self._versions.append(VersionParameters(round_number + 1, id_count, self._settings.max_staleness))
 
     def _check_enrolled(self, peer_id: int) -> None:
         if peer_id not in self._members:
@@ -235,9 +235,9 @@ class _Draft:
         return Roster(
             members=tuple(self._members.values()),
             settings=self._settings,
-            version=len(self._epochs) - 1,
+            version=len(self._versions) - 1,
             former_members=tuple(self._former_members),
-            epochs=tuple(self._epochs),
+            versions=tuple(self._versions),
             key_generations=dict(sorted(self._key_generations.items())),
             pruned_round_count=self._pruned_round_count,
             timeline=self._timeline,

@@ -53,7 +53,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True):
     def is_other_box(self, peer_id: int, ledger: Ledger) -> bool:
         """Return whether ledger has issued peer_id after the fork, so that this branch lists another box with it."""
         roster = ledger.roster
-        is_reused = roster.get_epoch(self.first_round).id_count <= peer_id < roster.id_count
+        is_reused = roster.get_parameters(self.first_round).id_count <= peer_id < roster.id_count
         return is_reused and ledger.is_conflicting(self.round, self.record_hash)
 
 

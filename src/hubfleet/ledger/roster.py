@@ -121,7 +121,7 @@ class FormerMember(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The round whose record removed the member."""
 
 
-class Epoch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class VersionParameters(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The parameters of one roster version that are needed to interpret the rounds that it decided."""
 
     first_round: int
@@ -147,8 +147,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     settings: Settings
     version: int = msgspec.field(default_factory=int)
     former_members: tuple[FormerMember, ...] = ()
-    epochs: tuple[Epoch, ...] = ()
-    """One for each version, or none in a first roster. See list_epochs."""
+    versions: tuple[VersionParameters, ...] = msgspec.field(default=(), name="epochs")
+    """One for each version, or none in a first roster. See list_versions."""
     key_generations: dict[int, int] = {}
     """The lowest accepted key generation of each member for which it is not 0."""
     pruned_round_count: int = 0
@@ -184,7 +184,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     @property
     def id_count(self) -> int:
         """The number of ids issued so far, which is the id of the next new member."""
-        return self.epochs[-1].id_count if self.epochs else len(self.members)
+        return self.versions[-1].id_count if self.versions else len(self.members)
 
     def get_name(self, peer_id: int) -> str:
         """Return the name of an enrolled or removed peer, or a placeholder for a newer one."""
@@ -200,15 +200,20 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     def get_key_generation(self, peer_id: int) -> int:
         return self.key_generations.get(peer_id, 0)
 
-    def list_epochs(self) -> tuple[Epoch, ...]:
-        return self.epochs or (Epoch(0, self.id_count, self.settings.max_staleness),)
+    def list_versions(self) -> tuple[VersionParameters, ...]:
+        return self.versions or (VersionParameters(0, self.id_count, self.settings.max_staleness),)
 
     def get_version(self, round_number: int) -> int:
         """Return the version of the roster that decided round_number."""
-        return bisect.bisect_right(self.list_epochs(), round_number, key=lambda epoch: epoch.first_round) - 1
+        return (
+            bisect.bisect_right(
+                self.list_versions(), round_number, key=lambda parameters: parameters.first_round
+            )
+            - 1
+        )
 
-    def get_epoch(self, round_number: int) -> Epoch:
-        return self.list_epochs()[self.get_version(round_number)]
+    def get_parameters(self, round_number: int) -> VersionParameters:
+        return self.list_versions()[self.get_version(round_number)]
 
     def get_max_staleness(self, round_number: int) -> int:
         """Return the highest staleness that round_number can include."""
@@ -216,14 +221,14 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         while first_round in self._extended_round_set:
             first_round -= 1
         return max(
-            self.get_epoch(number).max_staleness + round_number - number
+            self.get_parameters(number).max_staleness + round_number - number
             for number in range(first_round, round_number + 1)
         )
 
     def get_electorate(self, round_number: int) -> int:
         """Return the bitmap of the peers that were enrolled when round_number was decided."""
         removed = (former.member.id for former in self.former_members if former.last_round < round_number)
-        return (1 << self.get_epoch(round_number).id_count) - 1 & ~make_bitmap(removed)
+        return (1 << self.get_parameters(round_number).id_count) - 1 & ~make_bitmap(removed)
 
     def get_last_round(self, base_round: int) -> int:
         """Return the last round that can include an update of base_round, unless max_staleness changes again.
@@ -231,10 +236,10 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         An update expires in the first round whose max_staleness excludes it, and a later increase does
         not revive it.
         """
-        epochs = self.list_epochs()[self.get_version(base_round + 1) :]
-        for epoch, following in zip(epochs, (*epochs[1:], None), strict=True):
-            first_round = epoch.first_round + (epoch.first_round in self._extended_round_set)
-            expiry_round = max(first_round, base_round + 2 + epoch.max_staleness)
+        versions = self.list_versions()[self.get_version(base_round + 1) :]
+        for parameters, following in zip(versions, (*versions[1:], None), strict=True):
+            first_round = parameters.first_round + (parameters.first_round in self._extended_round_set)
+            expiry_round = max(first_round, base_round + 2 + parameters.max_staleness)
             if following is None or expiry_round < following.first_round:
                 break
         return expiry_round - 1

@@ -39,7 +39,7 @@ class PeerSearch:
         """
         context = self._context
         roster, live_peers = context.roster, self._live_peers
-        is_newest = context.peer_id >= max(roster.id_count - NEWEST_COUNT, roster.list_epochs()[0].id_count)
+        is_newest = context.peer_id >= max(roster.id_count - NEWEST_COUNT, roster.list_versions()[0].id_count)
         # The liveness check of the round that enrols a member cannot list it.
         if not (is_newest or has_bit(live_peers, context.peer_id)) or not context.is_enrolled:
             return []

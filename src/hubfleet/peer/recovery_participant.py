@@ -307,7 +307,7 @@ class RecoveryParticipant:
         """Return whether a recovery that the ledger lacks removes this peer, or abandons its enrolment."""
         context = self._context
         abandoned = context.ledger.changes[recovery.base_version :]
-        if abandoned and context.peer_id >= context.roster.get_epoch(abandoned[0].round).id_count:
+        if abandoned and context.peer_id >= context.roster.get_parameters(abandoned[0].round).id_count:
             key_generation = recovery.key_generations.get(context.peer_id, 0)
             has_other_certificate = context.messenger.admission.key_generation != key_generation
             return has_other_certificate or context.member not in recovery.members

@@ -121,7 +121,7 @@ def test_last_round_of_an_update_is_where_the_ledger_closes_its_key(first_stalen
         assert roster.get_last_round(base_round) == last_round
         for round_number in range(base_round + 1, last_round + 1):
             staleness = round_number - 1 - base_round
-            if staleness > roster.get_epoch(round_number).max_staleness:
+            if staleness > roster.get_parameters(round_number).max_staleness:
                 assert ledgers[round_number - 1].record.body.change
                 assert ledgers[round_number - 2].roster.settings.max_staleness <= steps[round_number - 2]
             assert staleness <= roster.get_max_staleness(round_number)
