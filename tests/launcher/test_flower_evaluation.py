@@ -33,7 +33,7 @@ def create_trainer(name, site, settings):
 
 def test_evaluation_changes_no_weight_and_is_weighted_by_its_own_count(tmp_path):
     (tmp_path / "flower_app.py").write_text(TRAINER_SOURCE)
-    options = ["--peers", 3, "--sites", 2, "--rounds", 1, "--directory", "fleet", "--json"]
+    options = ["--peers", 3, "--sites", 2, "--rounds", 2, "--directory", "fleet", "--json"]
 
     result = run_command("cluster", "up", "--trainer", "flower_app:create_trainer", *options, cwd=tmp_path)
 
@@ -41,4 +41,4 @@ def test_evaluation_changes_no_weight_and_is_weighted_by_its_own_count(tmp_path)
     assert summary["update_count"] == 3
     np.testing.assert_allclose([summary["metrics"][name] for name in ("loss", "train_loss")], [1.7, 0.3])
     model_path = next(tmp_path.glob(f"fleet/peers/*/data/*/*-{summary['model_hash']}.safetensors"))
-    np.testing.assert_allclose(safetensors.numpy.load_file(model_path)["parameter_0"], 1, rtol=1e-6)
+    np.testing.assert_allclose(safetensors.numpy.load_file(model_path)["parameter_0"], 2, rtol=1e-6)

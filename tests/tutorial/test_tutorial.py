@@ -70,6 +70,6 @@ def test_pytorch_section(tmp_path):
 def test_flower_section(tmp_path):
     run_section(FLOWER_SECTION, tmp_path)
     rounds = read_rounds(tmp_path / "flower.jsonl")
-    losses = [line["metrics"]["loss"] for line in rounds if line["update_count"]]
+    losses = [line["metrics"]["loss"] for line in rounds if line["update_count"] and line["round"] > 1]
     assert rounds[-1]["round"] == 5
     assert losses[-1] < losses[0] / 10

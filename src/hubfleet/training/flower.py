@@ -1,6 +1,8 @@
 """Adapts a Flower NumPyClient to the Trainer protocol. It does not import Flower."""
 
+import logging
 import numbers
+import operator
 from collections.abc import Mapping, Sequence
 from typing import Any, Protocol
 
@@ -8,6 +10,8 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.model.header import Array
 from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names
 from hubfleet.training.trainer import FitContext, FitResult, Weights
+
+_logger = logging.getLogger(__name__)
 
 
 class NumPyClient(Protocol):
@@ -25,7 +29,7 @@ class NumPyClient(Protocol):
 
 
 class FlowerTrainer:
-    """Each fit calls the client's evaluate on the committed weights, and then its fit."""
+    """Calls the client as Flower's server does: model R goes to evaluate of round R, then to fit of round R + 1."""
 
     def __init__(
         self,
@@ -68,17 +72,13 @@ class FlowerTrainer:
                 f"tensor {min(mismatched_names)!r} is in only one of the fleet's model and the client's names"
             )
         parameters = [weights[name] for name in names]
-        config = {**self._config, "server_round": context.base_round + 1}
-
-        # As in Flower, each call gets arrays of its own. The inherited evaluate returns a sample count of 0.
-        loss, evaluated_count, evaluation_metrics = self._client.evaluate(
-            [array.copy() for array in parameters], dict(config)
-        )
-        metrics = {**evaluation_metrics, "loss": loss} if evaluated_count else {}
-        if evaluated_count and "loss" in evaluation_metrics and evaluation_metrics["loss"] != loss:
-            unique_name = assign_unique_names({"loss": "loss"}, metrics, "evaluate_")["loss"]
-            metrics[unique_name] = evaluation_metrics["loss"]
+        try:
+            metrics, evaluated_count = self._evaluate(parameters, context.base_round)
+        except Exception:
+            _logger.exception("evaluate failed on round %d, so its metrics are omitted", context.base_round)
+            metrics, evaluated_count = {}, 0
         metric_sample_counts = dict.fromkeys(metrics, evaluated_count)
+        config = {**self._config, "server_round": context.base_round + 1}
         trained, sample_count, training_metrics = self._client.fit(parameters, config)
         if sample_count == 0:
             return None
@@ -91,6 +91,22 @@ class FlowerTrainer:
             name: float(value) for name, value in metrics.items() if isinstance(value, numbers.Real)
         }
         return FitResult(_assign_names(names, trained), sample_count, numeric_metrics, metric_sample_counts)
+
+    def _evaluate(self, parameters: list[Array], round_number: int) -> tuple[dict[str, Any], int]:
+        """Return the metrics and their sample count. As in Flower, no client evaluates the initial model."""
+        if round_number == 0:
+            return {}, 0
+        loss, sample_count, client_metrics = self._client.evaluate(
+            [array.copy() for array in parameters], {**self._config, "server_round": round_number}
+        )
+        metrics = {**client_metrics, "loss": loss}
+        if "loss" in client_metrics and client_metrics["loss"] != loss:
+            metrics[assign_unique_names({"loss": "loss"}, metrics, "evaluate_")["loss"]] = client_metrics[
+                "loss"
+            ]
+        return metrics if operator.index(
+            sample_count
+        ) > 0 else {}, sample_count  # The inherited one returns 0.
 
     def _get_names(self, tensor_count: int) -> list[str]:
         return self._names or [f"parameter_{index}" for index in range(tensor_count)]

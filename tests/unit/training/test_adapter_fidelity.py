@@ -11,7 +11,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.training.flower import FlowerTrainer
 from hubfleet.training.trainer import FitContext
 
-CONTEXT = FitContext(0, "peer0", "yard000")
+CONTEXT = FitContext(1, "peer0", "yard000")
 
 
 @pytest.fixture

@@ -52,5 +52,5 @@ def test_example_learns():
 
     trainers = [create_trainer(f"peer{index}", f"yard{index}", {}) for index in range(4)]
     _, history = run_federated_averaging(encode_weights(trainers[0].get_initial_weights()), trainers, 8)
-    assert history[-1]["accuracy"] > history[0]["accuracy"] + 0.3
-    assert history[-1]["loss"] < history[0]["loss"]
+    assert history[-1]["accuracy"] > history[1]["accuracy"] + 0.3
+    assert history[-1]["loss"] < history[1]["loss"]
