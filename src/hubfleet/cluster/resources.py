@@ -2,12 +2,12 @@
 
 import os
 import resource
-import shutil
 from pathlib import Path
 
 import psutil
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.storage.local_disk import measure_free_bytes
 
 PEER_BASE_MEMORY_BYTES = 25 * 2**20
 MODEL_COPIES_IN_MEMORY = 6
@@ -34,7 +34,7 @@ def check_resources(peer_count: int, model_size: int, directory: Path | None) ->
     if directory is not None:
         required_bytes = peer_count * MODEL_COPIES_ON_DISK * model_size
         existing_path = next(path for path in (directory, *directory.absolute().parents) if path.exists())
-        check_bytes(f"disk space in {existing_path}", required_bytes, shutil.disk_usage(existing_path).free)
+        check_bytes(f"disk space in {existing_path}", required_bytes, measure_free_bytes(existing_path))
     # Two peers can have a connection in each direction.
     file_count = 2 * peer_count + _SPARE_FILE_COUNT
     check_limit(

@@ -17,6 +17,7 @@ from hubfleet.distribution.round_store import RoundStore
 from hubfleet.ledger.record import EncodedRecord
 from hubfleet.ledger.roster import Roster
 from hubfleet.runtime.tasks import Signal, get_time
+from hubfleet.storage.disk import UNKNOWN_FREE_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -163,7 +164,7 @@ class ArchiveSpace:
 
     def get_forecast(self) -> DiskForecast:
         context, share = self._context, self._placement.get_share(self._context.peer_id)
-        if self._usable_bytes is None or not share:
+        if self.free_bytes is None or self._usable_bytes is None or not share:
             return DiskForecast()
         round_count = count_rounds_until_full(
             context.roster, self._usable_bytes, self._get_round_bytes(), self._vector_size, share
@@ -192,7 +193,7 @@ class ArchiveSpace:
         except OSError as error:
             logger.debug("cannot measure the free disk space: %s", error)
             return
-        self.free_bytes = free_bytes
+        self.free_bytes = None if free_bytes == UNKNOWN_FREE_BYTES else free_bytes
         self._usable_bytes = usable_bytes = compute_usable_bytes(free_bytes, inode_count, round_bytes)
         free = f"{free_bytes >> 20} MiB" if usable_bytes == free_bytes else f"{inode_count} inodes"
         was_low, was_full = self.state.is_low, self.is_full

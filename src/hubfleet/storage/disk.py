@@ -7,6 +7,7 @@ from typing import Protocol, TypeVar
 from hubfleet.runtime.buffers import Buffer
 
 ResultT = TypeVar("ResultT")
+UNKNOWN_FREE_BYTES = 2**63  # Passes every check for space, so that only a failed write shows a full disk.
 
 
 def is_out_of_space(error: OSError) -> bool:
@@ -27,10 +28,10 @@ class Disk(Protocol):
         """
 
     def get_free_bytes(self) -> int:
-        """Return the space that this peer can still write."""
+        """Return the space that this peer can still write, or UNKNOWN_FREE_BYTES."""
 
     def get_free_inode_count(self) -> int | None:
-        """Return how many files this peer can still create, or None if the file system has no such limit."""
+        """Return how many files this peer can still create, or None if the file system reports no such limit."""
 
     def make_directory(self, path: str) -> None:
         """Create a directory unless it exists."""

@@ -6,7 +6,6 @@ import errno
 import fcntl
 import os
 import re
-import shutil
 import signal
 import stat
 import struct
@@ -14,7 +13,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.storage.disk import ResultT
+from hubfleet.storage.disk import UNKNOWN_FREE_BYTES, ResultT
 from hubfleet.storage.unique_file import BIRTH_TIME_SEPARATOR
 from hubfleet.storage.worker_pool import WorkerPool
 
@@ -29,6 +28,12 @@ _AT_EMPTY_PATH = 0x1000
 _STATX_BTIME = 0x800
 _STATX = struct.Struct("=I76xqI164x")  # stx_mask and stx_btime of struct statx in linux/stat.h
 _statx = getattr(ctypes.CDLL(None), "statx", None)
+
+
+def measure_free_bytes(path: str | Path) -> int:
+    usage = os.statvfs(path)
+    is_known = usage.f_blocks > 0 and usage.f_bavail >= 0  # ramfs and many FUSE file systems report 0 of 0.
+    return usage.f_bavail * usage.f_frsize if is_known else UNKNOWN_FREE_BYTES
 
 
 class LocalDisk:
@@ -49,11 +54,13 @@ class LocalDisk:
         self._pool.close()
 
     def get_free_bytes(self) -> int:
-        return shutil.disk_usage(self._root).free
+        return measure_free_bytes(self._root)
 
     def get_free_inode_count(self) -> int | None:
         usage = os.statvfs(self._root)
-        return usage.f_favail if usage.f_files else None  # Btrfs reports 0 for both.
+        return (
+            usage.f_favail if usage.f_files > 0 and usage.f_favail >= 0 else None
+        )  # Btrfs has 0 of 0, CephFS -1.
 
     def make_directory(self, path: str) -> None:
         Path(self._resolve_path(path)).mkdir(mode=0o700, exist_ok=True)

@@ -23,8 +23,8 @@ def test_working_space_of_an_int8_model_is_counted_in_vectors(vector_count, roun
 
 @pytest.mark.parametrize(
     ("inode_count", "free_inode_count", "round_count"),
-    [(300, 0, 0), (300, 20, 10), (3000, 2000, 900), (0, 0, 900)],
-    ids=["none free", "few free", "bytes are scarcer", "no inode limit"],
+    [(300, 0, 0), (300, 20, 10), (3000, 2000, 900), (0, 0, 900), (300, -1, 900), (-1, 0, 900)],
+    ids=["none free", "few free", "bytes are scarcer", "no inode limit", "CephFS", "unknown total"],
 )
 def test_scarcer_of_bytes_and_inodes_is_usable(
     tmp_path, monkeypatch, inode_count, free_inode_count, round_count
