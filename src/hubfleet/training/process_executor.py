@@ -33,6 +33,7 @@ MONITOR_INTERVAL_SECONDS = 0.25
 _REAP_TIMEOUT_SECONDS = 5
 _OUTPUT_TIMEOUT_SECONDS = 1
 _MFD_CLOEXEC = 1
+_MAPPING_PATTERN = re.compile(rb"(?ms)^\w+-\w+ (?:\S+ +){4}([^\n]*).*?^Rss: +(\d+).*?^Anonymous: +(\d+)")
 
 _reply_decoder: msgspec.msgpack.Decoder[messages.Reply] = msgspec.msgpack.Decoder(messages.Reply)
 
@@ -156,7 +157,7 @@ class _Worker:
         while not os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
             resident_mb = _measure_resident_bytes(self._process.pid) / 10**6
             if resident_mb > memory_limit_mb:
-                with contextlib.suppress(psutil.Error):
+                with contextlib.suppress(OSError):
                     size = await asyncio.to_thread(_measure_without_named_files, self._process.pid)
                     resident_mb = min(resident_mb, size / 10**6)
             if resident_mb > memory_limit_mb:
@@ -265,8 +266,9 @@ def _measure_resident_bytes(pid: int) -> int:
 
 def _measure_without_named_files(pid: int) -> int:
     """Also omit mapped files on a tmpfs, which RssShmem includes. Slow, since the kernel walks the page tables."""
-    mappings = psutil.Process(pid).memory_maps()
-    return sum(item.anonymous if os.path.isfile(item.path) else item.rss for item in mappings)
+    # psutil strips the " (deleted)" from the path of a replaced file, which only its mappings keep allocated.
+    mappings = _MAPPING_PATTERN.findall(Path(f"/proc/{pid}/smaps").read_bytes())
+    return 1024 * sum(int(anonymous if os.path.isfile(path) else rss) for path, rss, anonymous in mappings)
 
 
 def _create_reply_error(reply: messages.Reply) -> TrainerError:

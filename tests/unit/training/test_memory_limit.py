@@ -27,3 +27,16 @@ def test_anonymous_shared_mapping_counts():
         "self.data[::4096] = 1; time.sleep(30)",
     )
     assert "memory_limit_mb=250" in run_rounds(1, memory_limit_mb=250)[1]
+
+
+def test_mapping_of_a_replaced_file_on_a_tmpfs_counts():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        if (usage := os.statvfs(directory)).f_bavail * usage.f_frsize < 10**9:
+            pytest.skip("/dev/shm has less than 1 GB free")
+        path = f"{directory}/data set"
+        write_trainer(
+            f"self.data = np.memmap({path!r}, mode='w+', shape=300 * 10**6); "
+            f"os.unlink({path!r}); open({path!r}, 'w').close()",
+            "self.data[::4096] = 1; time.sleep(30)",
+        )
+        assert "memory_limit_mb=250" in str(run_rounds(1, memory_limit_mb=250)[1])
