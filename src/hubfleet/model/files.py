@@ -29,7 +29,11 @@ def validate_model(data: Buffer) -> None:
     try:
         tensors = parse_submitted_file(data).tensors
     except FormatError as error:
-        raise ConfigurationError(f"the model is not a valid safetensors file: {error}") from None
+        is_archive = bytes(data[:4]) in (b"PK\x03\x04", b"\x80\x02\x8a\x0a")  # The two formats of torch.save.
+        cause = "it is a ZIP archive or a pickle, as from torch.save; use safetensors.torch.save_file"
+        raise ConfigurationError(
+            f"the model is not a valid safetensors file: {cause if is_archive else error}"
+        ) from None
     if not any(tensor.element_count for tensor in tensors):
         raise ConfigurationError("the model has no tensor with an element")
     for tensor in tensors:
