@@ -12,6 +12,7 @@ from typing import Annotated, NamedTuple
 import typer
 
 from hubfleet.errors import HubfleetError
+from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.service.limits import BLAS_THREAD_VARIABLE
 
 
@@ -45,6 +46,7 @@ COMMANDS = {
 def _exit_before_start(signal_number: int, frame: object) -> None:
     """Stop a peer whose event loop handles no signals yet. An import in progress could swallow SystemExit."""
     logging.getLogger(__name__).info("stopped")
+    shared_stderr.drain()
     os._exit(0)
 
 
@@ -56,7 +58,16 @@ def _discard_unwritable_stderr() -> None:
         sys.stderr = None
 
 
+def _open_closed_streams() -> None:
+    """Otherwise a socket or a file of the store would get a standard descriptor, and receive its output."""
+    for descriptor, name in enumerate(("stdin", "stdout", "stderr")):
+        if getattr(sys, name) is None:  # Each open takes the lowest free descriptor.
+            setattr(sys, name, open(os.devnull, "r+", errors="backslashreplace"))  # noqa: SIM115
+            os.set_inheritable(descriptor, True)
+
+
 def main() -> None:
+    _open_closed_streams()
     atexit.register(_discard_unwritable_stderr)
     if sys.argv[1:2] == ["run"]:  # Before its imports, which take most of the start-up time.
         for signal_number in (signal.SIGINT, signal.SIGTERM):
@@ -73,6 +84,9 @@ def main() -> None:
 
 def create_application(loaded_names: Container[str] = COMMANDS) -> typer.Typer:
     """Import only the commands in loaded_names, to save start-up time. The others are only listed in --help."""
+    typer.core.HAS_RICH = (
+        False  # Otherwise typer 0.20 escapes the brackets in plain help, as for rich markup.
+    )
     application = typer.Typer(
         help="Peer-to-peer federated training through rotating hubs.",
         callback=_declare_options,

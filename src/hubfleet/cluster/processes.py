@@ -22,6 +22,7 @@ from typing import NoReturn, Self, TypeAlias
 from hubfleet.cluster.forking import fork_children
 from hubfleet.errors import HubfleetError
 from hubfleet.runtime.parent_exit import request_kill_on_parent_exit
+from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit
 from hubfleet.service.process import run_peer
 from hubfleet.service.signals import STOP_SIGNALS
@@ -199,6 +200,7 @@ class ProcessGroup:
         except BaseException:
             traceback.print_exc()
         finally:
+            shared_stderr.drain()
             os._exit(exit_code)
 
 

@@ -1,7 +1,9 @@
 """Structured logs: one JSON object per line on stderr."""
 
+import atexit
 import json
 import logging
+import sys
 from datetime import UTC, datetime
 
 from hubfleet.runtime.shared_stderr import shared_stderr
@@ -31,7 +33,9 @@ class JsonFormatter(logging.Formatter):
 
 
 def configure_logging(peer_name: str, level: str) -> None:
-    """Log hubfleet's messages from level, and those of libraries from WARNING."""
+    """Log hubfleet's messages from level, and those of libraries from WARNING. No write to sys.stderr blocks."""
+    sys.stderr = shared_stderr
+    atexit.register(shared_stderr.drain)
     handler = logging.StreamHandler(shared_stderr)
     handler.setFormatter(JsonFormatter(peer_name))
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)

@@ -18,11 +18,13 @@ from hubfleet.api.member_routes import MemberRoutes
 from hubfleet.api.recovery_routes import RecoveryRoutes
 from hubfleet.api.routes import Routes
 from hubfleet.api.server import serve_api
+from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.provisioning.key_store import open_keyring
 from hubfleet.provisioning.peer_directory import PeerDirectory
+from hubfleet.runtime.shared_stderr import shared_stderr
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.certificates import CertificateService
 from hubfleet.service.limits import limit_blas_threads, raise_file_limit, tune_allocator
@@ -98,6 +100,7 @@ def _create_shutdown_timer() -> Iterator[Callable[[], None]]:
             logger.error(
                 "exiting: the peer has not stopped in %g s, so its disk may hang", SHUTDOWN_TIMEOUT_SECONDS
             )
+            shared_stderr.drain()
             os._exit(1)
 
     try:
@@ -121,6 +124,8 @@ async def _serve_peer(
         credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
         network = await disk.run(lambda: TlsNetwork(config.listen_address, *credential_paths))
         resources.callback(network.close)
+        # A directory that has never joined may be on the wrong box. Otherwise the box's address has changed.
+        network.requires_local_address = not await disk.run((directory.data_path / LATEST_MODEL_PATH).exists)
         peer = Peer(
             config.peer_id,
             await disk.run(directory.read_genesis),

@@ -34,6 +34,7 @@ _RETENTION_SECONDS = 5.0
 _ACCEPT_RETRY_SECONDS = 1.0
 _WARNING_INTERVAL_SECONDS = 10.0
 _LISTEN_BACKLOG = 1024
+_IP_FREEBIND = 15  # From linux/in.h. It also applies to IPv6.
 _TCP_NOTSENT_LOWAT = 25  # From linux/tcp.h. A Python built against old headers lacks the constant.
 _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -62,6 +63,8 @@ class TlsNetwork:
         max_inbound_connections: int = MAX_INBOUND_CONNECTIONS,
         handshake_timeout: float = HANDSHAKE_TIMEOUT_SECONDS,
     ) -> None:
+        self.requires_local_address = True
+        """If false, listen also binds an address that this machine lacks, and accepts once it is assigned."""
         self.on_accept: Callable[[Connection], object] = lambda connection: None
         """Called for each inbound connection before its first frame, which may never arrive."""
         self._listen_address = listen_address
@@ -169,7 +172,17 @@ class TlsNetwork:
                 has_alternative = self._listeners or index + 1 < len(endpoints)
                 if has_alternative and error.errno in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
                     continue
-                raise
+                if error.errno != errno.EADDRNOTAVAIL or self.requires_local_address:
+                    raise
+                _logger.warning(
+                    "this machine lacks listen_address %s of peer.toml, so the peer only dials out",
+                    self._listen_address,
+                )
+                listener = socket.socket(family)
+                listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                listener.setsockopt(socket.SOL_IP, _IP_FREEBIND, 1)
+                listener.bind(endpoint)
+                listener.listen(_LISTEN_BACKLOG)
             self._listeners.append(listener)
             _configure_socket(listener)  # Accepted sockets inherit the options.
             self._start_accepting(listener)

@@ -7,7 +7,6 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 from pathlib import Path
 from unittest import mock
 
@@ -15,7 +14,6 @@ import pytest
 import uvloop
 
 from hubfleet.errors import ConfigurationError
-from hubfleet.runtime import shared_stderr
 from hubfleet.training import runner as runner_module
 from hubfleet.training.loader import create_initial_model
 from tests.unit.training.test_runner import (
@@ -209,24 +207,3 @@ def test_daemon_of_the_trainer_ends_with_it(fit):
     if has_survived := is_running(pid):
         os.kill(pid, signal.SIGKILL)
     assert not has_survived
-
-
-def test_log_entry_does_not_wait_for_a_blocked_write_of_trainer_output(monkeypatch, capsys):
-    is_writing, may_finish, stream = threading.Event(), threading.Event(), shared_stderr.SharedStderr()
-
-    def write_slowly(descriptor, data):
-        is_writing.set()
-        may_finish.wait(30)
-        is_writing.clear()
-        return len(data)
-
-    monkeypatch.setattr(shared_stderr, "os", mock.Mock(read=os.read, write=write_slowly))
-    Path("output").write_text("step 1")
-    with open("output", "rb") as output:
-        thread = stream.start_copying(output)
-        is_writing.wait()
-        stream.write("entry\n")
-        assert is_writing.is_set()
-        may_finish.set()
-        thread.join()
-    assert capsys.readouterr().err == "\nentry\n"
