@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from hubfleet.consensus.state import State, mark_portable
+from hubfleet.consensus.state import State
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.roster import Member
 from hubfleet.peer.views import StatusView
@@ -49,8 +49,6 @@ class Host(Machine):
         """False from a destructive disk fault until the peer has been a voter for a whole round again."""
         self.has_joined = False
         """Whether the peer has been a founder or has joined. Until then it is part of no quorum (rule S10)."""
-        self._has_voted = False
-        """Like has_joined, but a move of the store does not reset it."""
         self.published_round = 0
         """A lower bound of the round at the stable path, since a round without updates repeats the model."""
         self.rollback_count = 0
@@ -214,14 +212,10 @@ class Host(Machine):
         self._fleet.record_fault(self.name, f"has {paths or 'its store'} restored from a backup ({method})")
 
     def move_store(self) -> Backup:
-        """Run `hubfleet prepare-move`, and go on with a copy, which is returned too. Raises ConfigurationError."""
+        """Go on with a copy of the store, as on a new disk. Return a second copy."""
         self.kill()
-        self.has_joined = False  # A command that fails may have marked the store too.
-        self._fleet.record_fault(self.name, "is prepared for a move")
-        self.disk.run_now(lambda: mark_portable(self.disk))
         backup = self.create_backup()
-        backup.restore("copy")
-        self._fleet.record_event(self.name, "has its store moved")
+        self.restore_backup(backup, "copy")
         return backup
 
     def overwrite_stable_path(self, data: bytes) -> None:
@@ -240,7 +234,7 @@ class Host(Machine):
     def track_repair(self, status: StatusView) -> None:
         """Set is_intact once the damage is gone. The extra round lets the end of the fence reach the disk."""
         if status.is_voter and not self.has_joined:
-            self.has_joined = self._has_voted = True
+            self.has_joined = True
             self._fleet.record_fault(self.name, "has joined")
         if self.is_intact or status.round is None:
             return
@@ -270,7 +264,7 @@ class Host(Machine):
         self.destroyed_paths.update(self.disk.files.get_files())
 
     def _mark_erased(self) -> None:
-        if self._has_voted:
+        if self.has_joined:
             self.erased_round = self._fleet.history.latest_round
 
     def _roll_back(self) -> None:

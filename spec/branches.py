@@ -49,7 +49,7 @@ class SearchResult:
 
 def iterate_contacts(peer: Peer, peers: Sequence[Peer]) -> Iterator[Branches]:
     """Yield what ForkMonitor adds to the state of peer after a contact with each of peers."""
-    id_count = peer.roster.list_epochs()[-1].id_count
+    id_count = peer.roster.list_versions()[-1].id_count
     for other in peers:
         if other.record_hash is None or not peer.is_conflicting(FORK_ROUND, other.record_hash):
             continue
@@ -58,12 +58,8 @@ def iterate_contacts(peer: Peer, peers: Sequence[Peer]) -> Iterator[Branches]:
             yield *own, other.build_branch(1 << other.id, has_quorum=True)
         elif peer.id not in other.roster.by_id:
             continue  # An unknown peer is served nothing, so it cannot compare the records.
-        elif other.id in peer.roster.by_id:
+        elif other.id in peer.roster.by_id or other.id >= id_count:
             yield *own, other.build_branch(1 << other.id)
-        elif other.id >= id_count:
-            unknown_peers = encode_bitmap(other.roster.bitmap >> id_count << id_count)
-            enrolment = Branch(FORK_ROUND, FORK_ROUND, fork.ENROLMENT_HASH, unknown_peers)
-            yield *own, other.build_branch(1 << other.id), enrolment
 
 
 def find_reachable_states(peers: Sequence[Peer]) -> tuple[dict[Peer, set[Branches]], bool]:

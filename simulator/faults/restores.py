@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from functools import partial
 
-from hubfleet.errors import ConfigurationError
 from simulator import store
 from simulator.backup import Backup, RestoreMethod
 from simulator.faults import processes
@@ -28,18 +27,15 @@ def reimage_hosts(context: FaultContext) -> Steps:
 
 
 def move_store(context: FaultContext) -> Steps:
-    """Move a store to a new disk, which must not fence it. Later, restore the copy that the move was made from."""
+    """Move a store to a new disk. Later, restore a second copy from the time of the move."""
     host = context.select_targets()[0]
-    if not (host.is_intact and host.has_joined and can_destroy_disk(context.fleet, host)):
-        return
-    try:
-        backup = host.move_store()
-    except ConfigurationError:  # The disk is full or failing.
-        backup = None
-    yield from processes.restart_hosts(context, [host])
-    yield context.draw_duration()
-    if backup and host.has_joined:
-        yield from _erase_stores(context, {host: partial(host.restore_backup, backup, "copy")})
+    if can_destroy_disk(context.fleet, host):
+        host.kill()
+        restore = partial(host.restore_backup, host.create_backup(), "copy")
+        yield from _erase_stores(context, {host: restore})
+        yield from processes.restart_hosts(context, [host])
+        yield context.draw_duration()
+        yield from _erase_stores(context, {host: restore})
 
 
 def return_original_store(context: FaultContext) -> Steps:

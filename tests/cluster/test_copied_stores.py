@@ -16,7 +16,6 @@ from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.transport.address import parse_address
 from tests.cluster.test_stores import fill_disk, mount_tmpfs  # noqa: F401
 from tests.cluster.workload import NO_COLLECT_TIMEOUT, WorkloadFactory, wait_until
-from tests.compatibility.stored_fleet import build_command
 
 RUN_WITH_HUNG_SYNC = """
 import sys, threading
@@ -53,7 +52,6 @@ def test_moved_store_survives_a_power_loss_once_its_peer_votes(
     fleet, name = workload.fleet, workload.fleet.names[-1]
     workload.run_rounds(4)
     fleet.stop(name)
-    subprocess.run(build_command("prepare-move", str(fleet.get_peer_directory(name))), check=True)
     data_path, image, snapshot = fleet.stores[name].path, tmp_path / "disk.img", tmp_path / "snapshot.img"
     source_path = data_path.rename(data_path.with_name("source"))
     subprocess.run(["mkfs.ext4", "-q", image, "64M"], check=True)
@@ -61,7 +59,7 @@ def test_moved_store_survives_a_power_loss_once_its_peer_votes(
     with mount_image(image, data_path):
         shutil.copytree(source_path, data_path, dirs_exist_ok=True)
         fleet.start(name)
-        workload.wait_until_voting(name)
+        workload.run_rounds_until(lambda: workload.is_voting(name), f"{name} votes")
         fleet.kill(name)
         shutil.copy(image, snapshot)  # The image lacks the dirty pages of its file system.
 

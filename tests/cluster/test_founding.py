@@ -202,5 +202,7 @@ def test_recovered_fleet_continues_before_all_its_new_peers_have_started(
 
         fleet.clients["new-0"] = Client.from_peer_directory(report["directories"][0])
         fleet.names.append("new-0")
+        workload.get_status("new-0")
+        fleet.found_fleet("new-0")
         workload.wait_until_voting(*survivors, "new-0")
         assert workload.run_rounds(names=[*survivors, "new-0"]) > latest_round + 1

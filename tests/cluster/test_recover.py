@@ -148,6 +148,9 @@ def test_one_survivor_continues_with_new_peers(create_workload: WorkloadFactory,
             fleet.clients[Path(directory).name] = Client.from_peer_directory(directory)
         fleet.names.append("added")
         names = [survivor, replaced, "added"]
+        for name in names:
+            workload.get_status(name)
+        fleet.found_fleet(survivor)
         workload.wait_until_voting(*names)
         workload.submit_update(survivor, views[-1].round)
         last_round = workload.run_rounds(2, names)

@@ -24,10 +24,7 @@ RESTORES = {
         "mv peer/data backup; cp -a backup peer/data",
         "rm -r peer/data; mv backup peer/data",
     ),
-    "copy_after_prepare_move": (
-        "$HUBFLEET prepare-move peer; cp -a peer/data backup",
-        "rm -r peer/data; cp -a backup peer/data",
-    ),
+    "copy": ("cp -a peer/data backup", "rm -r peer/data; cp -a backup peer/data"),
 }
 """The commands that take a backup of the directory `peer`, and those that restore it."""
 
@@ -35,7 +32,6 @@ RESTORES = {
 def run_script(fleet: Fleet, name: str, script: str) -> None:
     peer_directory = fleet.get_peer_directory(name)
     script = script.replace("backup", f"../{name}.backup").replace("peer", peer_directory.name)
-    script = script.replace("$HUBFLEET", " ".join(build_command()))
     subprocess.run(["bash", "-e", "-c", script], cwd=peer_directory.parent, check=True)
 
 

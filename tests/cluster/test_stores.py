@@ -4,7 +4,6 @@ import errno
 import os
 import random
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -116,16 +115,12 @@ def test_flipped_model_is_never_served_or_built_on(create_workload: WorkloadFact
     workload.verify_history()  # It reads every model through the victim.
 
 
-@pytest.mark.parametrize("restart", ["kill", "stop", "prepared_move"])
+@pytest.mark.parametrize("restart", ["kill", "stop"])
 def test_ordinary_restart_is_not_fenced(create_workload: WorkloadFactory, restart: str) -> None:
     workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
     fleet, name = workload.fleet, workload.fleet.names[-1]
     latest_round = run_rounds_with_all_voting(workload, 2)
     (fleet.kill if restart == "kill" else fleet.stop)(name)
-    if restart == "prepared_move":
-        command = [sys.executable, "-m", "hubfleet", "prepare-move", fleet.get_peer_directory(name)]
-        subprocess.run(command, check=True)
-        copy_in_place(fleet.stores[name])
 
     fleet.start(name)
 
@@ -135,7 +130,7 @@ def test_ordinary_restart_is_not_fenced(create_workload: WorkloadFactory, restar
     workload.run_rounds()
     workload.verify_history()
 
-    fleet.kill(name)  # The permission to move is used up.
+    fleet.kill(name)
     copy_in_place(fleet.stores[name])
     fleet.start(name)
     assert fleet.clients[name].wait_for_round(0, 60).fence_reason

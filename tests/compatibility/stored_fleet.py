@@ -9,15 +9,18 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from hubfleet import Client
+from hubfleet.runtime.buffers import DIGEST_SIZE, compute_digest
+from hubfleet.storage.local_disk import LocalDisk
 from tests.cluster.submission import submit_for_current_model
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
@@ -102,10 +105,25 @@ def open_fleet(directory: Path) -> Iterator[StoredFleet]:
             fleet.stop()
 
 
-def copy_fixture(fixture_directory: Path, output_directory: Path) -> None:
-    """Copy a fixture, and add what git does not hold: private keys, tokens and file modes."""
+def copy_fixture(fixture_directory: Path, output_directory: Path, is_moved: bool = False) -> None:
+    """Copy a fixture, and add what git does not hold: private keys, tokens, file modes and file identities.
+
+    With is_moved, the state files keep their bytes, so the stores are copies.
+    """
     shutil.copytree(fixture_directory, output_directory)
     install_test_keys(output_directory)
+    for path in () if is_moved else output_directory.glob("peers/*/data/state"):
+        _write_identity(path)
+
+
+def _write_identity(state_path: Path) -> None:
+    """Make the state file pass as the original, as in an upgrade in place. Its store version stays."""
+    content = state_path.read_bytes()
+    fields = msgspec.msgpack.decode(content[DIGEST_SIZE + 1 :])
+    with closing(LocalDisk(state_path.parent)) as disk:
+        fields["identity"] = disk.get_identity(state_path.name)
+    body = content[DIGEST_SIZE : DIGEST_SIZE + 1] + msgspec.msgpack.encode(fields)
+    state_path.write_bytes(compute_digest(body) + body)
 
 
 def install_test_keys(fleet_directory: Path) -> None:

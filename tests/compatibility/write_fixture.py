@@ -87,8 +87,6 @@ def record_history(fleet: StoredFleet, oldest_round: int, last_program: Path | N
 
 
 def export_fleet(fleet_directory: Path, output_directory: Path, expected: dict[str, object]) -> None:
-    for name in SITE_BY_PEER:
-        subprocess.run(build_command("prepare-move", fleet_directory / "peers" / name), check=True)
     shutil.copytree(fleet_directory, output_directory, ignore=shutil.ignore_patterns(*OMITTED_NAMES))
     (output_directory / "expected.json").write_text(json.dumps(expected, indent=1) + "\n")
 

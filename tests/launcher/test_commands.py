@@ -1,6 +1,5 @@
 """The command table, the manual's list of commands and options, and errors that need no running peer."""
 
-import os
 import re
 import subprocess
 import sys
@@ -9,13 +8,12 @@ from pathlib import Path
 import pytest
 import typer.main
 
-from hubfleet import Client
 from hubfleet.cli.main import COMMANDS, create_application
 from hubfleet.model.files import encode_weights
 from hubfleet.storage.durable import STORE_VERSION
 from hubfleet.transport.network import WIRE_VERSION
 from tests.cluster.workload import create_tensors
-from tests.launcher.support import assert_error_line, run_command, run_fleet, wait_until
+from tests.launcher.support import assert_error_line, run_command
 
 CLI_GUIDE_PATH = Path(__file__).parents[2] / "docs" / "cli.md"
 
@@ -80,28 +78,6 @@ def test_members_refuses_an_option_that_its_subcommand_would_ignore(directory, o
 def test_audit_reads_the_peer_directory_variable(monkeypatch):
     monkeypatch.setenv("HUBFLEET_PEER_DIRECTORY", "missing")
     assert_error_line(run_command("audit"), "missing is not a readable peer directory")
-
-
-def test_prepare_move_leaves_a_wrong_directory_unchanged(tmp_path):
-    assert_error_line(run_command("prepare-move", tmp_path), "peer.toml does not exist")
-    assert list(tmp_path.iterdir()) == []
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-def test_prepare_move_as_root_leaves_the_store_to_its_owner():
-    with run_fleet() as fleet:
-        peer_directory = fleet.paths[0]
-        Client.from_peer_directory(peer_directory).wait_for_round(0, 60)
-        fleet.group.kill(peer_directory.name)
-        wait_until(lambda: not fleet.group.is_running(peer_directory.name))
-        for path in peer_directory.rglob("*"):
-            os.chown(path, 1234, 5678)
-
-        assert run_command("prepare-move", peer_directory).returncode == 0
-
-        assert {(path.stat().st_uid, path.stat().st_gid) for path in peer_directory.rglob("*")} == {
-            (1234, 5678)
-        }
 
 
 def test_init_warns_of_a_loopback_address_among_others(tmp_path):

@@ -1,8 +1,7 @@
-"""`hubfleet run`, `cluster start` and `prepare-move` on provisioned peers."""
+"""`hubfleet run` and `cluster start` on provisioned peers."""
 
 import json
 import os
-import shutil
 import signal
 import socket
 
@@ -79,27 +78,17 @@ def test_crash_of_the_core_exits_with_its_traceback(paths, tmp_path):
     assert "Traceback" in log and log.endswith("AssertionError: broken invariant\n")
 
 
-def test_prepare_move_explains_a_missing_state_file(paths):
-    assert_error_line(run_command("prepare-move", paths[0]), "has never started, so move it without")
-    shutil.rmtree(paths[0] / "data")
-    assert_error_line(
-        run_command("prepare-move", paths[0]), "data/state is missing, so the peer will be fenced"
-    )
-
-
-def test_shares_form_one_fleet_and_a_prepared_move_is_not_fenced(paths, tmp_path):
+def test_shares_form_one_fleet_and_a_renamed_directory_is_not_fenced(paths, tmp_path):
     client = Client.from_peer_directory(paths[2])
     command = ("cluster", "start", "--trainer", "noop", "--log-directory", tmp_path)
     with start_command(*command, *paths[:2]) as share:
         with start_command(*command, paths[2]) as other_share:
             client.wait_for_round(2, TIMEOUT_SECONDS)
-            assert_error_line(run_command("prepare-move", paths[2]), "already in use")
+            assert_error_line(run_command("run", paths[2]), "already in use")
             other_share.terminate()
             assert other_share.wait(TIMEOUT_SECONDS) == 0
 
-        assert run_command("prepare-move", paths[2]).returncode == 0
-        shutil.copytree(paths[2], tmp_path / "moved")
-        shutil.rmtree(paths[2])
+        paths[2].rename(tmp_path / "moved")
         # A quorum is all three peers, so rounds continue only if the moved peer votes.
         stopped_round = Client.from_peer_directory(paths[0]).get_status().round
         with start_command(*command, tmp_path / "moved"):

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from hubfleet.consensus.state import STATE_PATH, State, mark_portable
+from hubfleet.consensus.state import STATE_PATH, State
 from hubfleet.errors import ConflictError
 from hubfleet.ledger.errors import InvalidSignatureError
 from hubfleet.ledger.roster import Settings
@@ -144,37 +144,13 @@ def test_stores_that_an_older_release_left_half_founded_continue(claim_count):
             start_hosts(simulation, [host])
             host.kill()
             fields = msgspec.structs.asdict(read_state(host)) | {"is_unused": index >= claim_count}
-            for name in ("is_moved", "incarnation", "registry"):
+            for name in ("incarnation", "registry"):
                 del fields[name]
             host.disk.files.overwrite_file(STATE_PATH, encode_with_checksum(fields))
 
         start_fleet(simulation)
 
         assert_nobody_is_fenced(simulation.hosts)
-
-
-def test_whole_fleet_moves_once_and_a_majority_of_its_copies_cannot_start_again():
-    with Simulation(create_config(2, 2, 1)) as simulation:
-        start_fleet(simulation)
-        copies = {}
-        for host in simulation.hosts:
-            host.kill()
-            host.disk.run_now(lambda host=host: mark_portable(host.disk))
-            copies[host] = host.disk.files.copy_files()
-            host.disk.files.replace_files(copies[host])
-        start_fleet(simulation, 4)
-        assert_nobody_is_fenced(simulation.hosts)
-        intact, *restored = simulation.hosts
-        intact.kill()
-        for host in restored:
-            host.restore_disk(copies[host])
-
-        start_hosts(simulation, restored)
-        simulation.run_for(60.0)
-
-        assert [host.get_status().round for host in restored] == [None] * 4
-        start_hosts(simulation, [intact])
-        assert all(host.get_status().fence_reason for host in restored)
 
 
 def test_state_file_that_was_moved_away_from_a_running_peer_is_fenced_when_it_returns():

@@ -5,16 +5,14 @@ import pytest
 
 from hubfleet.consensus.registry import Registry
 from hubfleet.consensus.state import STATE_PATH
-from hubfleet.errors import ConfigurationError
 from hubfleet.storage.durable import encode_with_checksum
 from simulator import Simulation
 from tests.simulation.test_founding import read_state, run_until_durable, start_hosts
+from tests.simulation.test_membership import run_rounds
 from tests.simulation.test_scenarios import create_config, start_fleet
-from tests.simulation.test_stale_sources import remove_registry
 
 
-@pytest.mark.parametrize("is_prepared", [True, False])
-def test_store_that_was_set_aside_before_its_registration_is_fenced(is_prepared):
+def test_store_that_was_set_aside_before_its_registration_is_fenced():
     with Simulation(create_config(2, 2, 1)) as simulation:
         *founders, late = simulation.hosts
         start_hosts(simulation, founders)
@@ -23,7 +21,7 @@ def test_store_that_was_set_aside_before_its_registration_is_fenced(is_prepared)
         late.start()
         run_until_durable(simulation, lambda state: not state.is_unused, 5)
         late.kill()
-        backup = late.move_store() if is_prepared else late.create_backup(uses_hard_links=True)
+        backup = late.create_backup(uses_hard_links=True)
         late.restore_unused_bundle()
         start_hosts(simulation, [late])
         assert late.get_status().is_voter
@@ -47,14 +45,12 @@ def test_destination_of_an_interrupted_move_is_fenced_after_its_source_has_voted
         run_until_durable(simulation, lambda state: state.incarnation, 1)
         host.kill()
         destination = host.create_backup(uses_hard_links=True)
-        host.disk.files.replace_files(source)
+        host.restore_disk(source)
         start_hosts(simulation, [host])
+        run_rounds(simulation, 3)
         assert host.get_status().is_voter
 
-        host.restore_backup(destination, "move")
-        host.start()
-
-        simulation.run_until(lambda: "old copy" in (host.get_status().fence_reason or ""), 10, "the fence")
+        assert_store_is_fenced(simulation, host, destination)
         simulation.finish()
 
 
@@ -135,32 +131,11 @@ def assert_store_is_fenced(simulation, host, backup):
     host.restore_backup(backup, "move")
     host.start()
     simulation.run_until(
-        lambda: host.get_status().is_voter or host.get_status().fence_reason, 10, "the quorum read"
+        lambda: host.get_status().is_voter or "old copy" in (host.get_status().fence_reason or ""),
+        10,
+        "the quorum read",
     )
-    assert "old copy" in (host.get_status().fence_reason or "")
-
-
-def test_interrupted_move_of_an_inactive_store_is_fenced_after_its_twin_became_a_voter():
-    """Both are migrated stores of incarnation 0. The moved one has drawn a higher one, and has told nobody."""
-    with Simulation(create_config(2, 2, 1)) as simulation:
-        start_fleet(simulation)
-        host = simulation.hosts[0]
-        for item in simulation.hosts:
-            item.lose_power()
-            remove_registry(item)
-        twin = host.create_backup(uses_hard_links=True)
-        prepared = encode_with_checksum(msgspec.structs.replace(read_state(host), identity=None))
-        host.restore_disk(host.disk.files.copy_files() | {STATE_PATH: prepared})
-        start_hosts(simulation, simulation.hosts[1:])
-        host.start()
-        run_until_saved(simulation, host, lambda state: state.incarnation)
-        host.kill()
-        destination = host.create_backup(uses_hard_links=True)
-        host.restore_backup(twin, "move")
-        host.start()
-        simulation.run_until(lambda: host.get_status().is_voter, 10, "the twin's activation")
-
-        assert_store_is_fenced(simulation, host, destination)
+    assert not host.get_status().is_voter
 
 
 def test_interrupted_move_is_fenced_although_its_incarnation_has_replaced_that_of_its_source():
@@ -180,31 +155,14 @@ def test_interrupted_move_is_fenced_although_its_incarnation_has_replaced_that_o
             state = msgspec.structs.replace(read_state(item), **fields)
             item.disk.files.overwrite_file(STATE_PATH, encode_with_checksum(state))
         destination = host.create_backup(uses_hard_links=True)
-        host.disk.files.replace_files(source)
+        host.restore_disk(source)
         start_hosts(simulation, [host])
+        simulation.wait_for_round(simulation.history.latest_round + 3, [host])
         assert host.get_status().is_voter
         host.kill()
         start_hosts(simulation, [witness])
 
         assert_store_is_fenced(simulation, host, destination)
-
-
-def test_destination_of_an_interrupted_move_is_not_prepared_again():
-    """Its copies would share an incarnation."""
-    with Simulation(create_config(2, 2, 1)) as simulation:
-        start_fleet(simulation)
-        host = simulation.hosts[0]
-        host.move_store()
-        host.start()
-        run_until_saved(simulation, host, lambda state: state.incarnation)
-
-        with pytest.raises(ConfigurationError, match="has not finished its registration"):
-            host.move_store()
-
-        start_hosts(simulation, [host])
-        host.move_store()
-        start_hosts(simulation, [host])
-        assert host.get_status().is_voter
 
 
 def test_registry_keeps_no_claim_id_of_an_activated_store():

@@ -54,7 +54,9 @@ def request_copy_state(simulation, host, round_number):
 
 
 @pytest.mark.parametrize("procedure", ["restart", "move", "restore"])
-def test_only_a_copied_store_waits_for_its_archive_and_no_store_confirms_an_unsynced_round(procedure):
+def test_only_a_copied_store_votes_after_its_archive_is_synced_and_no_store_confirms_an_unsynced_round(
+    procedure,
+):
     with open_simulation(1, 1, 1) as simulation:
         host = simulation.hosts[0]
         simulation.wait_for_round(20, simulation.hosts)
@@ -71,8 +73,11 @@ def test_only_a_copied_store_waits_for_its_archive_and_no_store_confirms_an_unsy
 
         host.start()
         simulation.run_until(lambda: host.peer.components.context.messenger.is_started, 60, "the start")
+        assert not is_durable()
 
-        assert is_durable() == (procedure != "restart")
+        if procedure != "restart":
+            simulation.run_until(lambda: host.get_status().is_voter or is_durable(), 60, "the sync")
+            assert is_durable()
         for _ in range(60):
             if request_copy_state(simulation, host, 1) == CopyState.KEPT:
                 break
@@ -100,12 +105,7 @@ def test_restored_round_whose_fsync_fails_is_not_confirmed(is_running):
         assert request_copy_state(simulation, host, 1) != CopyState.KEPT
 
 
-SYNCS_WHOLE_ARCHIVE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the start of a copied store syncs each round in turn"
-)
-
-
-@pytest.mark.parametrize("is_moved", [False, pytest.param(True, marks=SYNCS_WHOLE_ARCHIVE)])
+@pytest.mark.parametrize("is_moved", [False, True])
 def test_peer_with_slow_fsyncs_and_a_large_archive_catches_up_in_time(is_moved):
     """The 300 rounds at 0.25 s each stand for 2,500 rounds at 15 ms per fsync."""
     with open_simulation(1, 1, 1, 1) as simulation:

@@ -4,7 +4,6 @@ import hashlib
 
 import pytest
 
-from hubfleet.consensus.state import mark_portable
 from hubfleet.distribution.archive_holders import compute_grace_period
 from hubfleet.errors import UnavailableError
 from simulator import FleetConfig, Simulation, create_sites
@@ -63,18 +62,13 @@ def test_peer_with_a_full_disk_says_why_acknowledges_nothing_and_recovers():
         simulation.finish()
 
 
-@pytest.mark.parametrize("is_prepared", [True, False])
-def test_copied_directory_is_fenced_unless_it_was_prepared_for_a_move(is_prepared):
+def test_copied_directory_is_fenced():
     with Simulation(create_config(3, 2)) as simulation:
         start_fleet(simulation)
         host = simulation.hosts[0]
         host.kill()
-        if is_prepared:
-            host.disk.run_now(lambda: mark_portable(host.disk))
-            host.disk.files.replace_files(host.disk.files.copy_files())
-        else:
-            host.restore_disk(host.disk.files.copy_files())
+        host.restore_disk(host.disk.files.copy_files())
         host.start()
         simulation.run_for(0.5)
-        assert (host.get_status().fence_reason is None) == is_prepared
+        assert host.get_status().fence_reason
         simulation.finish()

@@ -50,7 +50,6 @@ def test_second_founding_is_reported_and_stops_at_the_first_contact(simulation):
     founders, added = simulation.hosts[:3], simulation.hosts[3:]
 
     wait_until_reported(simulation, simulation.hosts)
-    run_rounds(simulation, added, 2)
 
     assert all(host.get_status().fork.is_stopped for host in founders)
     expected_hashes = list_hashes(added[0])

@@ -6,7 +6,7 @@ import pytest
 
 from hubfleet.ledger import fork
 from hubfleet.ledger.roster import FormerMember, Roster, VersionParameters
-from spec.branches import FORK_ROUND, Peer, find_reachable_states, search_states
+from spec.branches import FORK_ROUND, Peer, search_states
 from tests.unit.core.builders import create_roster
 
 FIRST, SECOND, THIRD = b"first", b"second", b"third"
@@ -44,13 +44,13 @@ CONFIGURATIONS = {
     ),
     "second_founding": (
         create_peers(FIRST, range(3), 3) + create_peers(SECOND, range(3, 7), 7),
-        {SECOND},
-        {FIRST},
+        {FIRST, SECOND},
+        {FIRST, SECOND},
     ),
     "second_founding_of_half": (
         create_peers(FIRST, range(3), 3) + create_peers(SECOND, range(3, 6), 6),
-        set(),
-        {FIRST, SECOND},
+        {FIRST},
+        {SECOND},
     ),
     "minority_has_enrolled": (
         create_peers(FIRST, (0, 1, 2), 5) + create_peers(SECOND, (3, 4, 5), 6),
@@ -112,11 +112,6 @@ def test_unforked_fleet_reports_a_fork_if_a_missing_record_counts_as_different(m
     assert count_unforked_fleets_with_a_report() > 0
 
 
-def test_second_founding_stops_the_fleet_if_unknown_peers_are_not_counted(monkeypatch):
-    monkeypatch.setattr(Roster, "id_count", 64)
-    assert search_states(CONFIGURATIONS["second_founding"][0]).stopped_branches == {FIRST, SECOND}
-
-
 def test_two_branches_continue_if_the_other_quorum_is_ignored(monkeypatch):
     monkeypatch.setattr(fork, "list_outvoting_branches", lambda branches, ledger: [])
     assert search_states(CONFIGURATIONS["two_quorums"][0]).violated_properties == {"ONE_BRANCH_AFTER_GOSSIP"}
@@ -128,9 +123,11 @@ def test_outvoted_branch_resumes_if_a_message_replaces_the_state(monkeypatch):
     assert "STOP_IS_PERMANENT" in search_states(CONFIGURATIONS["majority"][0]).violated_properties
 
 
-def test_absent_peer_completes_a_quorum_if_it_is_listed_on_its_branch(monkeypatch):
-    monkeypatch.setattr(fork, "ENROLMENT_HASH", SECOND)
-    assert search_states(CONFIGURATIONS["absent_peer"][0]).violated_properties == {"QUORUM_IS_RUNNING"}
+def test_minority_continues_if_any_peer_counts_as_a_quorum(monkeypatch):
+    monkeypatch.setattr(
+        fork, "may_vote", lambda branches, ledger: bool(fork.find_own_branch(branches, ledger))
+    )
+    assert "QUORUM_IS_RUNNING" in search_states(CONFIGURATIONS["absent_peer"][0]).violated_properties
 
 
 def search_second_founding_with_a_lagging_member():
@@ -141,21 +138,3 @@ def search_second_founding_with_a_lagging_member():
 
 def test_properties_hold_with_a_lagging_member():
     assert not search_second_founding_with_a_lagging_member().violated_properties
-
-
-def test_founders_cannot_tell_a_lagging_member_from_a_minority():
-    """Every state in which they must vote against a minority is also reachable beside the larger fleet."""
-    founders, lagging = create_peers(FIRST, range(3), 3), create_peers(SECOND, (3,), 5)
-    beside_minority, _ = find_reachable_states(founders + lagging)
-    beside_fleet, _ = find_reachable_states(founders + lagging + create_peers(SECOND, range(4, 7), 7))
-
-    for founder in founders:
-        voting_states = {
-            state for state in beside_minority[founder] if state and fork.may_vote(state, founder)
-        }
-        assert voting_states and voting_states <= beside_fleet[founder]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="has_quorum is permanent")
-def test_second_founding_that_first_meets_a_lagging_member_does_not_stop_the_fleet():
-    assert search_second_founding_with_a_lagging_member().stopped_branches == {FIRST}

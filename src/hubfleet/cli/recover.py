@@ -168,9 +168,7 @@ def _describe_recovery(
     for path in directories:
         yield f"Copy {path} to its box and start it with `hubfleet run`."
     if quorum_size > draft.survivor_count:
-        yield f"Rounds commit once {quorum_size - draft.survivor_count} of the new peers run."
-        first_name = parent.roster.get_name(min(set(parent.roster.by_id).difference(edit.removed)))
-        yield f"Until then, keep most survivors running, or half of them including {first_name}."
+        yield f"Once {quorum_size - draft.survivor_count} or more of the new peers run, run `hubfleet start`."
 
 
 def _describe_fork(fork: ForkPlan, survivors: Sequence[int], roster: Roster) -> Iterator[str]:

@@ -10,8 +10,8 @@ from hubfleet.consensus.registry import (
     Incarnation,
     Registry,
     derive_claim_id,
+    get_founders,
     get_listed_peers,
-    get_sponsors,
     is_unfounded,
 )
 from hubfleet.consensus.state import DurableState, Fence
@@ -64,6 +64,7 @@ class StartupCatchUp:
             self.has_read_quorum
             and state.fence is None
             and state.storage_error is None
+            and not state.has_unsynced_copy
             and self._context.is_enrolled
             and not self._context.is_stopped_by_fork
         )
@@ -107,10 +108,16 @@ class StartupCatchUp:
 
     @property
     def is_unfounded(self) -> bool:
-        """Whether this peer waits for all enrolled peers, or for `hubfleet start`."""
+        """Whether this peer waits for `hubfleet start`, or for all peers of a new fleet."""
         return not self.has_read_quorum and is_unfounded(
             self._context.ledger, self.known_started, self.highest_round
         )
+
+    @property
+    def may_found(self) -> bool:
+        """Whether an order of `hubfleet start` can claim this store, if it is unused or fenced."""
+        is_founder = has_bit(get_founders(self._context.ledger), self._context.peer_id)
+        return is_founder and self.is_unfounded and self._context.awaited_timeline_id is None
 
     def is_quorum_read_recent(self) -> bool:
         return get_time() - self._quorum_read_time < 2 * self._context.settings.failure_timeout
@@ -132,10 +139,12 @@ class StartupCatchUp:
         self._state.set_fence(reason)
 
     def claim_as_founder(self) -> None:
-        """Claim an unused store for `hubfleet start`, unless this peer knows that the fleet has started."""
-        if self._state.is_unused and self.is_unfounded:
-            self._state.is_unused = False
-            self._state.request_save()
+        """Claim the store for `hubfleet start`. The order asserts that a fenced one has no vote to forget."""
+        state = self._state
+        if self.may_found and (state.is_unused or state.fence):
+            state.is_unused, state.fence, state.incarnation, state.is_activated = False, None, 0, False
+            state.claim_id = derive_claim_id(self.quorum_read.nonce)
+            state.request_save()
 
     def merge_registry(self, registry: Registry) -> None:
         state = self._state
@@ -171,8 +180,8 @@ class StartupCatchUp:
             return StoreKind.INTACT
         if state.storage_error:
             return StoreKind.FAILING
-        if self.quorum_read.result is None and state.is_unclaimed:
-            return StoreKind.UNUSED if state.is_unused else StoreKind.MOVED
+        if self.quorum_read.result is None and state.is_unused:
+            return StoreKind.UNUSED
         return None
 
     def _on_link_up(self, channel: Channel) -> None:
@@ -251,16 +260,9 @@ class StartupCatchUp:
         )
 
     def _is_sufficient(self, result: QuorumReadResult) -> bool:
-        """Rule S10: a result without a quorum serves only to found a fleet, or to claim the destination of a move."""
-        context, state = self._context, self._state
-        if result.is_sponsored:
-            return state.is_unused and bool(get_sponsors(context.ledger, result.highest_round))
-        if not state.is_unused:
-            # All answers may be those of sources whose destinations have run.
-            return bool(result.registered) or not (state.is_claim_saved or state.is_move_source)
-        if result.registered:
-            return has_bit(decode_bitmap(result.candidates), context.peer_id)
-        return is_unfounded(context.ledger, result.known.bitmap, result.highest_round)
+        """Rule S10: a result without a quorum serves only the unused stores of a new fleet."""
+        is_founding = self._state.is_unused and self._context.ledger.round == 0
+        return bool(result.registered) or is_founding
 
     def _is_outdated(self, result: QuorumReadResult) -> bool:
         """Rule S6: a roster after result.roster_version may have committed rounds without any responding peer.
@@ -293,15 +295,12 @@ class StartupCatchUp:
             self.quorum_read.ask_again()
             self.changed.notify()
             return
-        if state.is_unclaimed or state.incarnation is None:
+        if state.is_unused or state.incarnation is None:
             if self._may_claim_store(result):
                 if state.incarnation is None:
-                    state.claim_id = None
-                # An interrupted move keeps its incarnation: a higher one would hide a sibling from the next start.
-                if not state.is_unused and (state.is_activated or not state.incarnation):
                     state.incarnation = state.registry.draw_incarnation(context.peer_id, context.rng)
-                    state.is_activated = False
-                state.is_unused = state.is_moved = state.is_move_source = self.has_read_quorum = False
+                    state.is_activated, state.claim_id = False, None
+                state.is_unused = self.has_read_quorum = False
                 self._superseded_round = None
                 state.request_save()
             return

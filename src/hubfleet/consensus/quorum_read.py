@@ -84,6 +84,7 @@ class QuorumRead:
         self.notice_times: dict[Notice, float] = {}
         self.fenced = FreshSet(self._context.settings.failure_timeout)
         self.failing = FreshSet(self._context.settings.failure_timeout)
+        self.expired = FreshSet(self._context.settings.failure_timeout)
         self.intact = FreshSet(self._context.settings.failure_timeout)
 
     @property
@@ -260,8 +261,10 @@ class QuorumRead:
     def _count_response(self, response: QuorumReadResponse) -> None:
         generation = self._generation
         if (response.id, response.generation) == (self._own_id, generation.number):
-            peer_ids = response.intact + response.unused + response.moved + response.fenced + response.failing
-            self.live_peers.add(make_bitmap(peer_ids), get_time())
+            eligible = make_bitmap(response.intact + response.unused)
+            ineligible = make_bitmap(response.expired + response.fenced + response.failing)
+            self.live_peers.add(eligible | ineligible, get_time())
+            self.expired.add(make_bitmap(response.expired), get_time())
             self.notice_times.update(dict.fromkeys(response.notices, get_time()))
             self.fenced.add(make_bitmap(response.fenced), get_time())
             self.failing.add(make_bitmap(response.failing), get_time())

@@ -5,13 +5,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from hubfleet.consensus.messages import Notice
-from hubfleet.consensus.registry import (
-    Registry,
-    get_listed_peers,
-    get_sponsors,
-    is_sponsor_majority,
-    is_unfounded,
-)
+from hubfleet.consensus.registry import Registry, get_listed_peers, is_unfounded
 from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import RoundNumber
@@ -26,7 +20,7 @@ class StoreKind(enum.Enum):
 
     INTACT = "intact"
     UNUSED = "unused"
-    MOVED = "moved"
+    EXPIRED = "expired"
     FENCED = "fenced"
     FAILING = "failing"
 
@@ -51,12 +45,8 @@ class QuorumReadResult(Message, frozen=True):
     """Bitmap of the peers whose entry in known is durable on a quorum."""
     roster_version: RoundNumber
     """The roster against which the answers were counted."""
-    candidates: bytes = b""
-    """With registered, the bitmap of the peers whose unused store that quorum has saved as a candidate."""
     running: bytes = b""
     """Bitmap of the peers with an intact answer from a process that was not waiting for its start-up read."""
-    is_sponsored: bool = False
-    """The result rests on a majority of the sponsors alone, which suffices only for an unused store."""
 
     def has_nonce(self, nonce: int) -> bool:
         """The search is not aligned to NONCE_BYTES: a false match is as improbable as a nonce collision."""
@@ -84,8 +74,9 @@ class QuorumReadResponse(Message, frozen=True):
     highest_round: RoundNumber = 0
     intact: tuple[PeerId, ...] = ()
     unused: tuple[PeerId, ...] = ()
-    moved: tuple[PeerId, ...] = ()
-    """An unused or moved store may be an old copy, so it is part of no quorum."""
+    """An unused store may be a re-imaged one, so it is part of no quorum."""
+    expired: tuple[PeerId, ...] = ()
+    """The unused stores that cannot found the fleet by themselves: see Genesis.is_recent."""
     fenced: tuple[PeerId, ...] = ()
     """Fenced peers count towards no quorum. Monitoring uses them to explain a stall."""
     confirming: tuple[PeerId, ...] = ()
@@ -109,7 +100,7 @@ def merge_read_responses(first: QuorumReadResponse, second: QuorumReadResponse) 
         max(first.highest_round, second.highest_round),
         first.intact + second.intact,
         first.unused + second.unused,
-        first.moved + second.moved,
+        first.expired + second.expired,
         first.fenced + second.fenced,
         first.confirming + second.confirming,
         first.starting + second.starting,
@@ -133,7 +124,6 @@ class Generation:
     _known: Registry = field(default_factory=Registry)
     _intact: int = 0
     _unused: int = 0
-    _moved: int = 0
     _committed_round: int = 0
     _highest_round: int = 0
     _has_new_nonce: bool = False
@@ -145,7 +135,6 @@ class Generation:
         self._confirming |= make_bitmap(response.confirming)
         self._running |= make_bitmap(Counter(response.intact) - Counter(response.starting))
         self._unused |= make_bitmap(response.unused)
-        self._moved |= make_bitmap(response.moved)
         self._committed_round = max(self._committed_round, response.committed_round)
         self._highest_round = max(self._highest_round, response.highest_round)
 
@@ -155,15 +144,15 @@ class Generation:
             return False
         if ledger.roster.is_quorum(self._intact) and self.has_new_entries(ledger):
             return True
-        if self.needs_confirmation(ledger) and not self._is_write_quorum(ledger, self.previous_writers):
+        if self.needs_confirmation(ledger) and not ledger.roster.is_quorum(self.previous_writers):
             return True
-        return bool(self._get_registered(ledger)) or self._has_all_answers(ledger)
+        return bool(self._get_registered(ledger)) or self._has_all_founders(ledger)
 
     def needs_confirmation(self, ledger: Ledger) -> bool:
         """Return whether a quorum has saved the registry, but only a further generation can register its entries."""
         if ledger.round < self._committed_round or self._get_registered(ledger):
             return False
-        return self._is_write_quorum(ledger, self._intact & self._get_entries(ledger, self.registry))
+        return ledger.roster.is_quorum(self._intact & self._get_entries(ledger, self.registry))
 
     def build_next_generation(self, ledger: Ledger, nonces: frozenset[int]) -> "Generation":
         writers = self._intact & self._get_entries(ledger, self.registry)
@@ -179,18 +168,15 @@ class Generation:
         known, roster = self.registry.merge(self._known), ledger.roster
         is_founded = known.bitmap or not roster.bitmap & ~self._intact
         if is_founded and roster.is_quorum(self._intact):
-            known = known.merge(
-                Registry(encode_bitmap(self._intact & roster.bitmap), candidates=encode_bitmap(self._unused))
-            )
+            known = known.add_started(self._intact & roster.bitmap)
         return known.remove_unstarted_claim_ids()
 
     def build_result(self, ledger: Ledger) -> QuorumReadResult | None:
         registered = self._get_registered(ledger)
         # A store that was re-imaged during this generation may have passed its entries to an earlier answerer.
-        is_unanimous = self._has_all_answers(ledger) and not self._has_new_nonce
+        is_unanimous = self._has_all_founders(ledger) and not self._has_new_nonce
         if ledger.round < self._committed_round or not (registered or is_unanimous):
             return None
-        has_sponsors = bool(get_sponsors(ledger, self._highest_round))
         # The ledger that the answers were counted against is an answer too (see spec/).
         return QuorumReadResult(
             ledger.round,
@@ -199,9 +185,7 @@ class Generation:
             self.build_next_registry(ledger),
             encode_bitmap(registered),
             ledger.roster.version,
-            self.registry.candidates,
             encode_bitmap(self._running),
-            is_sponsored=has_sponsors and not registered and self._has_unused_store(ledger),
         )
 
     def _get_registered(self, ledger: Ledger) -> int:
@@ -211,38 +195,19 @@ class Generation:
         writer may be re-imaged unnoticed, so it counts once it has answered again after the whole quorum had saved.
         """
         listed, entries = get_listed_peers(ledger), self._get_entries(ledger, self.registry)
-        if self._is_write_quorum(ledger, self._intact & entries & listed):
+        if ledger.roster.is_quorum(self._intact & entries & listed):
             return entries
         entries &= self._get_entries(ledger, self.previous_registry)
         writers = self.previous_writers & self._intact & entries & (listed | self._confirming)
-        return entries if self._is_write_quorum(ledger, writers) else 0
+        return entries if ledger.roster.is_quorum(writers) else 0
 
     def _get_entries(self, ledger: Ledger, registry: Registry) -> int:
         """Return the peers with an entry in registry or in the record of ledger that is not known to be superseded."""
         superseded = registry.select_superseded(self._known) | registry.select_superseded(self.registry)
         return (registry.bitmap | get_listed_peers(ledger)) & ~superseded
 
-    def _is_write_quorum(self, ledger: Ledger, writers: int) -> bool:
-        """A majority of the sponsors must know that a new peer has started. The activation of one shows that."""
-        sponsors = get_sponsors(ledger, self._highest_round)
-        activated = self.registry.activated_bitmap & ledger.roster.bitmap & ~sponsors
-        return ledger.roster.is_quorum(writers) and bool(
-            not sponsors or activated or is_sponsor_majority(sponsors, writers)
-        )
-
-    def _has_unused_store(self, ledger: Ledger) -> bool:
-        return bool(self._unused & ~self._intact & ledger.roster.bitmap)
-
-    def _has_all_answers(self, ledger: Ledger) -> bool:
-        """Return whether all peers that could contradict the unused or moved stores have answered, and none does."""
-        roster, started = ledger.roster, self.registry.bitmap | self._known.bitmap
-        is_complete = not roster.bitmap & ~(self._intact | self._unused | self._moved)
-        if not self._has_unused_store(ledger):
-            return is_complete and bool(self._moved & ~self._intact)
-        if sponsors := get_sponsors(ledger, self._highest_round):
-            return is_sponsor_majority(sponsors, self._intact) and not started & roster.bitmap & ~sponsors
-        # A quorum of other peers saves a candidate before its claim, so only a quorum of old copies can hide that.
-        claimants = started | ledger.started | self.registry.candidate_bitmap | self._known.candidate_bitmap
-        if self._moved & ~self._intact and not self._unused & claimants:
-            return is_complete
-        return is_complete and is_unfounded(ledger, started, self._highest_round)
+    def _has_all_founders(self, ledger: Ledger) -> bool:
+        """Return whether every peer of a new fleet has answered, some as unused, and none knows of a started one."""
+        unclaimed, started = ledger.roster.bitmap & ~self._intact, self.registry.bitmap | self._known.bitmap
+        is_complete = bool(unclaimed) and not unclaimed & ~self._unused
+        return is_complete and ledger.round == 0 and is_unfounded(ledger, started, self._highest_round)

@@ -18,7 +18,7 @@ from hubfleet.ledger.roster import PeerId
 _RANDOM_BIT_COUNT = 32
 
 Incarnation: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
-"""Identifies one store of a peer: 0 for the provisioned one, and higher after each wipe, restore or move."""
+"""Identifies one store of a peer: 0 for the provisioned one, and higher after each wipe or copy."""
 
 ClaimId: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=2**_RANDOM_BIT_COUNT)]
 """A random number that distinguishes the stores of incarnation 0 until one of them is activated."""
@@ -35,7 +35,7 @@ def _are_siblings(first: int, second: int) -> bool:
 
 
 class Registry(msgspec.Struct, frozen=True, array_like=True):
-    """Grows only, a candidate into a started peer and a claim id into an activation, so merges commute."""
+    """Grows only, a claim id into an activation, so merges commute."""
 
     started: bytes = b""
     """Bitmap of the peers that may have promised or voted."""
@@ -43,8 +43,8 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
     """The highest known incarnation of each peer for which it is not 0."""
     activated: bytes = b""
     """Bitmap of the peers whose store of incarnation 0 is activated. It supersedes their inactive stores."""
-    candidates: bytes = b""
-    """Bitmap of the peers whose unused store a quorum has heard, and which may therefore have claimed it."""
+    reserved: bytes = b""
+    """Unused. It keeps the indexes of the following fields in store version 4."""
     claim_ids: dict[PeerId, ClaimId] = {}
     """Only of the peers with neither an activation nor an incarnation, so it is empty in a running fleet."""
     displaced: dict[PeerId, Incarnation] = {}
@@ -61,10 +61,6 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
     @property
     def activated_bitmap(self) -> int:
         return decode_bitmap(self.activated)
-
-    @property
-    def candidate_bitmap(self) -> int:
-        return decode_bitmap(self.candidates)
 
     def get_incarnation(self, peer_id: int) -> int:
         return self.incarnations.get(peer_id, 0)
@@ -84,14 +80,13 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
     def merge(self, other: "Registry") -> Self:
         newer = self.select_newer(other)
         incarnations = self.incarnations | newer if newer else self.incarnations
-        started = self.bitmap | other.bitmap
         activated = self.activated_bitmap | other.activated_bitmap
         claim_ids = self.claim_ids | self.select_new_claim_ids(other)
         return type(self)(
-            encode_bitmap(started),
+            encode_bitmap(self.bitmap | other.bitmap),
             incarnations,
             encode_bitmap(activated),
-            encode_bitmap((self.candidate_bitmap | other.candidate_bitmap) & ~started),
+            b"",
             {
                 key: value
                 for key, value in claim_ids.items()
@@ -139,8 +134,7 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
 
     def includes(self, other: "Registry", ledger: Ledger) -> bool:
         """Return whether other has no entry that both this registry and the record of ledger lack."""
-        unknown = other.bitmap | other.candidate_bitmap & ~self.candidate_bitmap
-        return not (unknown & ~self.bitmap & ~get_listed_peers(ledger) or self.select_superseded(other))
+        return not (other.bitmap & ~self.bitmap & ~get_listed_peers(ledger) or self.select_superseded(other))
 
     def has_sibling(self, peer_id: int, incarnation: int) -> bool:
         """Return whether another store of peer_id has drawn its incarnation from the same predecessor."""
@@ -162,25 +156,16 @@ def get_listed_peers(ledger: Ledger) -> int:
     return decode_bitmap(ledger.record.body.started)
 
 
-def is_unfounded(ledger: Ledger, started: int, highest_round: int) -> bool:
-    """Return whether no peer is known to have started. highest_round is the highest with a vote or a commit."""
-    return not (started or highest_round or ledger.round)
-
-
-def get_sponsors(ledger: Ledger, highest_round: int) -> int:
-    """Return the survivors of a recovery if they are no quorum and no vote has followed it, or else 0.
-
-    Until that vote, a majority of them is in the first quorum that registers a new peer, so any majority knows
-    whether one has started.
-    """
+def get_founders(ledger: Ledger) -> int:
+    """Return the first roster, or the peers that a recovery has added, while ledger has no later round. Else 0."""
     roster = ledger.roster
-    if roster.timeline is None or max(ledger.round, highest_round) != roster.timeline.first_round:
-        return 0
-    survivors = roster.bitmap & (1 << roster.versions[-2].id_count) - 1
-    return 0 if roster.is_quorum(survivors) else survivors
+    if roster.timeline and ledger.round == roster.timeline.first_round:
+        first_id = roster.versions[-2].id_count
+        return roster.bitmap >> first_id << first_id
+    return roster.bitmap if ledger.round == 0 else 0
 
 
-def is_sponsor_majority(sponsors: int, peers: int) -> bool:
-    """Half of sponsors count if they include the lowest id, so that any two majorities intersect."""
-    present, absent = sponsors & peers, sponsors & ~peers
-    return present.bit_count() + bool(present & -sponsors & sponsors) > absent.bit_count()
+def is_unfounded(ledger: Ledger, started: int, highest_round: int) -> bool:
+    """Return whether no founder is known to have started. highest_round is the highest with a vote or a commit."""
+    founders = get_founders(ledger)
+    return bool(founders) and not started & founders and highest_round <= ledger.round

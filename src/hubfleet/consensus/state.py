@@ -53,6 +53,8 @@ ANCESTRY_PATH = "ancestry"
 FIRST_MARKING_STORE_VERSION = 3
 """Earlier versions did not mark a replaced state file, so only its directory exposes a hard-link backup."""
 FIRST_ACTIVATING_STORE_VERSION = 4
+LAST_PORTABLE_STORE_VERSION = 4
+"""Up to this version, a command could prepare a store so that a copy of it started without a fence."""
 MAX_UNSAVED_COMMIT_COUNT = 4
 
 
@@ -70,7 +72,7 @@ class State(msgspec.Struct, frozen=True):
     fleet_id: bytes
     peer_id: int
     identity: str | None
-    """The identity of the file itself, which a restored copy does not share. None allows one move."""
+    """The identity of the file itself, which a restored copy does not share. None in a portable store."""
     is_unused: bool
     """The directory is as it was provisioned, and may be a re-imaged one (rule S10)."""
     fence: Fence | None
@@ -81,19 +83,13 @@ class State(msgspec.Struct, frozen=True):
     branches: Branches = ()
     first_abandoned_round: int | None = None
     """Set from learning that a recovery abandoned snapshot, until the files of those rounds are moved aside."""
-    is_moved: bool = False
-    """Written by mark_portable. Like an unused directory, this one may be a copy that has run before."""
     incarnation: int | None = 0
     """None until a quorum read has shown which incarnation this store must exceed."""
     registry: Registry = Registry()
     is_activated: bool = False
     """A quorum has registered incarnation. Until then, another store of this peer may take its place unnoticed."""
-    prepared_file: tuple[str, str] | None = None
-    """The location and the identity of the file that mark_portable wrote. A copy or a rename changes one of them."""
-    is_move_source: bool = False
-    """The moved store has started where it was prepared, so its destination may have run meanwhile."""
     claim_id: int | None = None
-    """Set from the claim or migration of a store of incarnation 0 until its first activation, also across a move."""
+    """Set from the claim or migration of a store of incarnation 0 until its first activation."""
     halt_proof: bytes = b""
     """The Denied.proof with the recovery that has halted this peer."""
 
@@ -104,54 +100,15 @@ def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
     state, version = decode_with_checksum(data, State), data[DIGEST_SIZE]
     if version < FIRST_MARKING_STORE_VERSION and state.identity is not None:
         is_replaced = is_replaced or disk.is_relinked(STATE_PATH)
-    if state.identity is None and not state.is_unused:  # Store versions 1 and 2 lack is_moved.
-        state = msgspec.structs.replace(state, is_moved=True)
-    if state.is_moved and state.prepared_file == (disk.get_location(), identity):
-        state = msgspec.structs.replace(state, is_move_source=True)
     if state.incarnation and version < FIRST_ACTIVATING_STORE_VERSION:
         state = msgspec.structs.replace(state, is_activated=True)
-    if state.incarnation and not state.is_activated and state.fence is None:
-        state = msgspec.structs.replace(state, is_moved=True)  # The move was interrupted after the claim.
-    return (
-        state,
-        version,
-        identity,
-        not is_replaced and is_same_identity(state.identity or identity, identity),
-    )
-
-
-def mark_portable(disk: Disk) -> None:
-    """Let the directory of a stopped peer be copied elsewhere, and started there once, without a fence."""
-    try:
-        if STATE_PATH not in (names := disk.list_directory(".")):
-            raise ConfigurationError(
-                "the peer has never started, so move it without this command"
-                if UNUSED_MARKER in names
-                else f"data/{STATE_PATH} is missing, so the peer will be fenced when it starts, moved or not"
-            )
-        state, _, _, is_original = _read_state(disk)
-        if not is_original:
-            raise ConfigurationError("the store is already a copy, so it will be fenced when it starts")
-        if state.incarnation and not state.is_activated:  # Its copies would share that incarnation.
-            raise ConfigurationError(
-                "the store has not finished its registration after an earlier move or restore; start it once "
-                "while a quorum runs, or copy it unprepared, which fences it"
-            )
-        # A store that has not seen its fleet founded has forgotten nothing if it starts as an unused one.
-        has_started = state.registry.started or state.acceptor.promised or state.acceptor.round > 1
-        is_unused = state.is_unused or not (has_started or state.fence)
-        portable = msgspec.structs.replace(
-            state, identity=None, is_unused=is_unused, is_moved=not is_unused, is_move_source=False
-        )
-        replace_unique_file(
-            disk,
-            STATE_PATH,
-            lambda identity: encode_with_checksum(
-                msgspec.structs.replace(portable, prepared_file=(disk.get_location(), identity))
-            ),
-        )
-    except OSError as error:
-        raise ConfigurationError(f"cannot prepare the store for a move: {error}") from error
+    if version <= LAST_PORTABLE_STORE_VERSION:
+        # Another copy of a portable store may have voted while the registration of this one was interrupted.
+        is_replaced |= bool(state.incarnation) and not state.is_activated and state.fence is None
+        branches = tuple(item for item in state.branches if any(item.record_hash))  # Zeros named no branch.
+        state = msgspec.structs.replace(state, branches=branches)
+    is_same_file = is_same_identity(state.identity, identity) if state.identity else state.is_unused
+    return state, version, identity, is_same_file and not is_replaced
 
 
 class DurableState:
@@ -163,8 +120,9 @@ class DurableState:
         """The acceptor that the latest change of the ledger replaced. None for the ledger of the state file."""
         self.fence: Fence | None = None
         self.is_unused = False
-        self.is_moved = False
-        self.is_move_source = False
+        """The directory may be a re-imaged one, which only the fleet can tell (rule S10)."""
+        self.is_copy = False
+        """This process has started from a copy, whose files in archive/ may not be durable yet."""
         self.incarnation: int | None = 0
         self.is_activated = False
         self.claim_id: int | None = None
@@ -202,9 +160,9 @@ class DurableState:
         context.ledger_changed.subscribe(self._on_ledger_changed)
 
     @property
-    def is_unclaimed(self) -> bool:
-        """Whether the directory may be a copy that has run before, which only the fleet can tell (rule S10)."""
-        return self.is_unused or self.is_moved
+    def has_unsynced_copy(self) -> bool:
+        """Whether the peer must not vote yet, since the operator may then delete the source of the copy."""
+        return self.is_copy and bool(self._store.unsynced_rounds)
 
     @property
     def saved_held_round(self) -> int:
@@ -216,7 +174,7 @@ class DurableState:
         saved = self.saved
         return bool(
             saved
-            and not (saved.is_unused or saved.is_moved)
+            and not saved.is_unused
             and (saved.incarnation, saved.is_activated) == (self.incarnation, self.is_activated)
             and saved.claim_id == self.claim_id
         )
@@ -249,9 +207,8 @@ class DurableState:
             return True
         context.adopt(ledger)
         self._saved_roster_version = context.roster.version
-        self.fence, self.is_unused, self.is_moved = state.fence, state.is_unused, state.is_moved
+        self.fence, self.is_unused, self.is_activated = state.fence, state.is_unused, state.is_activated
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
-        self.is_activated, self.is_move_source = state.is_activated, state.is_move_source
         if not state.is_unused and (state.claim_id or state.is_activated or state.incarnation != 0):
             self.claim_id = state.claim_id
         self.halt_proof = state.halt_proof
@@ -317,8 +274,8 @@ class DurableState:
 
     def set_fence(self, reason: str) -> None:
         logger.warning("fenced: %s", reason)
-        if self.is_unclaimed:
-            self.is_unused, self.is_moved, self.is_move_source, self.incarnation = False, False, False, None
+        if self.is_unused:
+            self.is_unused, self.incarnation = False, None
         self.fence, self._is_fence_saved = Fence(reason), False
         self.request_save()
         self.changed.notify()
@@ -420,11 +377,9 @@ class DurableState:
             context.awaited_timeline_id,
             context.branches,
             self.first_abandoned_round,
-            is_moved=self.is_moved,
             incarnation=self.incarnation,
             registry=self.registry,
             is_activated=self.is_activated,
-            is_move_source=self.is_move_source,
             claim_id=self.claim_id,
             halt_proof=self.halt_proof,
         )

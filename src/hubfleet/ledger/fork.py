@@ -2,8 +2,6 @@
 
 Each peer adds itself to the branch that its ledger is on, and the sets only grow. A branch votes once its peers
 are a quorum, so promise P5 holds for a majority. If two branches have a quorum, of different rosters, both stop.
-They must also outnumber the peers that only other branches have enrolled, or a re-imaged first roster would stop
-the fleet that has outgrown it.
 """
 
 from collections.abc import Iterable
@@ -14,14 +12,8 @@ import msgspec
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Digest, RoundNumber
-from hubfleet.runtime.buffers import DIGEST_SIZE
 
 MAX_BRANCH_COUNT = 64
-ENROLMENT_HASH = bytes(DIGEST_SIZE)
-"""The record_hash of an entry that lists peers which only some branches have enrolled.
-
-They may never have started. No ledger contains that entry, so it counts towards no quorum.
-"""
 
 
 class Branch(msgspec.Struct, frozen=True, array_like=True):
@@ -64,27 +56,17 @@ Branches: TypeAlias = tuple[Branch, ...]
 def merge_branches(branches: Iterable[Branch], ledger: Ledger, peer_id: int) -> Branches:
     """Return the union of branches, with peer_id added to those that its ledger is on."""
     merged: dict[tuple[int, bytes], Branch] = {}
-    branches, listed_peers = tuple(branches), 0
-    for branch in branches:
-        listed_peers |= decode_bitmap(branch.peers)
-    unknown_peer_count = (listed_peers >> ledger.roster.id_count).bit_count()
     for branch in branches:
         known = merged.get(key := (branch.round, branch.record_hash), branch)
         peers = decode_bitmap(known.peers) | decode_bitmap(branch.peers)
         has_quorum = known.has_quorum or branch.has_quorum
         if branch.contains(ledger):
             peers |= 1 << peer_id
-            has_quorum = has_quorum or (
-                ledger.roster.is_quorum(peers) and peers.bit_count() > unknown_peer_count
-            )
+            has_quorum = has_quorum or ledger.roster.is_quorum(peers)
         merged[key] = Branch(
             min(known.first_round, branch.first_round), *key, encode_bitmap(peers), has_quorum
         )
     return tuple(merged[key] for key in sorted(merged)[:MAX_BRANCH_COUNT])
-
-
-def remove_enrolment_entries(branches: Branches) -> Branches:
-    return tuple(branch for branch in branches if branch.record_hash != ENROLMENT_HASH)
 
 
 def find_own_branch(branches: Branches, ledger: Ledger) -> Branch | None:

@@ -12,15 +12,8 @@ from typing import Annotated
 import msgspec
 
 from hubfleet.distribution.ledger_transfer import is_sender_enrolled
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits
-from hubfleet.ledger.fork import (
-    ENROLMENT_HASH,
-    MAX_BRANCH_COUNT,
-    Branch,
-    Branches,
-    merge_branches,
-    remove_enrolment_entries,
-)
+from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.fork import MAX_BRANCH_COUNT, Branch, Branches, merge_branches
 from hubfleet.peer.branch_comparison import BranchComparison, Divergence
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_participant import RecoveryParticipant
@@ -87,7 +80,7 @@ class ForkMonitor:
                 branch.has_quorum,
                 branch.contains(context.ledger),
             )
-            for branch in remove_enrolment_entries(context.branches)
+            for branch in context.branches
         ]
         first_round = min(branch.first_round for branch in context.branches)
         is_stopped = context.is_stopped_by_fork
@@ -137,11 +130,7 @@ class ForkMonitor:
         is_enrolled = is_sender_enrolled(channel, other)
         if not is_enrolled or context.ledger.timeline_id not in (b"", *other.recoveries):
             return
-        unknown_peers = other.roster.bitmap >> context.roster.id_count << context.roster.id_count
-        enrolment = msgspec.structs.replace(
-            divergence.other_branch, record_hash=ENROLMENT_HASH, peers=encode_bitmap(unknown_peers)
-        )
-        await self._handle_divergence(divergence, enrolment)
+        await self._handle_divergence(divergence)
         self._verified_channels.add(channel)
         try:
             self._send_branches(channel)
@@ -150,7 +139,7 @@ class ForkMonitor:
         finally:
             self._verified_channels.remove(channel)
 
-    async def _handle_divergence(self, divergence: Divergence, *enrolments: Branch) -> None:
+    async def _handle_divergence(self, divergence: Divergence) -> None:
         ledger, awaited_id = self._context.ledger, self._context.awaited_timeline_id
         own_ids, other_ids = [b"", *ledger.recoveries], [b"", *divergence.other_timeline_ids]
         first_round, recoveries = divergence.first_unproven_round, divergence.other_recoveries
@@ -161,7 +150,7 @@ class ForkMonitor:
         elif own_ids[-1] in other_ids[:-1]:
             await self._recovery_participant.abandon_rounds(first_round, other_ids[-1], recoveries)
         elif other_ids[-1] not in own_ids[:-1] and not divergence.is_other_frozen:
-            self._add_branches((divergence.own_branch, divergence.other_branch, *enrolments))
+            self._add_branches((divergence.own_branch, divergence.other_branch))
             if divergence.other_branch.round > ledger.round and not self._components.catch_up.has_read_quorum:
                 # The other peer's ancestry starts after this round, so it may have answered the quorum read.
                 self._components.catch_up.quorum_read.ask_again()

@@ -1,4 +1,4 @@
-"""`hubfleet start`: the admin founds a fleet with the peers that run now (rule S10).
+"""`hubfleet start`: the admin founds a fleet, or activates the new peers of a recovery (rule S10).
 
 The peer that receives the command queries every member directly. The admin signs one order for each process that
 answered, and each founder claims its store. Only then are they registered, so after a crash at any step either the
@@ -31,15 +31,18 @@ _Signature: TypeAlias = Annotated[bytes, msgspec.Meta(max_length=SIGNATURE_BYTES
 
 
 class ReportStart(Message, frozen=True):
-    """Answered with a StartReport. With the admin's signature of its process id, the peer claims its store first."""
+    """Answered with a StartReport. With the admin's signature of its process_id, the peer claims its store first."""
 
     signature: _Signature | None = None
 
 
 class StartReport(msgspec.Struct, frozen=True):
     process_id: bytes
+    """Random bytes and the timeline id, so that an order is void after a restart and after a recovery."""
     can_vote: bool
     """The store is neither fenced nor failing, though it may be unused."""
+    is_empty: bool
+    """The store is fenced, but knows of no vote. It is a founder only if every member answers."""
     is_claimed: bool
     started: bytes
     highest_round: RoundNumber
@@ -71,17 +74,28 @@ class Founding:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
         self._context = context = components.context
-        self._process_id = context.rng.randbytes(PROCESS_ID_BYTES)
+        self._nonce = context.rng.randbytes(PROCESS_ID_BYTES)
         context.messenger.serve(ReportStart, self._serve_report, slot_count=2)
+
+    @property
+    def _process_id(self) -> bytes:
+        return self._nonce + self._context.ledger.timeline_id
 
     async def collect_start_status(self) -> StartStatus:
         """Ask every member. Changes nothing. Raises ConflictError if the fleet cannot be founded now."""
+        await self._wait_for_enrolment()
         reports, unanswered = await self._collect_reports(dict.fromkeys(self._context.roster.by_id))
         if self._is_running(reports):
             return StartStatus({})
         check_all_running_answered(self._context, unanswered)
         check_roster_is_current(self._context)
-        founders = {peer_id: report.process_id for peer_id, report in reports.items() if report.can_vote}
+        is_complete = len(reports) == len(self._context.roster.members)
+        founders = {
+            peer_id: report.process_id
+            for peer_id, report in reports.items()
+            if report.process_id[PROCESS_ID_BYTES:] == self._context.ledger.timeline_id
+            and (report.can_vote or (report.is_empty and is_complete))
+        }
         self._check_founders(make_bitmap(founders))
         return StartStatus(founders)
 
@@ -128,7 +142,8 @@ class Founding:
         if not roster.is_quorum(founders):
             raise ConflictError(
                 f"{founders.bit_count()} of {len(roster.members)} peers are ready, and founding the fleet needs "
-                f"{roster.quorum_size}; `hubfleet status` names the others"
+                f"{roster.quorum_size}; a peer with an empty or copied data/ counts only while every member runs; "
+                "start the peers that `hubfleet status` names, or run `hubfleet recover` if they are lost"
             )
         if not has_bit(founders, context.peer_id):
             raise ConflictError("this peer is fenced or its disk fails; ask another peer")
@@ -146,21 +161,31 @@ class Founding:
             context, signatures, fetch_report, ATTEMPT_COUNT, context.heartbeat_interval
         )
 
+    async def _wait_for_enrolment(self) -> None:
+        """A new peer of a recovery that has just started must first fetch the record of that recovery."""
+        context = self._context
+        await context.ledger_changed.wait_until(
+            lambda: context.is_enrolled, context.settings.request_timeout / 2
+        )
+
     def _is_signed(self, signature: bytes) -> bool:
         return self._context.keyring.verify_admin(START_PURPOSE, self._process_id, signature)
 
     async def _serve_report(self, sender: int, request: ReportStart, payload: Buffer) -> Reply:
         context, catch_up, state = self._context, self._components.catch_up, self._components.state
+        await self._wait_for_enrolment()
         if request.signature is not None:
             if not self._is_signed(request.signature):
                 raise RefusedError("the order is not signed with the admin key for this process")
             catch_up.claim_as_founder()
             await state.changed.wait_until(
-                lambda: state.is_claim_saved or state.is_unused, context.settings.request_timeout
+                lambda: state.is_claim_saved or state.is_unused or state.fence,
+                context.settings.request_timeout,
             )
         report = StartReport(
             self._process_id,
             can_vote=state.fence is None and state.storage_error is None,
+            is_empty=bool(state.fence) and state.storage_error is None and catch_up.may_found,
             is_claimed=state.is_claim_saved,
             started=encode_bitmap(catch_up.known_started),
             # A store whose state file is damaged has no ledger, but may still hold rounds.

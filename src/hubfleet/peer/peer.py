@@ -130,7 +130,7 @@ class Peer:
         self._is_started = True
         self._changed.notify()
         catch_up = components.catch_up
-        await catch_up.changed.wait_until(lambda: not components.state.is_unclaimed)
+        await catch_up.changed.wait_until(lambda: not components.state.is_unused)
         while await catch_up.changed.wait_until(
             lambda: catch_up.has_read_quorum, 2 * context.settings.failure_timeout
         ) and (catch_up.is_caught_up or self.is_quorum_heard()):
@@ -149,9 +149,9 @@ class Peer:
         return held if components.catch_up.is_caught_up or is_isolated else None
 
     def _get_published(self) -> Commit | None:
-        """Return the round for the stable path. A fenced or unclaimed store may be behind the one published before."""
+        """Return the round for the stable path. A fenced or unused store may be behind the one published before."""
         state, held = self.components.state, self._recovery_copies.get_saved_commit()
-        return self._get_reported() if state.fence or state.is_unclaimed else held
+        return self._get_reported() if state.fence or state.is_unused else held
 
     def _has_quorum_contact(self) -> bool:
         return (
@@ -244,7 +244,7 @@ class Peer:
             is_disk_full=components.archive.space.is_full,
             rounds_until_disk_full=forecast.round_count,
             seconds_until_disk_full=forecast.seconds,
-            is_store_unclaimed=components.state.is_unclaimed,
+            is_store_unclaimed=components.state.is_unused,
             is_fleet_unfounded=self._is_started and components.catch_up.is_unfounded,
         )
 

@@ -14,7 +14,6 @@ from functools import partial
 from itertools import takewhile
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
-from hubfleet.consensus.registry import get_sponsors
 from hubfleet.context import NO_TIMELINE_ID, encode_proof
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
@@ -199,17 +198,13 @@ class RecoveryParticipant:
                 for number in list_kept_records(ledger)
                 if store.has_record(number) and not store.list_models(number)
             ]
-        # Without the sponsors, the claimed stores of new peers are never activated, and only a recovery helps.
-        needs_sponsors = bool(get_sponsors(ledger, ledger.round + bool(vote))) and not state.is_activated
         report = StoreReport(
             peer_id=context.peer_id,
             round=ledger.round,
             record_hash=ledger.record.hash,
             roster_version=ledger.roster.version,
             timeline=ledger.roster.timeline,
-            is_intact=state.fence is None
-            and state.storage_error is None
-            and not (state.is_unclaimed or needs_sponsors),
+            is_intact=state.fence is None and state.storage_error is None and not state.is_unused,
             awaited_timeline_id=context.awaited_timeline_id,
             is_on_other_branch=is_on_other_branch,
             latest_base_round=max((key[1] for key in map(parse_update_key, update_names) if key), default=0),

@@ -8,7 +8,7 @@ import msgspec
 
 from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit, list_bits, make_bitmap
-from hubfleet.ledger.fork import Branches, find_own_branch, remove_enrolment_entries
+from hubfleet.ledger.fork import Branches, find_own_branch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import ModelManifest
@@ -62,7 +62,7 @@ async def collect_recovery_status(
     Without an order, the old rounds from first_verified_round on are verified, as far as one survey has time for.
     """
     context = components.context
-    ledger, branches = context.ledger, remove_enrolment_entries(context.branches)
+    ledger, branches = context.ledger, context.branches
     own = find_own_branch(branches, ledger)
     if branches and own is None:
         raise ConflictError(

@@ -59,11 +59,11 @@ async def _listen_during_slow_start(components: PeerComponents) -> None:
 async def _sync_store(components: PeerComponents, sync_files: Callable[[Sequence[str]], None]) -> None:
     """A killed process may have left names that are not durable, and an operator's `cp` or `mv` whole files.
 
-    Only a copied store, whose source may be deleted, waits for archive/. ArchiveCopies syncs that of any other.
+    ArchiveCopies syncs archive/ later, since a large one would delay the catch-up (promise P4).
     """
     state, store = components.state, components.store
-    is_copy = state.is_moved or state.incarnation is None
-    subdirectories = [RECENT_DIRECTORY, UPDATE_DIRECTORY, *([ABANDONED_DIRECTORY] if is_copy else [])]
+    state.is_copy = state.incarnation is None
+    subdirectories = [RECENT_DIRECTORY, UPDATE_DIRECTORY, *([ABANDONED_DIRECTORY] if state.is_copy else [])]
 
     def sync_all_but_archive() -> None:
         sync_files(subdirectories)
@@ -71,8 +71,6 @@ async def _sync_store(components: PeerComponents, sync_files: Callable[[Sequence
             store.sync_directories()
 
     await components.context.disk.run(sync_all_but_archive)
-    if is_copy:
-        await store.sync_archive()
 
 
 async def _discard_kept_proposal(components: PeerComponents) -> None:

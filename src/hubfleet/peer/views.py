@@ -63,9 +63,9 @@ class StatusView(msgspec.Struct, frozen=True):
     rounds_until_disk_full: int | None = None
     seconds_until_disk_full: float | None = None
     is_store_unclaimed: bool = False
-    """The directory is unused or moved, and the fleet has not yet shown that it is no old copy (rule S10)."""
+    """The directory is unused, and the fleet has not yet shown that it is no old copy (rule S10)."""
     is_fleet_unfounded: bool = False
-    """This peer knows of no peer that has started, so it waits for all of them or for `hubfleet start`."""
+    """This peer knows of no founder that has started, so it may wait for `hubfleet start`."""
     is_ancestry_unproven: bool = False
     """This peer's round is of store version 1 or 2, and no reachable record shows it as the fleet's (rule S11)."""
 
