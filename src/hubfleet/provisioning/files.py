@@ -23,6 +23,18 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def replace_path(path: Path, data: bytes) -> None:
+    """Create or replace path atomically and durably. Raises OSError."""
+    partial_path = path.with_name(f".{path.name}.{os.getpid()}.partial")
+    try:
+        partial_path.write_bytes(data)
+        sync_path(partial_path)
+        partial_path.replace(path)
+        sync_path(path.parent)
+    finally:
+        partial_path.unlink(missing_ok=True)
+
+
 def sync_or_evict(path: Path) -> None:
     """Like sync_path. A failed fsync leaves the pages clean, so drop them: the next read reaches the device."""
     descriptor = os.open(path, os.O_RDONLY)

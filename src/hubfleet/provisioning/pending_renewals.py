@@ -1,6 +1,5 @@
 """The members that a renewal has selected, so that its repetition selects those that it did not renew."""
 
-import os
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -8,21 +7,14 @@ import msgspec
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Roster
-from hubfleet.provisioning.files import sync_path
+from hubfleet.provisioning.files import replace_path
 
 SELECTION_FILE_NAME = "renewal.json"
 
 
 def write_selection(admin_directory: Path, accepted_generations: Mapping[int, int]) -> None:
     """Durably store the key generation to be revoked for each peer id. Raises OSError."""
-    partial_path = admin_directory / f".{SELECTION_FILE_NAME}.{os.getpid()}.partial"
-    try:
-        partial_path.write_bytes(msgspec.json.encode(accepted_generations))
-        sync_path(partial_path)
-        partial_path.replace(admin_directory / SELECTION_FILE_NAME)
-        sync_path(admin_directory)
-    finally:
-        partial_path.unlink(missing_ok=True)
+    replace_path(admin_directory / SELECTION_FILE_NAME, msgspec.json.encode(accepted_generations))
 
 
 def read_pending_ids(admin_directory: Path, roster: Roster) -> set[int]:

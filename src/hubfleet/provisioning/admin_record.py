@@ -1,0 +1,61 @@
+"""What the commands of one admin directory have seen of the fleet. Every value only increases."""
+
+import fcntl
+import os
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
+from hubfleet.ledger.ledger import Ledger
+from hubfleet.provisioning.files import replace_path
+
+RECORD_FILE_NAME = "record.json"
+
+
+class AdminRecord(msgspec.Struct, frozen=True):
+    last_generation: int = 0
+    """The highest Epoch.generation that was signed or seen, whether or not its recovery took effect."""
+    newest_roster: tuple[Epoch, int] = (FIRST_EPOCH, 0)
+    """The highest epoch, and the highest committed roster version in it."""
+    committed_epoch: Epoch | None = None
+    """The highest epoch in which the peers have committed a round by their votes."""
+
+    @classmethod
+    def from_ledger(cls, ledger: Ledger) -> Self:
+        epoch, timeline = Epoch(*ledger.recovery_rank, ledger.timeline_id), ledger.roster.timeline
+        epoch = msgspec.structs.replace(epoch, first_round=0) if epoch.generation else epoch
+        has_commit = ledger.round > (timeline.first_round if timeline else 0)
+        return cls(epoch.generation, (epoch, ledger.roster.version), epoch if has_commit else None)
+
+    def merge(self, other: "AdminRecord") -> Self:
+        return type(self)(
+            max(self.last_generation, other.last_generation),
+            max(self.newest_roster, other.newest_roster),
+            max(filter(None, (self.committed_epoch, other.committed_epoch)), default=None),
+        )
+
+
+def read_record(admin_directory: Path) -> AdminRecord:
+    """Raises ConfigurationError. The directory of an earlier release has no record, and so has seen nothing."""
+    path = admin_directory / RECORD_FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=AdminRecord)
+    except FileNotFoundError:
+        return AdminRecord()
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise ConfigurationError(f"cannot read {path}: {error}; restore it, or delete it") from error
+
+
+def update_record(admin_directory: Path, observed: AdminRecord) -> None:
+    """Durably merge observed into the record, also beside another command. Raises OSError or ConfigurationError."""
+    descriptor = os.open(admin_directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        record = read_record(admin_directory)
+        if (merged := record.merge(observed)) != record:
+            replace_path(admin_directory / RECORD_FILE_NAME, msgspec.json.encode(merged))
+    finally:
+        os.close(descriptor)
