@@ -17,16 +17,6 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from benchmarks.recording import (
-    PeerTimeline,
-    compute_latencies,
-    measure_pss_bytes,
-    read_timelines,
-    run_recorded_peer,
-    summarize_latencies,
-)
-from benchmarks.verification import VerificationError, verify_agreement, verify_rounds
-from benchmarks.workload import TRAINER_SPEC, create_noise_table, register_trainer
 from hubfleet.api.client import Client
 from hubfleet.cluster.local_fleet import LocalFleet, open_local_fleet
 from hubfleet.cluster.processes import ProcessGroup
@@ -35,6 +25,16 @@ from hubfleet.model.files import decode_file
 from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.signals import raise_interrupt_on_signal
+from testbed.recording import (
+    PeerTimeline,
+    compute_latencies,
+    measure_pss_bytes,
+    read_timelines,
+    run_recorded_peer,
+    summarize_latencies,
+)
+from testbed.verification import VerificationError, verify_agreement, verify_rounds
+from testbed.workload import TRAINER_SPEC, create_noise_table, register_trainer
 
 _LIVENESS_CHECK_SECONDS = 5.0
 _MIB = 2**20

@@ -23,10 +23,7 @@ from typing import Any
 import msgspec
 import psutil
 
-from benchmarks.recording import EventRecorder, read_timelines
 from benchmarks.rounds import check_running, run_on_local_fleet, wait_for_round
-from benchmarks.verification import verify_agreement, verify_rounds
-from benchmarks.workload import TRAINER_SPEC
 from hubfleet.api.client import Client
 from hubfleet.cluster.local_fleet import LocalFleet
 from hubfleet.cluster.processes import ProcessGroup
@@ -34,6 +31,9 @@ from hubfleet.ledger.roster import Settings
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.tasks import run_concurrently
 from hubfleet.service.process import run_peer
+from testbed.recording import EventRecorder, read_timelines
+from testbed.verification import verify_agreement, verify_rounds
+from testbed.workload import TRAINER_SPEC
 
 SAMPLE_COUNT = 100
 """Samples of each measure per run, and restarts."""

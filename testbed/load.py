@@ -1,4 +1,4 @@
-"""The two loads: API clients whose updates each have a coordinate, and the benchmarks' in-process trainer."""
+"""The two loads: API clients whose updates each have a coordinate, and the seeded in-process trainer."""
 
 import math
 import random
@@ -12,15 +12,15 @@ from typing import Any, Protocol
 import numpy as np
 import safetensors.numpy
 
-from benchmarks.recording import read_timelines
-from benchmarks.verification import VerificationError, verify_rounds
-from benchmarks.workload import compute_sample_count, create_seeded_model
 from hubfleet.audit.checks import Violation, compute_expected_weight
 from hubfleet.errors import ConflictError, InvalidUpdateError, UnavailableError
 from hubfleet.peer.views import RoundView
 from testbed.history import History, Submission
+from testbed.recording import read_timelines
 from testbed.run_state import RunState
 from testbed.scenario import Scenario
+from testbed.verification import VerificationError, verify_rounds
+from testbed.workload import compute_sample_count, create_seeded_model
 
 TENSOR_NAME = "weights"
 RETRY_SECONDS = 0.2
@@ -142,7 +142,7 @@ class ApiLoad:
 
 
 class TrainerLoad:
-    """Each peer trains with the benchmarks' seeded trainer, which writes the time of each update to a file."""
+    """Each peer trains with the seeded trainer, which writes the time of each update to a file."""
 
     def __init__(self, scenario: Scenario, directory: Path) -> None:
         self.initial_model = create_seeded_model(scenario.seed, scenario.fleet.parameter_count)

@@ -7,12 +7,12 @@ from typing import Any
 
 import msgspec
 
-from benchmarks.recording import summarize_latencies
 from hubfleet.audit.checks import Violation
 from testbed.checker import list_commit_gaps
 from testbed.history import FaultEvent, History
 from testbed.network.provider import Site
 from testbed.phases import compute_phase_seconds, find_arrival_time
+from testbed.recording import summarize_latencies
 from testbed.scenario import Scenario
 from testbed.timeline import Timeline
 

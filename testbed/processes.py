@@ -63,7 +63,7 @@ class PeerProcesses:
     ) -> None:
         """Name the peers that the other methods control, and start none.
 
-        With a workload (seed, parameter_count and event_directory), the peers run the benchmarks' trainer. If it
+        With a workload (seed, parameter_count and event_directory), the peers run the seeded trainer. If it
         has an entry_point (MODULE:FUNCTION), each peer process calls FUNCTION(peer_directory, workload) instead.
         """
         arguments = {

@@ -12,8 +12,6 @@ from pathlib import Path
 from typing import Any
 
 import hubfleet
-from benchmarks.recording import EventRecorder
-from benchmarks.workload import TRAINER_SPEC, create_noise_table, register_trainer
 from hubfleet.cluster.processes import ProcessGroup
 from hubfleet.errors import ConfigurationError, HubfleetError
 from hubfleet.ledger.roster import Settings
@@ -21,7 +19,9 @@ from hubfleet.provisioning.fleet import create_fleet
 from hubfleet.provisioning.inventory import InventoryRow
 from hubfleet.service.process import run_peer
 from testbed.network.netns import join_namespace
+from testbed.recording import EventRecorder
 from testbed.slow_disk import limit_fsync_rate
+from testbed.workload import TRAINER_SPEC, create_noise_table, register_trainer
 
 
 def write_reply(reply: object) -> None:

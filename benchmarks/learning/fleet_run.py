@@ -10,11 +10,11 @@ import msgspec
 
 from benchmarks.learning.load import SyntheticLoad, count_rounds
 from benchmarks.learning.task import Task, Vector, decode_model
-from benchmarks.verification import VerificationError
 from hubfleet.peer.views import RoundView
 from testbed.history import History
 from testbed.runner import run_scenario
 from testbed.scenario import Scenario
+from testbed.verification import VerificationError
 
 
 @dataclass(frozen=True)

@@ -13,7 +13,6 @@ import numpy as np
 import safetensors.numpy
 
 from benchmarks.learning.task import Task, UpdateKey, Vector, decode_model
-from benchmarks.recording import EventRecorder
 from hubfleet.audit.checks import Violation
 from hubfleet.peer.views import RoundView
 from hubfleet.service.limits import limit_blas_threads
@@ -23,6 +22,7 @@ from hubfleet.training.synthetic import SyntheticTrainer
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 from testbed.history import History
 from testbed.load import TrainerLoad
+from testbed.recording import EventRecorder
 from testbed.scenario import Scenario
 
 MAX_RELATIVE_ERROR = 1e-4

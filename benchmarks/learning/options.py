@@ -7,11 +7,11 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from benchmarks.verification import VerificationError
 from hubfleet.errors import HubfleetError
 from hubfleet.service.limits import limit_blas_threads
 from hubfleet.service.signals import raise_interrupt_on_signal
 from testbed.scenario import Scenario, read_scenario
+from testbed.verification import VerificationError
 
 SCENARIO_DIRECTORY = Path(__file__).parent / "scenarios"
 

@@ -15,8 +15,8 @@ from benchmarks.learning.load import create_process_pool
 from benchmarks.learning.options import create_parser, read_seeded_scenario, run_command
 from benchmarks.learning.references import run_federated_averaging
 from benchmarks.learning.task import Scores, Task, Vector, convert_to_percent, subtract_scores
-from benchmarks.verification import VerificationError
 from testbed.scenario import Scenario
+from testbed.verification import VerificationError
 
 SCENARIO_NAME = "returning_site"
 

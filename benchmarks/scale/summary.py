@@ -7,9 +7,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.recording import summarize_latencies
 from benchmarks.scale.outages import SECONDS_PER_DAY
 from benchmarks.scale.results import RunResult, Usage
+from testbed.recording import summarize_latencies
 
 DAYS_PER_MONTH = 30
 GIGABYTE = 1e9

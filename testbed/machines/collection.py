@@ -8,7 +8,6 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.workload import TRAINER_SPEC
 from hubfleet.audit.checks import Violation
 from hubfleet.audit.live import fetch_claims, fetch_model, fetch_rounds
 from hubfleet.errors import HubfleetError, UnavailableError
@@ -18,6 +17,7 @@ from testbed.load import check_seeded_weights
 from testbed.machines.probes import probe_model
 from testbed.machines.record import COLLECTION_FILE_NAME, Acknowledged, Collection, EventReader
 from testbed.scenario import Scenario
+from testbed.workload import TRAINER_SPEC
 
 RETRY_SECONDS = 0.5
 READER_COUNT = 16

@@ -8,7 +8,6 @@ from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from benchmarks.workload import create_seeded_model
 from hubfleet.cluster.ports import LOOPBACK_HOST
 from hubfleet.cluster.share import group_by_host
 from hubfleet.errors import ConfigurationError
@@ -18,6 +17,7 @@ from testbed.machines.network import translate_addresses
 from testbed.processes import PeerProcesses
 from testbed.runner import build_inventory_sites
 from testbed.scenario import Scenario, build_sites
+from testbed.workload import create_seeded_model
 
 MAX_PORT = 65535
 MODEL_FILE_NAME = "initial.safetensors"

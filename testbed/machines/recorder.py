@@ -8,13 +8,13 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from benchmarks.workload import TRAINER_SPEC, register_trainer
 from hubfleet.errors import ConflictError, InvalidUpdateError
 from hubfleet.peer.peer import Peer
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.service.process import run_peer
 from testbed.machines.probes import probe_vector
 from testbed.machines.record import Acknowledged, EventWriter, Refused, Submitted, Trained
+from testbed.workload import TRAINER_SPEC, register_trainer
 
 
 class PeerRecorder:

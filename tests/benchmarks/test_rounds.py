@@ -12,10 +12,10 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from benchmarks.recording import PeerTimeline, RoundEvent, compute_latencies, summarize_latencies
-from benchmarks.verification import VerificationError, verify_agreement, verify_rounds
-from benchmarks.workload import add_delta, compute_sample_count, create_seeded_model, get_noise
 from hubfleet.peer.views import IncludedUpdate, RoundView
+from testbed.recording import PeerTimeline, RoundEvent, compute_latencies, summarize_latencies
+from testbed.verification import VerificationError, verify_agreement, verify_rounds
+from testbed.workload import add_delta, compute_sample_count, create_seeded_model, get_noise
 
 SEED = 3
 PARAMETER_COUNT = 20_000

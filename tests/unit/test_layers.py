@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-SOURCE_DIRECTORY = Path(__file__).parents[2] / "src" / "hubfleet"
+CHECKOUT = Path(__file__).parents[2]
+SOURCE_DIRECTORY = CHECKOUT / "src" / "hubfleet"
 LAYERS = (
     ("__main__",),
     ("cli",),
@@ -87,6 +88,16 @@ def test_components_form_no_cycle(imports_by_component):
         for component, names in imports_by_component.items()
     }
     assert set(graphlib.TopologicalSorter(graph).static_order()) == set(DEPTHS)
+
+
+def test_development_packages_form_no_cycle():
+    graph = {name: set() for name in ("benchmarks", "promise_check", "simulator", "testbed")}
+    for root, imported_roots in graph.items():
+        for path in (CHECKOUT / root).rglob("*.py"):
+            package = ".".join(path.relative_to(CHECKOUT).parent.parts)
+            names = list_imports(path.read_text(encoding="utf-8"), package)
+            imported_roots |= {name.partition(".")[0] for name in names} & graph.keys() - {root}
+    assert set(graphlib.TopologicalSorter(graph).static_order()) == set(graph)
 
 
 @pytest.mark.parametrize(

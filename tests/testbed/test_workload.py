@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from benchmarks.workload import SeededTrainer, build_shapes, compute_training_seconds, create_seeded_model
 from hubfleet.training.trainer import FitContext
+from testbed.workload import SeededTrainer, build_shapes, compute_training_seconds, create_seeded_model
 
 PARAMETER_COUNT = 1_000_000
 

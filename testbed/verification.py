@@ -10,9 +10,9 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from benchmarks.recording import PeerTimeline
-from benchmarks.workload import add_delta, compute_sample_count, get_noise
 from hubfleet.peer.views import RoundView
+from testbed.recording import PeerTimeline
+from testbed.workload import add_delta, compute_sample_count, get_noise
 
 EXACT_RMS_ERROR = 2**-23
 """Of a tensor's RMS. The trainer's own rounding of weights + delta counts against it, with up to a quarter."""

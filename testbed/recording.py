@@ -13,11 +13,11 @@ import msgspec
 import numpy as np
 import psutil
 
-from benchmarks.workload import TRAINER_SPEC, register_trainer
 from hubfleet.peer.peer import Peer
 from hubfleet.peer.views import RoundView
 from hubfleet.provisioning.peer_directory import PeerDirectory
 from hubfleet.service.process import run_peer
+from testbed.workload import TRAINER_SPEC, register_trainer
 
 
 class SubmitEvent(msgspec.Struct, tag="submit"):
