@@ -7,8 +7,6 @@ import pytest
 
 from hubfleet.aggregation.vector_store import Vector, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError
-from hubfleet.ledger.errors import ChangeRefusedError
-from hubfleet.ledger.round_ranges import parse_ranges
 from hubfleet.peer import rejoin
 from hubfleet.transport.channel import RefusedError
 from simulator import store
@@ -185,72 +183,6 @@ def test_migrated_round_without_a_reachable_record_is_not_skipped_unchecked(
         assert returning.get_status().fork or lost_round_count == 2
 
 
-def test_fork_in_a_pruned_round_of_an_older_release_is_found(end_old_release):  # noqa: F811
-    with open_simulation(2, 1, 2) as simulation:
-        (returning, _), majority = create_fork(simulation, (0, 10))
-        stored_round = returning.ledger.round
-        end_old_release()
-        run_rounds(simulation, majority, 2)
-        commit_change(simulation, majority[0], pruned_round_count=stored_round + 4)
-        run_rounds(simulation, majority, 2)
-
-        returning.start()
-        simulation.run_for(60.0)
-
-        assert returning.ledger.round == stored_round
-        assert returning.get_status().fork
-
-
-def test_peer_whose_record_an_older_release_has_pruned_waits_for_the_operator(end_old_release):  # noqa: F811
-    with open_simulation(2, 1, 2) as simulation:
-        (returning, _), majority = create_fork(simulation, (0, 10))
-        stored_round = returning.ledger.round
-        end_old_release()
-        run_rounds(simulation, majority, 2)
-        commit_change(simulation, majority[0], pruned_round_count=stored_round + 4)
-        run_rounds(simulation, majority, 2)
-        stop_hosts(majority)
-        remove_records(majority, range(stored_round + 4))
-        start_hosts(majority)
-        run_rounds(simulation, majority, 1)
-
-        returning.start()
-        simulation.run_for(60.0)
-
-        assert returning.ledger.round == stored_round
-        assert returning.get_status().is_ancestry_unproven
-        returning.kill()
-        files = returning.disk.files.copy_files()
-        moved_prefixes = store.STATE_PATH, "rounds/", "archive/"
-        returning.restore_disk(
-            {path: data for path, data in files.items() if not path.startswith(moved_prefixes)}
-        )
-        returning.start()
-        simulation.run_until(lambda: returning.get_status().is_voter, 120, "the end of the fence")
-        assert not returning.get_status().is_ancestry_unproven
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peer of another branch looks the same")
-def test_peer_without_a_fork_catches_up_from_a_round_that_an_older_release_has_pruned(end_old_release):  # noqa: F811
-    with open_simulation(*[1] * 5) as simulation:
-        returning, *others = simulation.hosts
-        run_rounds(simulation, simulation.hosts, 2)
-        returning.kill()
-        stored_round = returning.ledger.round
-        run_rounds(simulation, others, 8)
-        end_old_release()
-        run_rounds(simulation, others, 2)
-        commit_change(simulation, others[0], pruned_round_count=stored_round + 4)
-        run_rounds(simulation, others, 2)
-        stop_hosts(others)
-        remove_records(others, range(stored_round + 4))
-
-        start_hosts(simulation.hosts)
-        simulation.run_for(60.0)
-
-        assert returning.ledger.round > stored_round
-
-
 def test_migrated_rounds_that_cannot_be_compared_are_abandoned(end_old_release, first_rounds):  # noqa: F811
     """The branches differ from round 3 on, and the continuing one has lost its records of rounds 3 to 9."""
     with open_simulation(2, 1, 2) as simulation:
@@ -333,25 +265,6 @@ def test_recovery_includes_a_lagging_survivor_whose_migrated_round_is_pruned(end
         run_rounds(simulation, [stale, *others[:2]], 2)
 
 
-def test_pruned_migrated_records_are_repaired_while_every_holder_is_wiped_in_turn(end_old_release):  # noqa: F811
-    with open_simulation(*[1] * 6) as simulation:
-        returning, *others = simulation.hosts
-        returning.kill()
-        run_rounds(simulation, others, 8)
-        end_old_release()
-        run_rounds(simulation, others, 4)
-        commit_change(simulation, others[0], pruned_round_count=others[0].ledger.round - 1)
-        for host in others:
-            host.wipe_disk()
-            host.start()
-            run_rounds(simulation, others, 6)
-
-        returning.start()
-
-        latest_round = others[0].ledger.round
-        simulation.run_until(lambda: returning.ledger.round >= latest_round, 60, "the catch-up")
-
-
 @pytest.mark.parametrize(
     ("first_lost_round", "reason"), [(6, "has another record of round 5"), (3, "may be on another branch")]
 )
@@ -421,52 +334,6 @@ def test_record_ahead_of_an_intact_state_file_does_not_block_an_earlier_round():
         assert returning.ledger.round == lagging.ledger.round
 
 
-@pytest.mark.parametrize("is_deleted", [False, True], ids=["kept", "deleted by an earlier release"])
-def test_removal_hands_over_the_records_of_pruned_migrated_rounds(end_old_release, is_deleted):  # noqa: F811
-    with open_simulation(*[1] * 11) as simulation:
-        hosts = list(simulation.hosts)
-        run_rounds(simulation, hosts, 4)
-        end_old_release()
-        run_rounds(simulation, hosts, 8)
-        commit_change(simulation, hosts[0], pruned_round_count=hosts[0].ledger.round - 1)
-        run_rounds(simulation, hosts, 2)
-        leaving = [host for host in hosts if store.has_durable_record(host.disk.files, 2)]
-        staying = [host for host in hosts if host not in leaving]
-        if is_deleted:
-            stop_hosts(leaving)
-            remove_records(leaving, [2])
-            start_hosts(leaving)
-            run_rounds(simulation, hosts, 2)
-
-        commit_change(simulation, staying[0], removed=tuple(host.id for host in leaving))
-
-        for number in set(staying[0].ledger.ancestry.migrated_rounds) - ({2} if is_deleted else set()):
-            assert sum(store.has_durable_record(host.disk.files, number) for host in staying) >= 3
-
-
-def test_removal_of_the_stopped_holders_of_a_pruned_migrated_record_names_its_round(end_old_release):  # noqa: F811
-    with open_simulation(*[1] * 11) as simulation:
-        hosts = list(simulation.hosts)
-        run_rounds(simulation, hosts, 4)
-        end_old_release()
-        run_rounds(simulation, hosts, 8)
-        commit_change(simulation, hosts[0], pruned_round_count=hosts[0].ledger.round - 1)
-        run_rounds(simulation, hosts, 2)
-        leaving = [host for host in hosts if store.has_durable_record(host.disk.files, 2)]
-        via, removed = next(host for host in hosts if host not in leaving), tuple(host.id for host in leaving)
-        stop_hosts(leaving)
-
-        with pytest.raises(ChangeRefusedError, match="--accept-round-loss 2") as refusal:
-            commit_change(simulation, via, removed=removed, abandoned_update_owners=removed)
-        commit_change(
-            simulation,
-            via,
-            removed=removed,
-            abandoned_update_owners=removed,
-            abandoned_rounds=parse_ranges(str(refusal.value).split("--accept-round-loss ")[1].split()[0]),
-        )
-
-
 @pytest.mark.parametrize("absent_count", [0, 2])
 def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_records(
     end_old_release,  # noqa: F811
@@ -489,80 +356,6 @@ def test_one_dead_peer_is_removed_after_an_older_release_has_deleted_pruned_reco
         commit_change(simulation, others[0], removed=(dead.id,), abandoned_update_owners=(dead.id,))
 
         assert dead.id not in others[0].ledger.roster.by_id
-
-
-def test_one_dead_peer_is_removed_although_another_missed_a_prune_of_store_version_3(end_old_release):  # noqa: F811
-    with open_simulation(*[1] * 9) as simulation:
-        hosts = list(simulation.hosts)
-        run_rounds(simulation, hosts, 10)
-        end_old_release()
-        commit_change(
-            simulation, hosts[0], settings=msgspec.structs.replace(simulation.settings, max_staleness=2)
-        )
-        run_rounds(simulation, hosts, 2)
-        commit_change(simulation, hosts[0], pruned_round_count=8, extends_window=False)
-        run_rounds(simulation, hosts, 2)
-        stop_hosts(hosts)
-        absent = next(host for host in hosts if 0 < len(list_stored_records(host, range(1, 8))) < 7)
-        via, dead, *others = simulation.list_other_hosts([absent])
-        remove_records([via, dead, *others], range(8))
-        start_hosts([via, absent, *others])
-        run_rounds(simulation, [via, absent, *others], 2)
-
-        commit_change(simulation, via, removed=(dead.id,), abandoned_update_owners=(dead.id,))
-
-        assert dead.id not in via.ledger.roster.by_id
-
-
-def list_stored_records(host, rounds):
-    return [number for number in rounds if store.has_durable_record(host.disk.files, number)]
-
-
-def test_stepwise_removal_of_the_stopped_holders_of_a_pruned_migrated_record_is_refused(end_old_release):  # noqa: F811
-    with open_simulation(*[1] * 11) as simulation:
-        hosts = list(simulation.hosts)
-        run_rounds(simulation, hosts, 4)
-        end_old_release()
-        run_rounds(simulation, hosts, 8)
-        commit_change(simulation, hosts[0], pruned_round_count=hosts[0].ledger.round - 1)
-        run_rounds(simulation, hosts, 2)
-        leaving = [host for host in hosts if store.has_durable_record(host.disk.files, 2)]
-        via = next(host for host in hosts if host not in leaving)
-        stop_hosts(leaving)
-
-        refused_ranges = []
-
-        for host in leaving:
-            fields = {"removed": (host.id,), "abandoned_update_owners": (host.id,)}
-            try:
-                commit_change(simulation, via, **fields)
-            except ChangeRefusedError as refusal:
-                ranges = parse_ranges(str(refusal).split("--accept-round-loss ")[1].split()[0])
-                refused_ranges += ranges
-                commit_change(simulation, via, abandoned_rounds=ranges, **fields)
-
-        assert any(first <= 2 <= last for first, last in refused_ranges)
-
-
-@pytest.mark.parametrize("pruned_round_count", [2, 6])
-def test_first_removal_of_a_stopped_holder_of_a_pruned_migrated_record_is_refused(
-    end_old_release,  # noqa: F811
-    pruned_round_count,
-):
-    with open_simulation(*[1] * 11) as simulation:
-        hosts = list(simulation.hosts)
-        run_rounds(simulation, hosts, 8)
-        end_old_release()
-        settings = msgspec.structs.replace(simulation.settings, max_staleness=2)
-        commit_change(simulation, hosts[0], settings=settings)
-        commit_change(simulation, hosts[0], pruned_round_count=pruned_round_count)
-        run_rounds(simulation, hosts, 2)
-        stopped = [host for host in hosts if store.has_durable_record(host.disk.files, 1)]
-        via, removed = simulation.list_other_hosts(stopped)[0], (stopped[0].id,)
-        stop_hosts(stopped)
-
-        with pytest.raises(ChangeRefusedError, match=r"--accept-round-loss 1\b"):
-            commit_change(simulation, via, removed=removed, abandoned_update_owners=removed)
 
 
 @pytest.mark.parametrize(("store_version", "group_size"), [(2, 3), (3, 1)])

@@ -15,7 +15,6 @@ from hubfleet.distribution.archive_holders import (
 from hubfleet.distribution.dissemination import ModelDisseminator
 from hubfleet.distribution.history import Branch, History
 from hubfleet.distribution.placement import MIN_COPY_COUNT, Placement
-from hubfleet.ledger.change import list_record_limits
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import Roster
 from hubfleet.runtime.tasks import get_time, run_concurrently
@@ -84,8 +83,6 @@ class ArchiveDrain:
         self._unreachable = set(skipped)
         self._stored_by: dict[int, list[int]] = {}
         """For each round, the peers that have listed it."""
-        self._deleted_record_count = 0
-        """A migrated record below this round exists only if a peer lists it."""
         self._affected: set[int] = set()
         self._pending: dict[int, None] = {}
         self._confirmed_holders: dict[int, list[int]] = {}
@@ -153,31 +150,10 @@ class ArchiveDrain:
         return DrainReport(len(self._pending), unavailable, sorted(self._unplaced))
 
     def _get_first_round(self) -> int:
-        ledger = self._context.ledger
-        return min([ledger.roster.oldest_record_round, *ledger.ancestry.migrated_rounds[:1]])
+        return self._context.roster.oldest_record_round
 
     def _is_retained(self, round_number: int) -> bool:
-        ledger = self._context.ledger
-        may_be_on_absent_peer = round_number >= self._deleted_record_count and self._has_absent_leaving_peer()
-        return round_number >= ledger.roster.oldest_record_round or (
-            round_number in ledger.ancestry.migrated_rounds
-            and (round_number in self._stored_by or may_be_on_absent_peer)
-        )
-
-    def _count_deleted_records(self) -> int:
-        """Return the round below which the prunes of earlier releases have deleted the migrated records.
-
-        Every prune of store version 4 has extends_window, and no earlier one has.
-        """
-        ledger = self._context.ledger
-        if not ledger.ancestry.migrated_rounds:
-            return 0
-        earlier_rounds = {entry.round for entry in ledger.changes if not entry.signed.decode().extends_window}
-        limits = list_record_limits(ledger.roster, ledger.changes, ledger.ancestry.first_round)
-        return max((limit for prune_round, limit in limits if prune_round in earlier_rounds), default=0)
-
-    def _has_absent_leaving_peer(self) -> bool:
-        return not self._leaving.isdisjoint(self._unreachable)
+        return round_number >= self._get_first_round()
 
     def _add_rounds(self, rounds: Iterable[int]) -> None:
         for number in filter(self._is_retained, rounds):
@@ -187,7 +163,6 @@ class ArchiveDrain:
 
     async def _add_rounds_at_risk(self, first_round: int) -> None:
         await self._list_rounds(sorted(self._context.roster.by_id.keys() - self._unreachable), first_round)
-        self._deleted_record_count = self._count_deleted_records()
         self._add_rounds(self._list_rounds_at_risk(first_round))
 
     async def _list_rounds(
@@ -218,7 +193,7 @@ class ArchiveDrain:
 
     def _list_rounds_at_risk(self, first_round: int) -> list[int]:
         """Return the rounds with too few copies or no holders yet. An unreachable leaving peer may have any round."""
-        has_absent_peer = self._has_absent_leaving_peer()
+        has_absent_peer = not self._leaving.isdisjoint(self._unreachable)
         return [
             number
             for number in range(first_round, self._last_round + 1)

@@ -65,8 +65,7 @@ class Pruner:
         """Return whether an operator has released the round, so that no copy of it may be made."""
         roster = self._context.roster
         is_ordered = roster.pruned_round_count <= round_number < self._get_ordered_round_count()
-        is_migrated = round_number in self._context.ledger.ancestry.migrated_rounds
-        return is_ordered or (round_number < roster.oldest_record_round and not is_migrated)
+        return is_ordered or round_number < roster.oldest_record_round
 
     def announce_change(self, signed: SignedChange) -> None:
         """Flood signed if it is a prune. Call this repeatedly, for as long as the operator waits for the commit."""
@@ -135,15 +134,9 @@ class Pruner:
         while True:
             await changed.wait_until(lambda: self._get_pruned_limits() > limits)  # noqa: B023
             model_limit, record_limit = limits = self._get_pruned_limits()
-            migrated_rounds = self._context.ledger.ancestry.migrated_rounds
-            rounds = [
-                number
-                for number in await self._list_rounds_below(model_limit)
-                if number not in migrated_rounds or self._store.has_model_file(number)
-            ]
+            rounds = await self._list_rounds_below(model_limit)
             for round_number in rounds:
-                keeps_record = round_number >= record_limit or round_number in migrated_rounds
-                await self.remove_round(round_number, lambda _: True, keeps_record)
+                await self.remove_round(round_number, lambda _: True, round_number >= record_limit)
             if rounds:
                 logger.info("deleted %d pruned rounds below round %d", len(rounds), model_limit)
                 await self._space.measure_space()

@@ -144,9 +144,8 @@ class History:
         return await self.fetch_record(round_number, hints)
 
     async def fetch_record(self, round_number: int, hints: Sequence[int] = ()) -> Commit:
-        """Like fetch_commit, and also for a pruned round from roster.oldest_record_round on, or a migrated one."""
-        if round_number not in self._context.ledger.ancestry.migrated_rounds:
-            self._check_record_retained(round_number)
+        """Like fetch_commit, and also for a pruned round from roster.oldest_record_round on."""
+        self._check_record_retained(round_number)
         if round_number == self._context.ledger.round:
             return self._context.ledger.commit
         commit = (

@@ -3,13 +3,14 @@
 A peer that skips rounds receives their record hashes, which prove that its own record is an ancestor (rule S11).
 """
 
+import logging
 from collections.abc import Awaitable, Callable
 from itertools import chain
 
 import msgspec
 
 from hubfleet.context import PeerContext
-from hubfleet.distribution.round_store import RoundStore
+from hubfleet.distribution.round_store import UNPROVEN_DIRECTORY, RoundStore
 from hubfleet.ledger.change import MAX_CHANGE_BYTES, CommittedChange
 from hubfleet.ledger.fork import list_outvoting_branches
 from hubfleet.ledger.ledger import Ledger, Snapshot, StoredCommit
@@ -18,6 +19,8 @@ from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer
 from hubfleet.transport.channel import Channel, Message, RefusedError
 from hubfleet.transport.keyring import is_generation_accepted
 from hubfleet.transport.messenger import Reply
+
+logger = logging.getLogger(__name__)
 
 MAX_PAGE_BYTES = MAX_CHANGE_BYTES
 MAX_PAGE_HASH_COUNT = 2**14  # 256 KiB, about the size of a snapshot at 4,000 peers.
@@ -153,17 +156,24 @@ class LedgerTransfer:
         """Store versions 1 and 2 kept no list of hashes, so source looks this one round up in its archive.
 
         A peer at its provisioned round has followed no branch, and has no earlier ledger to start from.
+        A pruned round has no proof, and the fleet needs none of this peer's rounds, so they are set aside.
         A frozen survivor's rounds are part of the signed recovery, whose lost peers may have held the proof.
         """
-        is_optional = (
-            ledger.round == self._provisioned_round or self._context.awaited_timeline_id in later.recoveries
-        )
         record_hash = await fetch_record_hash(self._context, source, ledger.round)
-        if record_hash is None and not is_optional:
-            self._unproven_round = ledger.round
-            raise RefusedError(f"peer {source.peer_id} reaches no record that proves round {ledger.round}")
         if record_hash not in (None, ledger.record.hash):
             raise ValueError(f"peer {source.peer_id} has another record of round {ledger.round}")
+        if record_hash or ledger.round == self._provisioned_round:
+            return
+        self._unproven_round = ledger.round
+        if ledger.round < later.roster.oldest_record_round:
+            await self._store.link_unproven_rounds()
+            logger.warning(
+                "round %d is pruned, so its branch is unknown; this peer's rounds are kept in data/%s",
+                ledger.round,
+                UNPROVEN_DIRECTORY,
+            )
+        elif self._context.awaited_timeline_id not in later.recoveries:
+            raise RefusedError(f"peer {source.peer_id} reaches no record that proves round {ledger.round}")
 
     async def _ask_unknown_peer(self, channel: Channel) -> None:
         """Adopt the ledger of an unknown peer if its signed changes enrol that peer. No known member may be alive."""

@@ -47,6 +47,8 @@ logger = logging.getLogger(__name__)
 
 RECENT_DIRECTORY = "rounds"
 ARCHIVE_DIRECTORY = "archive"
+ABANDONED_DIRECTORY = "abandoned"
+UNPROVEN_DIRECTORY = f"{ABANDONED_DIRECTORY}/unproven"
 PROBE_PATH = f"{RECENT_DIRECTORY}/probe{TEMPORARY_SUFFIX}"
 CACHED_COMMIT_COUNT = 8
 READ_RETRY_SECONDS = 1.0
@@ -203,10 +205,6 @@ class RoundStore:
 
     def has_model(self, round_number: int, sha256: bytes) -> bool:
         return sha256 in self._models.get(round_number, ())
-
-    def has_model_file(self, round_number: int) -> bool:
-        """Return whether the round has any model, intact or not."""
-        return bool(self._models.get(round_number) or self._unusable_models.get(round_number))
 
     def has_round(self, commit: Commit) -> bool:
         return self.has_record(commit.round) and self.has_model(commit.round, commit.record.body.model.sha256)
@@ -581,6 +579,21 @@ class RoundStore:
 
         await self._write(self._model_lock, move_files, update_index)
         self._context.write_failures.record_success(ARCHIVE_DIRECTORY)
+
+    async def link_unproven_rounds(self) -> None:
+        """Hard-link every stored round into UNPROVEN_DIRECTORY, where a prune does not delete it. Raises OSError."""
+
+        def link_files() -> None:
+            for directory, parent in ((ABANDONED_DIRECTORY, "."), (UNPROVEN_DIRECTORY, ABANDONED_DIRECTORY)):
+                self._disk.make_directory(directory)
+                self._disk.sync_directory(parent)
+            for directory in (RECENT_DIRECTORY, ARCHIVE_DIRECTORY):  # Files move only in this direction.
+                for name in filter(_NAME_PATTERN.fullmatch, self._disk.list_directory(directory)):
+                    with suppress(FileExistsError, FileNotFoundError):
+                        self._disk.link(f"{directory}/{name}", f"{UNPROVEN_DIRECTORY}/{name}")
+            self._disk.sync_directory(UNPROVEN_DIRECTORY)
+
+        await self._run_on_disk(link_files)
 
     async def remove_round(self, round_number: int, keeps_record: bool = False) -> None:
         hashes = [*self._models.pop(round_number, ()), *self._unusable_models.pop(round_number, ())]

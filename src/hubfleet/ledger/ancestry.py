@@ -24,11 +24,6 @@ class Ancestry:
     """The hashes after blocks, fewer than BLOCK_ROUND_COUNT."""
 
     @property
-    def migrated_rounds(self) -> range:
-        """The rounds whose branch only their records show. A prune therefore keeps those records."""
-        return range(1, self.first_round)
-
-    @property
     def tail_round(self) -> int:
         """The round of the first hash in tail."""
         return self.first_round + len(self.blocks) * BLOCK_ROUND_COUNT

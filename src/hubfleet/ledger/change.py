@@ -145,21 +145,6 @@ def _reset_version_3_fields(roster: Roster) -> Roster:
     return msgspec.structs.replace(roster, settings=settings, kept_record_count=0)
 
 
-def list_record_limits(
-    roster: Roster, entries: Sequence[CommittedChange], last_legacy_round: int
-) -> list[tuple[int, int]]:
-    """Return the round of each prune in entries, the whole log of roster, with oldest_record_round after it."""
-    limits, limit = [], 0
-    for index, entry in enumerate(entries):
-        if count := entry.signed.decode().pruned_round_count:
-            if entry.round > last_legacy_round:
-                versions = roster.versions[: index + 1]
-                count = min(count, _compute_oldest_base_round(versions, roster.extended_rounds, entry.round))
-            limit = max(limit, count)
-            limits.append((entry.round, limit))
-    return limits
-
-
 def _compute_oldest_base_round(
     versions: Sequence[VersionParameters], extended_rounds: Sequence[int], round_number: int
 ) -> int:

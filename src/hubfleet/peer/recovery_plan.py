@@ -185,21 +185,9 @@ def _select_continuing_rounds(rounds: Sequence[int], peer_id: int, fork: ForkPla
     return rounds
 
 
-def list_kept_records(ledger: Ledger) -> list[int]:
-    """Return the pruned rounds whose records stay. A prune of store version 2 has deleted all of its records."""
-    roster, ancestry = ledger.roster, ledger.ancestry
-    legacy_changes = [
-        entry.signed.decode() for entry in ledger.changes if entry.round <= ancestry.first_round
-    ]
-    deleted_count = max((change.pruned_round_count or 0 for change in legacy_changes), default=0)
-    return [
-        *(
-            number
-            for number in ancestry.migrated_rounds
-            if deleted_count <= number < roster.oldest_record_round
-        ),
-        *range(roster.oldest_record_round, roster.pruned_round_count),
-    ]
+def list_kept_records(ledger: Ledger) -> range:
+    """Return the pruned rounds whose records stay."""
+    return range(ledger.roster.oldest_record_round, ledger.roster.pruned_round_count)
 
 
 def create_plan(
@@ -242,7 +230,6 @@ def create_plan(
     }
     roster = ledger.roster
     tracked_rounds = range(roster.oldest_record_round, parent_round + 1)
-    retained_rounds = {*list_kept_records(ledger), *tracked_rounds}
     return RecoveryPlan(
         survivors=sorted(report.peer_id for report in all_reports),
         intact=[report.peer_id for report in reports if report.is_intact],
@@ -256,7 +243,7 @@ def create_plan(
         source=source.peer_id,
         voted_record_hash=voted_record_hash,
         model_round=max(held_rounds, default=None),
-        missing_rounds=sorted(retained_rounds - stored_rounds),
+        missing_rounds=sorted(set(tracked_rounds) - stored_rounds),
         unarchived_rounds=sorted(number for number in recent_rounds if number in tracked_rounds),
         fork=fork,
         leaving=tuple(leaving),
@@ -266,7 +253,7 @@ def create_plan(
         ),
         adopted_timeline_ids=tuple(sorted({item.timeline.id for item in all_reports if item.timeline})),
         unverified_rounds=tuple(
-            sorted(number for number in stored_rounds.difference(held_rounds) if number in retained_rounds)
+            sorted(number for number in stored_rounds.difference(held_rounds) if number in tracked_rounds)
         ),
     )
 

@@ -86,6 +86,7 @@ async def check_migrated_survivors(
     """
     newest = max(reports, key=lambda report: report.round)
     first_round = min(parent.ancestry.first_round, newest.round)
+    oldest_round = parent.roster.oldest_record_round
 
     def list_known_rounds(report: StoreReport) -> set[int]:
         return {
@@ -108,7 +109,8 @@ async def check_migrated_survivors(
         for number in list_known_rounds(report)
         if number > 0
     }
-    for report in (item for item in reports if item.latest_round < first_round):
+    # A survivor whose rounds are all pruned sets them aside when it adopts the recovery.
+    for report in (item for item in reports if oldest_round <= item.latest_round < first_round):
         for number in sorted(list_known_rounds(report) & holders.keys(), reverse=True):
             own_hash, other_hash = [
                 await fetch_hash(item, number) for item in (report.peer_id, holders[number])

@@ -269,7 +269,7 @@ def _list_own_problems(status: Status) -> list[str]:
     if status.is_ancestry_unproven:
         problems.append(
             "no reachable record shows that this peer's round is in the fleet's history; start its holders, or "
-            "if it was pruned, stop this peer, move state, rounds/ and archive/ into data/abandoned/, and start it"
+            "if they are lost, stop this peer, move state, rounds/ and archive/ into data/abandoned/, and start it"
         )
     return problems or (["this peer is recovering"] if status.state == "recovering" else [])
 
