@@ -119,9 +119,6 @@ class VirtualDisk:
         self._begin_read()
         return self.files.get_inode(path).identity
 
-    def get_location(self) -> str:
-        return "data"
-
     def is_shared(self, path: str) -> bool:
         self._begin_read()
         inode = self.files.get_file(path)

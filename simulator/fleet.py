@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from functools import partial
 from typing import TextIO
 
+import msgspec
 import numpy as np
 import safetensors.numpy
 
@@ -25,6 +26,7 @@ from simulator.network import VirtualNetwork
 
 TENSOR_NAME = "weights"
 MAX_EVENTS_PER_PEER_SECOND = 10_000
+CREATION_UNIX_TIME = 1_800_000_000.0
 
 
 class Fleet:
@@ -58,6 +60,7 @@ class Fleet:
         chunk_size = 8 * -(-len(self.initial_model) // (8 * config.chunk_count))
         fleet_id = self.create_rng("fleet id").randbytes(16)
         self.genesis = Genesis.create(fleet_id, self.roster, self.initial_model, chunk_size)
+        self.genesis = msgspec.structs.replace(self.genesis, creation_time=CREATION_UNIX_TIME)
         self.network = VirtualNetwork(self.scheduler, config, self.create_rng("network"))
         self.all_hosts = [
             Host(self, member, self.create_rng(member.name)) for member in config.create_members()
@@ -79,6 +82,10 @@ class Fleet:
     @property
     def now(self) -> float:
         return self.scheduler.now
+
+    @property
+    def unix_time(self) -> float:
+        return CREATION_UNIX_TIME + self.now
 
     @property
     def settings(self) -> Settings:

@@ -44,6 +44,8 @@ class Machine(abc.ABC):
         self.disk.files.replace_files({UNUSED_MARKER: b""})
         self.keyring = SimulatedKeyring(member.id)
         """Like the credentials, it is outside the store and survives every disk fault."""
+        self.wall_clock_offset = 0.0
+        """Seconds by which the wall clock is ahead of Fleet.unix_time. It survives every other fault."""
         self.is_running = False
         """True also while the process is paused."""
         self._fleet = fleet
@@ -94,6 +96,7 @@ class Machine(abc.ABC):
                 self.disk,
                 rng,
                 self.keyring,
+                lambda: fleet.unix_time + self.wall_clock_offset,
             )
         )
         self._load_key()

@@ -43,6 +43,7 @@ class PeerContext:
         disk: Disk,
         rng: random.Random,
         keyring: Keyring,
+        get_unix_time: Callable[[], float],
     ) -> None:
         self.peer_id = peer_id
         self.genesis = genesis
@@ -67,6 +68,8 @@ class PeerContext:
         self.write_failures = WriteFailures()
         self.rng = rng
         self.keyring = keyring
+        self.get_unix_time = get_unix_time
+        """The wall clock. Only the founding of a fleet reads it (rule S10), never a timeout or a vote."""
         self.tasks = TaskOwner()
         self.messenger = Messenger(peer_id, network, self.tasks, self, self.settings.request_timeout, keyring)
         self.transfer_engine = TransferEngine(

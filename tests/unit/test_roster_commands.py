@@ -22,6 +22,7 @@ from hubfleet.provisioning.fleet import build_roster, create_fleet
 from hubfleet.provisioning.peer_directory import PeerConfig, PeerDirectory
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow, validate_settings
+from tests.unit.core.builders import create_ledger
 from tests.unit.test_provisioning import MODEL
 
 ROSTER = build_roster([InventoryRow(f"p{index}", "a", f"host{index}:7000") for index in range(5)], Settings())
@@ -80,15 +81,15 @@ def test_token_that_fits_no_header_is_refused_without_showing_it(token, tmp_path
     assert "secret" not in str(error.value)
 
 
-def test_rejected_token_after_the_first_offer_leaves_the_outcome_unknown():
+def test_rejected_token_after_the_first_offer_leaves_the_outcome_unknown(tmp_path):
     client = Mock()
     client.submit_change.side_effect = [
         ChangeView("pending", waiting_for="round 1"),
         ConfigurationError("401"),
     ]
-    admin = SimpleNamespace(sign=lambda purpose, data: b"")
+    admin = SimpleNamespace(sign=lambda purpose, data: b"", path=tmp_path)
     with pytest.raises(UnavailableError, match="may still commit"):
-        commit_change(client, admin, SimpleNamespace(roster=ROSTER, round=0), removed=(0,))
+        commit_change(client, admin, create_ledger(ROSTER), removed=(0,))
 
 
 def test_replacement_into_another_output_directory_keeps_the_api_address(tmp_path):

@@ -8,13 +8,14 @@ from typing import Annotated, Any, TypeAlias
 import typer
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.cli.common import escape_text, print_diagnostic
+from hubfleet.cli.common import escape_text, print_diagnostic, print_warning
 from hubfleet.errors import ConfigurationError, HubfleetError, UnavailableError
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.peer.member_drain import DRAIN_STEP
 from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.admin_record import AdminRecord, update_record
 from hubfleet.provisioning.peer_directory import PeerDirectory
 
 DEFAULT_TIMEOUT_SECONDS = 600.0
@@ -54,6 +55,14 @@ def open_admin_directory(path: Path, peer_directory: Path) -> AdminDirectory:
     return admin
 
 
+def save_observation(admin: AdminDirectory, observed: AdminRecord) -> None:
+    """A failure is only a warning, since the admin directory may be read-only."""
+    try:
+        update_record(admin.path, observed)
+    except (OSError, ConfigurationError) as error:
+        print_warning(f"cannot record the fleet's progress in {admin.path}: {error}")
+
+
 def commit_change(
     client: AdminClient,
     admin: AdminDirectory,
@@ -74,6 +83,7 @@ def commit_change(
         signed = sign_change(ledger.roster, ledger.round, admin.sign, **fields)
     except ValueError as error:
         raise ChangeRefusedError(str(error)) from None
+    save_observation(admin, observed := AdminRecord.from_ledger(ledger))
     deadline, shown = time.monotonic() + timeout, None
     drain_states: set[str] = set()
     unknown_outcome = (
@@ -86,6 +96,8 @@ def commit_change(
                 signed, min(POLL_SECONDS, remaining_seconds), skips_drain, is_repeated=shown is not None
             )
             if view.round is not None:
+                epoch, version = observed.newest_roster
+                save_observation(admin, AdminRecord(epoch.generation, (epoch, version + 1), epoch))
                 return view.round
             waiting_for = str(view.waiting_for)
         except UnavailableError as error:

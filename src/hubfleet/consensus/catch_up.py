@@ -181,7 +181,8 @@ class StartupCatchUp:
         if state.storage_error:
             return StoreKind.FAILING
         if self.quorum_read.result is None and state.is_unused:
-            return StoreKind.UNUSED
+            is_recent = self._context.genesis.is_recent(self._context.get_unix_time())
+            return StoreKind.UNUSED if is_recent else StoreKind.EXPIRED
         return None
 
     def _on_link_up(self, channel: Channel) -> None:

@@ -14,6 +14,7 @@ from hubfleet.consensus.registry import Registry, is_unfounded
 from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, list_bits, make_bitmap
 from hubfleet.ledger.errors import InvalidSignatureError
+from hubfleet.ledger.genesis import Checkpoint
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.ledger.roster import PeerId
 from hubfleet.peer.components import PeerComponents
@@ -51,6 +52,7 @@ class StartReport(msgspec.Struct, frozen=True):
 class StartStatus(msgspec.Struct, frozen=True):
     process_ids: dict[PeerId, bytes]
     """The processes that can found the fleet. Empty if it is founded, and has a quorum."""
+    checkpoint: Checkpoint
 
 
 class StartResult(msgspec.Struct, frozen=True):
@@ -86,7 +88,7 @@ class Founding:
         await self._wait_for_enrolment()
         reports, unanswered = await self._collect_reports(dict.fromkeys(self._context.roster.by_id))
         if self._is_running(reports):
-            return StartStatus({})
+            return StartStatus({}, self._context.ledger.to_checkpoint())
         check_all_running_answered(self._context, unanswered)
         check_roster_is_current(self._context)
         is_complete = len(reports) == len(self._context.roster.members)
@@ -97,7 +99,7 @@ class Founding:
             and (report.can_vote or (report.is_empty and is_complete))
         }
         self._check_founders(make_bitmap(founders))
-        return StartStatus(founders)
+        return StartStatus(founders, self._context.ledger.to_checkpoint())
 
     async def found_fleet(self, order: StartOrder) -> StartResult:
         """Raises InvalidSignatureError, ConflictError or UnavailableError."""

@@ -59,6 +59,7 @@ class Peer:
         disk: Disk,
         rng: random.Random,
         keyring: Keyring,
+        get_unix_time: Callable[[], float],
         sync_files: Callable[[Sequence[str]], None] = lambda subdirectories: None,
     ) -> None:
         """sync_files is PeerDirectory.sync_files, for a disk to which other programs can copy files."""
@@ -67,7 +68,7 @@ class Peer:
         self._sync_files = sync_files
         self._network = network
         self.genesis = genesis
-        self._context = context = PeerContext(peer_id, genesis, network, disk, rng, keyring)
+        self._context = context = PeerContext(peer_id, genesis, network, disk, rng, keyring, get_unix_time)
         self.components = components = PeerComponents(context, self.layout, genesis.fleet_id)
         self.driver = RoundDriver(components)
         self.changes = Changes(components)

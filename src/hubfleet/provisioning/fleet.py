@@ -5,6 +5,7 @@ import itertools
 import os
 import secrets
 import shutil
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -43,6 +44,7 @@ def create_fleet(
     configs = build_configs(rows, range(len(rows)))
     genesis = Genesis.create(secrets.token_bytes(_FLEET_ID_BYTES), roster, model)
     genesis = msgspec.structs.replace(genesis, statistics=find_statistics(genesis.model_header, model))
+    genesis = msgspec.structs.replace(genesis, creation_time=time.time())
     try:
         with _stage_fleet(output_directory, sync_directory) as staging_directory:
             admin = AdminDirectory(staging_directory / "admin")

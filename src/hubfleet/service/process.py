@@ -5,6 +5,7 @@ import os
 import random
 import socket
 import threading
+import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import AsyncExitStack, contextmanager
 from pathlib import Path
@@ -134,6 +135,7 @@ async def _serve_peer(
             disk,
             random.Random(),
             keyring,
+            time.time,
             directory.sync_files,
         )
         buffer_bytes = max(peer.layout.model_size, peer.layout.vector_size)

@@ -45,9 +45,6 @@ class Disk(Protocol):
     def get_identity(self, path: str) -> str:
         """Return a value that survives rename and reboot, and differs for a copy of the file."""
 
-    def get_location(self) -> str:
-        """Return a value that changes when the data directory is renamed, but not when it is mounted elsewhere."""
-
     def is_shared(self, path: str) -> bool:
         """Return whether a file may have another hard link, or be open or mapped in any process."""
 

@@ -5,7 +5,6 @@ import ctypes
 import errno
 import fcntl
 import os
-import re
 import signal
 import stat
 import struct
@@ -76,14 +75,6 @@ class LocalDisk:
     def get_identity(self, path: str) -> str:
         with self._open_file(path, os.O_RDONLY) as descriptor:
             return _read_identity(descriptor)
-
-    def get_location(self) -> str:
-        path = Path(self._root).resolve()
-        with self._open_file(".", os.O_RDONLY | os.O_DIRECTORY) as descriptor:
-            mount = _find_mount(descriptor)
-        if mount and path.is_relative_to(mount[1]):
-            path = mount[0] / path.relative_to(mount[1])
-        return path.as_uri()  # Escapes the bytes that are not UTF-8.
 
     def is_shared(self, path: str) -> bool:
         """The kernel grants a write lease only on a file that nobody else has open (fcntl(2)).
@@ -196,25 +187,6 @@ class LocalDisk:
             raise
         finally:
             os.close(descriptor)
-
-
-def _find_mount(descriptor: int) -> tuple[Path, Path] | None:
-    """Return the root within its file system and the mount point of the mount of descriptor (proc(5))."""
-    try:
-        match = re.search(
-            rb"^mnt_id:\s*(\d+)", Path(f"/proc/self/fdinfo/{descriptor}").read_bytes(), re.MULTILINE
-        )
-        lines = Path("/proc/self/mountinfo").read_bytes().split(b"\n")
-    except OSError:
-        return None
-
-    def decode_path(field: bytes) -> Path:
-        return Path("/", os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), field)))
-
-    for fields in (line.split(b" ") for line in lines):
-        if match and fields[0] == match[1]:
-            return decode_path(fields[3]), decode_path(fields[4])
-    return None
 
 
 def _read_identity(descriptor: int) -> str:

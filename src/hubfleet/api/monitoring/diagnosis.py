@@ -13,6 +13,7 @@ from hubfleet.api.schema import Status
 from hubfleet.consensus.messages import Condition, Heartbeat
 from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.genesis import FOUNDING_WINDOW_HOURS
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import Roster
 from hubfleet.peer.views import StatusView
@@ -124,6 +125,11 @@ class Observation:
         return self.list_names(set(self.ledger.roster.by_id) - self.decode_peers(self.fleet_status.eligible))
 
     @cached_property
+    def blocking_peers(self) -> list[str]:
+        """The running peers because of which a new fleet cannot found itself."""
+        return sorted(set(self.awaited_peers).intersection(self.list_names(self.live_peers)))
+
+    @cached_property
     def unreachable_sites(self) -> list[str]:
         return _list_sites_without(self.live_peers, self.ledger.roster) if self.fleet_status else []
 
@@ -133,7 +139,7 @@ def diagnose_fleet(observation: Observation) -> Health:
     live_count = len(observation.live_peers) if observation.fleet_status else status.heard_peer_count
     counts = f"hears {live_count:,} of {len(roster.members):,} peers, needs {roster.quorum_size:,}"
     phase, progress = _describe_progress(observation)
-    problems = ([status.fork.summary] if status.fork else []) + _list_own_problems(status)
+    problems = ([status.fork.summary] if status.fork else []) + _list_own_problems(observation)
     if phase not in ("locked_out", "joining"):
         problems += _list_fleet_problems(observation) + _list_limited_peers(observation)
     if observation.is_connecting:
@@ -185,11 +191,7 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
     if observation.status.fork and observation.status.fork.is_stopped:
         return "forked", "this peer is stopped by a fork"
     if observation.status.is_fleet_unfounded:
-        names = format_list(observation.awaited_peers) or "every peer"
-        return (
-            "waiting_for_start",
-            f"the fleet waits for {names}, or for `hubfleet start` if no peer has ever trained",
-        )
+        return "waiting_for_start", _describe_founding(observation)
     if fleet_status is None:
         return "no_coordinator", "no coordinator answers"
     if len(observation.live_peers) < roster.quorum_size:
@@ -225,6 +227,18 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
     return "waiting_for_updates", f"{name} has {updates}, and closes within {time_left}"
 
 
+def _describe_founding(observation: Observation) -> str:
+    if observation.ledger.round:
+        return "the new peers of the recovery wait for `hubfleet start`"
+    if names := format_list(observation.blocking_peers):
+        return (
+            "the fleet waits for `hubfleet start` if no peer has ever trained, since these peers lack an unused "
+            f"data/ from a `hubfleet init` within {FOUNDING_WINDOW_HOURS} hours of their clocks: {names}"
+        )
+    names = format_list(observation.awaited_peers) or "every peer"
+    return f"the fleet waits for {names}, or for `hubfleet start` if no peer has ever trained"
+
+
 def _explain_missing_voters(observation: Observation) -> list[str]:
     """Name the peers that answer without a vote and report no cause, and then the next step."""
     assert observation.fleet_status is not None
@@ -245,7 +259,8 @@ def _explain_missing_voters(observation: Observation) -> list[str]:
     return clauses
 
 
-def _list_own_problems(status: Status) -> list[str]:
+def _list_own_problems(observation: Observation) -> list[str]:
+    status = observation.status
     problems = [
         f"{label}: {cause}"
         for label, cause in (
@@ -259,13 +274,14 @@ def _list_own_problems(status: Status) -> list[str]:
         problems.append(f"{format_count(status.expired_update_count, 'update')} expired on this peer")
     if status.storage_error and status.is_disk_full:
         problems.append("`hubfleet prune` frees space even on a full disk")
-    if status.is_store_unclaimed and status.is_fleet_unfounded:
+    may_found = status.is_fleet_unfounded and not (observation.ledger.round or observation.blocking_peers)
+    if status.is_store_unclaimed and may_found:
         problems.append(
             "if any peer has trained, stop this peer, delete its unused data/ and start it, "
             "or the re-imaged boxes can found the fleet a second time"
         )
-    elif status.is_store_unclaimed:
-        problems.append("this peer's directory is unused or moved, and needs a quorum of started peers")
+    elif status.is_store_unclaimed and not status.is_fleet_unfounded:
+        problems.append("this peer's directory is unused, and needs a quorum of started peers")
     if status.is_ancestry_unproven:
         problems.append(
             "no reachable record shows that this peer's round is in the fleet's history; start its holders, or "

@@ -220,10 +220,9 @@ class FleetStatusExchange:
         failing = quorum_read.failing.get_bitmap(now)
         if not live_peers:
             raise RefusedError("the quorum read has just begun")
-        # An unused store can found a fleet, but is part of no later quorum (rule S10).
-        eligible = (
-            live_peers if self._components.catch_up.is_unfounded else quorum_read.intact.get_bitmap(now)
-        )
+        eligible = quorum_read.intact.get_bitmap(now)
+        if self._components.catch_up.is_unfounded:  # An unused store is part of no later quorum (rule S10).
+            eligible = live_peers & ~quorum_read.expired.get_bitmap(now)
         return FleetStatus(
             self._context.ledger.round + 1,
             encode_bitmap(live_peers),
