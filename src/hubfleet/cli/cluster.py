@@ -104,7 +104,9 @@ def run_local_fleet(
                 reporter.start()
                 monitor = FleetMonitor(processes, reporter)
                 start_round = None if fleet.is_resumed else 0
-                is_interrupted = asyncio.run(run_until_signal(monitor.run(start_round, rounds)))
+                is_interrupted = asyncio.run(
+                    run_until_signal(monitor.run(start_round, rounds), has_blocking_output=True)
+                )
         finally:
             reporter.finish()
     # Without --rounds, a signal is the ordinary way to stop.

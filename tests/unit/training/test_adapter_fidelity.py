@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.model.files import validate_model
 from hubfleet.training.flower import FlowerTrainer
 from hubfleet.training.trainer import FitContext
 
@@ -112,3 +113,39 @@ def test_flower_client_with_a_nan_loss_still_trains():
     )
     result = FlowerTrainer(client).fit({"parameter_0": np.zeros(1)}, CONTEXT)
     assert (result.sample_count, result.metrics["accuracy"]) == (100, 1)
+
+
+@pytest.mark.parametrize("is_zip_archive", [False, True])
+def test_file_from_torch_save_is_named(torch, tmp_path, is_zip_archive):
+    path = tmp_path / "model.pt"
+    torch.save(torch.nn.Linear(1, 1).state_dict(), path, _use_new_zipfile_serialization=is_zip_archive)
+    with pytest.raises(ConfigurationError, match=r"as from torch\.save; use safetensors"):
+        validate_model(path.read_bytes())
+
+
+def test_flower_client_evaluates_each_committed_round_under_its_number():
+    calls = []
+
+    def record_call(method_name, parameters, config):
+        calls.append((method_name, config["server_round"], parameters[0].item()))
+
+    client = SimpleNamespace(
+        fit=lambda *arguments: record_call("fit", *arguments) or (arguments[0], 1, {}),
+        evaluate=lambda *arguments: record_call("evaluate", *arguments) or (0.0, 1, {}),
+    )
+    trainer = FlowerTrainer(client)
+    for base_round in (0, 1, 5):
+        trainer.fit({"parameter_0": np.float32([base_round])}, FitContext(base_round, "peer0", "yard000"))
+    assert calls == [("fit", 1, 0), ("evaluate", 1, 1), ("fit", 2, 1), ("evaluate", 5, 5), ("fit", 6, 5)]
+
+
+@pytest.mark.parametrize(
+    "evaluate",
+    [lambda *_: 1 / 0, lambda *_: None, lambda *_: (1.0, None, {}), lambda *_: (1.0, 5, None)],
+    ids=["exception", "no result", "no count", "no metrics"],
+)
+def test_failed_flower_evaluation_omits_only_its_metrics(evaluate, caplog):
+    client = SimpleNamespace(fit=lambda parameters, _: (parameters, 100, {"loss": 2}), evaluate=evaluate)
+    result = FlowerTrainer(client).fit({"parameter_0": np.zeros(1)}, CONTEXT)
+    assert (result.sample_count, result.metrics) == (100, {"train_loss": 2})
+    assert "evaluate failed on round 1" in caplog.text
