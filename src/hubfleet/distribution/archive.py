@@ -181,13 +181,6 @@ class Archive:
         is_lost = self._holders.is_lost
         return self._placement.select_holders(round_number, lambda item: not is_lost(item) and is_able(item))
 
-    def _select_reachable_holders(self, round_number: int, is_able: Callable[[int], bool]) -> list[int]:
-        is_down = self._holders.is_down
-        holders = self._placement.select_holders(
-            round_number, lambda item: not is_down(item) and is_able(item)
-        )
-        return holders[:MIN_COPY_COUNT]
-
     def _is_first_holder(self, round_number: int) -> bool:
         """Disk space is left out, since peers learn of it at different times and must agree on this."""
         return self._select_present_holders(round_number, lambda _: True)[:1] == [self._context.peer_id]
@@ -335,9 +328,9 @@ class Archive:
         }
         return [number for number in self._list_own_rounds() if number not in self._declined_rounds]
 
-    async def _check_holders(self) -> list[int]:
-        """Have the holders fetch what they lack. Return the rounds with fewer than MIN_COPY_COUNT reachable copies."""
-        underreplicated_rounds, surplus_rounds = [], []
+    async def _check_holders(self) -> dict[int, set[int]]:
+        """Have the holders fetch what they lack. Return the holders of each round below MIN_COPY_COUNT copies."""
+        underreplicated_rounds, surplus_rounds = {}, []
         for rounds in split_rounds(self._list_due_rounds()):
             decliner_counts: dict[int, int] = {}
             results = await self._holders.request_copies(
@@ -345,8 +338,8 @@ class Archive:
             )
             for number, states in results.items():
                 own_copies = [self._context.peer_id] if self._copies.has_trusted_files(number) else []
-                if len({*list_confirmed_holders(states), *own_copies}) < MIN_COPY_COUNT:
-                    underreplicated_rounds.append(number)
+                if len(confirmed := {*list_confirmed_holders(states), *own_copies}) < MIN_COPY_COUNT:
+                    underreplicated_rounds[number] = confirmed
                 elif self._is_surplus(number, states):
                     surplus_rounds.append(number)
                 elif (
@@ -359,17 +352,27 @@ class Archive:
         self._surplus_changed.notify()
         return underreplicated_rounds
 
-    async def _repair_underreplicated_rounds(self, rounds: list[int]) -> None:
-        """Only MIN_COPY_COUNT copies are made, since the unreachable holders usually return."""
+    async def _repair_underreplicated_rounds(self, confirmed: dict[int, set[int]]) -> None:
+        """Add to the confirmed holders of each round only up to MIN_COPY_COUNT, since the others usually return."""
         holders = self._holders
+
+        def select_holders(round_number: int, is_able: Callable[[int], bool]) -> list[int]:
+            by_id, kept = self._context.roster.all_by_id, sorted(filter(is_able, confirmed[round_number]))
+            others = self._placement.select_holders(
+                round_number, lambda item: not holders.is_down(item) and is_able(item)
+            )
+            others.sort(key=lambda item: by_id[item].site in {by_id[holder].site for holder in kept})
+            return list(dict.fromkeys(kept + others))[:MIN_COPY_COUNT]
+
         failing_peers = list(holders.failing_since)
         while any(item in holders.failing_since and not holders.is_down(item) for item in failing_peers):
             await asyncio.sleep(self._context.heartbeat_interval)
         await holders.probe_failing_peers()
-        for group in split_rounds(rounds):
+        counts = {number: len(peer_ids) for number, peer_ids in confirmed.items()}
+        for group in split_rounds(sorted(counts, key=counts.__getitem__)):
             if holders.has_quorum_contact():
                 await holders.request_copies(
-                    group, self._select_reachable_holders, is_urgent=True, is_repair=True, skips_failing=True
+                    group, select_holders, is_urgent=True, copy_counts=counts, skips_failing=True
                 )
 
     def _is_surplus(self, round_number: int, states: dict[int, CopyState]) -> bool:

@@ -230,6 +230,7 @@ class ArchiveCopies:
                 verified_since,
                 start_time,
                 request.is_required and _secures_min_copies(request),
+                request.copy_counts.get(number, math.inf),
             )
             for number in request.rounds
         }

@@ -49,8 +49,12 @@ class KeepRounds(Message, frozen=True):
     """Keep the copies until the roster changes, also if it names other holders now."""
     sources: dict[RoundNumber, PeerId] = msgspec.field(default_factory=dict)
     """A peer that has the round. The default is the sender."""
-    is_repair: bool = False
-    """The rounds have fewer than MIN_COPY_COUNT reachable copies."""
+    copy_counts: dict[RoundNumber, int] = msgspec.field(default_factory=dict)
+    """For a repair, the reachable copies of each round, which are fewer than MIN_COPY_COUNT."""
+
+    @property
+    def is_repair(self) -> bool:
+        return bool(self.copy_counts)
 
 
 HolderSelector: TypeAlias = Callable[[int, Callable[[int], bool]], list[int]]
@@ -135,7 +139,7 @@ class ArchiveHolders:
         verified_since: float | None = None,
         is_urgent: bool = False,
         is_pinned: bool = False,
-        is_repair: bool = False,
+        copy_counts: Mapping[int, int] | None = None,
         sources: Mapping[int, int] | None = None,
         skips_failing: bool = False,
         decliner_counts: dict[int, int] | None = None,
@@ -163,7 +167,7 @@ class ArchiveHolders:
                     is_urgent,
                     is_pinned,
                     {number: sources[number] for number in numbers} if sources else {},
-                    is_repair,
+                    {number: copy_counts[number] for number in numbers} if copy_counts else {},
                 )
                 answer = await self._send_request(peer_id, request) or answer
             for number, state in zip(numbers, answer, strict=True):

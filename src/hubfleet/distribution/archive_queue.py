@@ -24,10 +24,12 @@ class Job:
     """A verification that began at or after this time need not be repeated."""
     request_time: float
     may_use_working_space: bool = False
+    copy_count: float = math.inf
+    """The reachable copies of the round, if this is a repair."""
 
 
 class PacedQueue:
-    """Runs one job at a time: the urgent ones first, and otherwise in the order of their first request."""
+    """Runs one job at a time: the urgent ones first, by copy_count, and otherwise by their first request."""
 
     def __init__(
         self,
@@ -47,6 +49,7 @@ class PacedQueue:
         if known := self.jobs.get(round_number):
             job.is_urgent |= known.is_urgent
             job.may_use_working_space |= known.may_use_working_space
+            job.copy_count = min(job.copy_count, known.copy_count)
             job.verified_since = max(job.verified_since, known.verified_since)
         if known or len(self.jobs) < MAX_JOB_COUNT * (1 + job.is_urgent):
             self.jobs[round_number] = job
@@ -57,7 +60,8 @@ class PacedQueue:
         resume_time = -math.inf
         while True:
             settings, start_time = self._context.settings, get_time()
-            round_number = next((number for number, job in self.jobs.items() if job.is_urgent), None)
+            urgent_rounds = (number for number, job in self.jobs.items() if job.is_urgent)
+            round_number = min(urgent_rounds, key=lambda number: self.jobs[number].copy_count, default=None)
             if round_number is None and start_time >= resume_time:
                 round_number = next(iter(self.jobs), None)
             if round_number is None:
