@@ -18,8 +18,6 @@ class RosterVersion:
     """The names of the peers whose unsettled updates the operator accepted to lose through this change."""
     lost_copies: frozenset[tuple[Host, str]] = frozenset()
     """The host and the path of each file that a fault had removed when the change was signed."""
-    extends_window: bool = False
-    """No update expires with the round before first_round."""
 
     @cached_property
     def names(self) -> frozenset[str]:
@@ -49,14 +47,10 @@ class Membership:
         return [self.versions[-1], *self.pending.values()]
 
     def get_max_staleness(self, round_number: int) -> int:
-        """Return the highest staleness that round_number can include."""
-        version = self.get_version(round_number)
-        if version.extends_window and version.first_round == round_number:
-            return max(version.settings.max_staleness, self.get_max_staleness(round_number - 1) + 1)
-        return version.settings.max_staleness
+        return self.get_version(round_number).settings.max_staleness
 
     def get_last_round(self, base_round: int) -> int:
-        """Return the round before the first one whose max_staleness excludes an update of base_round."""
+        """Return the round with which base_round leaves the staleness window."""
         round_number = base_round + 1
         while round_number < self.versions[-1].first_round:
             if round_number - base_round > self.get_max_staleness(round_number + 1):

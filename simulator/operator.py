@@ -115,7 +115,6 @@ class Operator:
                 for path in host.destroyed_paths
                 if not host.disk.files.find_inode(path)
             ),
-            extends_window=(settings or fleet.settings).max_staleness >= fleet.settings.max_staleness,
             abandoned_owners=frozenset(fleet.all_hosts[item].name for item in change.abandoned_update_owners),
         )
         fleet.record_event(

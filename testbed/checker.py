@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Iterator
 
 from hubfleet.audit.checks import RoundClaim, Violation, check_agreement, check_ledger
-from testbed.history import History, Submission
+from testbed.history import History
 from testbed.scenario import Deadlines
 from testbed.timeline import Timeline
 
@@ -19,11 +19,11 @@ def check_history(history: History, deadlines: Deadlines) -> list[Violation]:
     return [
         *history.violations,
         *check_agreement([*history.claims, *ledger_claims]),
-        *check_ledger(rounds, history.site_by_peer, history.max_staleness),
+        *check_ledger(rounds, history.site_by_peer),
         *check_minority_stalls(history, timeline),
         *check_rounds_saved(history),
         *check_included_were_submitted(history),
-        *check_acknowledged_are_included(history, timeline, deadlines.catch_up),
+        *check_acknowledged_are_included(history),
         *check_rounds_monotonic(history),
         *check_catch_up(history, timeline, deadlines.catch_up),
         *check_commit_gaps(history, timeline, deadlines.commit_gap),
@@ -65,10 +65,8 @@ def check_included_were_submitted(history: History) -> Iterator[Violation]:
                 yield Violation("P3", "unknown_update", message)
 
 
-def check_acknowledged_are_included(
-    history: History, timeline: Timeline, catch_up_deadline: float
-) -> Iterator[Violation]:
-    """Every update of the load is valid, so only lost copies or a long outage excuse leaving it out."""
+def check_acknowledged_are_included(history: History) -> Iterator[Violation]:
+    """Every update of the load is valid, so only lost copies excuse leaving it out."""
     round_by_id = {u.update_id: view.round for view in history.rounds.values() for u in view.updates}
     for submission in history.submissions:
         update_id, state = submission.update_id, submission.final_state
@@ -83,19 +81,10 @@ def check_acknowledged_are_included(
             is_lost = history.destroyed_copy_counts.get(update_id, 0) >= ACKNOWLEDGED_COPY_COUNT
             if is_lost and not state.holders:
                 continue
-            if state.reason == "expired" and _may_expire(submission, history, timeline, catch_up_deadline):
+            if state.reason == "expired" and history.destroyed_copy_counts.get(update_id):
                 continue
             message = f"update {update_id} of {submission.peer} was acknowledged, and ended as {state}"
             yield Violation("P3", "update_included", message)
-
-
-def _may_expire(submission: Submission, history: History, timeline: Timeline, deadline: float) -> bool:
-    """Return whether the window closed before the peer had deadline seconds of connection to a majority."""
-    expiry_time = history.first_report_times.get(submission.base_round + history.max_staleness + 1)
-    return expiry_time is not None and all(
-        min(end, expiry_time) - max(start, submission.time) < deadline
-        for start, end in timeline.list_majority_intervals(submission.peer)
-    )
 
 
 def check_rounds_monotonic(history: History) -> Iterator[Violation]:

@@ -41,8 +41,7 @@ def wait_until_settled(state: RunState, load: Load, timeout: float) -> None:
 
     def is_pending(submission: Submission) -> bool:
         is_lost = history.destroyed_copy_counts.get(submission.update_id, 0) >= ACKNOWLEDGED_COPY_COUNT
-        has_expired = max(history.rounds, default=0) > submission.base_round + history.max_staleness
-        return submission.update_id is not None and not is_lost and not has_expired
+        return submission.update_id is not None and not is_lost
 
     while time.monotonic() < deadline:
         read_ledger(state)

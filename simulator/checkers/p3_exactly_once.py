@@ -17,7 +17,11 @@ from simulator.history import Submission
 from simulator.host import Host
 
 MAX_MISSED_ROUNDS = 1
-"""An update may expire only if it was reachable throughout at most this many fault-free rounds."""
+"""An update whose owner has lost its copy may expire if it was reachable in at most this many fault-free rounds."""
+REFUSED_LATER_KEY_COUNT = 16
+"""An owner takes no update that has this many later ones."""
+CLOSING_LATER_KEY_COUNT = 24
+"""A key closes once this many later ones of its owner are settled, and have left the staleness window."""
 
 
 @dataclass
@@ -49,6 +53,8 @@ class ExactlyOnceChecker(Checker):
         self._included_ids: dict[tuple[str, int], str] = {}
         self.rejections: dict[str, tuple[int, str]] = {}
         """The round and the reason of each update id that a record rejects."""
+        self._settling_rounds: dict[int, dict[int, int]] = {}
+        """By peer id and base round, the round that has included or rejected the key."""
         self._unsettled: dict[str, Acknowledgement] = {}
         self._weights = np.zeros(fleet.config.coordinate_count)
         self._limits = LimitModel(fleet)
@@ -88,8 +94,17 @@ class ExactlyOnceChecker(Checker):
             is_justified = self.is_outcome_pruned(submission)
         else:
             is_in_future = submission.base_round > host.reported_round
+            is_too_old = decided_round >= self.fleet.membership.get_last_round(submission.base_round)
+            later_count = sum(
+                peer == submission.peer and base_round > submission.base_round
+                for peer, base_round in self.history.submissions
+            )
+            acknowledgement = self.acknowledgements.get(submission.update_id or "")
+            is_new = acknowledgement is None or not self._has_owner_kept_copy(acknowledgement)
             is_justified = (
-                not host.is_enrolled or is_in_future or decided_round >= self._get_last_round(submission)
+                not host.is_enrolled
+                or is_in_future
+                or (is_new and (is_too_old or later_count >= REFUSED_LATER_KEY_COUNT))
             )
         if not is_justified:
             self.report_violation(f"the valid {submission} was refused: {error!r}")
@@ -114,8 +129,8 @@ class ExactlyOnceChecker(Checker):
                 and host.is_intact
                 for host in acknowledgement.list_surviving_holders()
             )
-            is_in_window = round_number <= self._get_last_round(acknowledgement.submission)
-            if is_reachable and is_in_window and acknowledgement.time < previous.time:
+            is_open = round_number <= self.get_closing_round(acknowledgement.submission)
+            if is_reachable and is_open and acknowledgement.time < previous.time:
                 acknowledgement.missed_rounds += (round_number,)
 
     def check_round_view(self, host: Host, view: RoundView) -> None:
@@ -133,7 +148,7 @@ class ExactlyOnceChecker(Checker):
                     f"round {view.round} includes {update.update_id}, and round "
                     f"{self.included_rounds[other_id]} includes {other_id} under the same key"
                 )
-            elif not update.base_round < view.round <= self._get_last_round(submission):
+            elif not update.base_round < view.round <= self.get_closing_round(submission):
                 self.report_violation(f"round {view.round} includes {update} with staleness {staleness}")
             elif not math.isclose(
                 update.weight, update.clip_factor * update.capped_sample_count / math.sqrt(1 + staleness)
@@ -141,10 +156,17 @@ class ExactlyOnceChecker(Checker):
                 self.report_violation(f"round {view.round} gives the wrong weight to {update}")
             self._included_ids[key] = update.update_id
             self.included_rounds[update.update_id] = view.round
-            self._unsettled.pop(update.update_id, None)
+            self._note_settlement(update.update_id, view.round)
         for rejection in view.rejected:
             self.rejections[rejection.update_id] = view.round, rejection.reason
-            self._unsettled.pop(rejection.update_id, None)
+            self._note_settlement(rejection.update_id, view.round)
+
+    def _note_settlement(self, update_id: str, round_number: int) -> None:
+        peer_id, base_round = map(int, update_id.split("-")[:2])
+        earlier_round = self._settling_rounds.setdefault(peer_id, {}).setdefault(base_round, round_number)
+        if earlier_round != round_number:
+            self.report_violation(f"rounds {earlier_round} and {round_number} settle the key of {update_id}")
+        self._unsettled.pop(update_id, None)
 
     def check_model(self, host: Host, view: RoundView, model: Buffer) -> None:
         """Compare the weights with an independent computation of the aggregation formula."""
@@ -193,9 +215,15 @@ class ExactlyOnceChecker(Checker):
                 self.report_violation(
                     f"{update_id} was acknowledged at {acknowledgement.time:.3f} s, stored only on {holders}"
                 )
-            if update_id in self.rejections and abs(acknowledgement.submission.value) < 1e38:
-                reason = self.rejections[update_id][1]
-                self.report_violation(f"a record rejects the valid {acknowledgement.submission}: {reason}")
+            if detail == "lost":
+                if surviving := acknowledgement.list_surviving_holders():
+                    self.report_violation(
+                        f"a record rejects {update_id} as lost, although {surviving} have it"
+                    )
+            elif update_id in self.rejections and abs(acknowledgement.submission.value) < 1e38:
+                self.report_violation(f"a record rejects the valid {acknowledgement.submission}: {detail}")
+            if detail == "expired" and self._has_owner_kept_copy(acknowledgement):
+                self.report_violation(f"{update_id} expired, although its owner has kept its store")
             if detail == "expired" and len(acknowledgement.missed_rounds) > MAX_MISSED_ROUNDS:
                 self.report_violation(
                     f"{update_id} expired, although a copy on {holders} was reachable throughout "
@@ -220,9 +248,21 @@ class ExactlyOnceChecker(Checker):
             if rejected_id.startswith(key_prefix) and round_number <= as_of_round:
                 return "rejected", reason if rejected_id == update_id else "superseded"
         return (
-            ("rejected", "expired") if as_of_round >= self._get_last_round(submission) else ("deferred", None)
+            ("rejected", "expired")
+            if as_of_round >= self.get_closing_round(submission)
+            else ("deferred", None)
         )
 
-    def _get_last_round(self, submission: Submission) -> int:
-        """Return the last round that can include submission."""
-        return self.fleet.membership.get_last_round(submission.base_round)
+    def _has_owner_kept_copy(self, acknowledgement: Acknowledgement) -> bool:
+        owner = self.fleet.hosts_by_name[acknowledgement.submission.peer]
+        return owner.damage_count == acknowledgement.damage_counts.get(owner, 0)
+
+    def get_closing_round(self, submission: Submission) -> float:
+        """Return the last round that can include submission, by the rounds seen so far. Usually infinite."""
+        settling_rounds = self._settling_rounds.get(self.fleet.hosts_by_name[submission.peer].id, {})
+        later = [item for item in settling_rounds.items() if item[0] > submission.base_round]
+        if len(later) < CLOSING_LATER_KEY_COUNT:
+            return math.inf
+        get_last_round = self.fleet.membership.get_last_round
+        rounds = sorted(max(number, get_last_round(base_round)) for base_round, number in later)
+        return rounds[CLOSING_LATER_KEY_COUNT - 1]

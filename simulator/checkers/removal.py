@@ -46,7 +46,7 @@ class RemovalChecker(Checker):
             for host in holders
             if host in previous.hosts
         )
-        return not is_accepted and removal.first_round <= membership.get_last_round(submission.base_round)
+        return not is_accepted and removal.first_round <= self._exactly_once.get_closing_round(submission)
 
 
 def _get_key(update_id: str) -> str:

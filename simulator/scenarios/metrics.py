@@ -21,8 +21,6 @@ OPERATORS: dict[str, Callable[[float, float], bool]] = {
     ">=": operator.ge,
     ">": operator.gt,
 }
-REPORT_SECONDS = 0.1
-"""The time in which the report of an acknowledged update reaches the coordinator."""
 
 
 @expression
@@ -264,11 +262,7 @@ class SilentPeerCount(Metric):
 
 @expression
 class PendingCount(Metric):
-    """The updates of hosts that were acknowledged between the marks since and until, and are in no record.
-
-    Promise P3 exempts an update that is acknowledged while its last round closes. That is taken to be from
-    REPORT_SECONDS before the hubs last exchanged payload for that round's model, which follows the close.
-    """
+    """The updates of hosts that were acknowledged between the marks since and until, and are in no record."""
 
     hosts: Hosts
     since: str = "start"
@@ -278,25 +272,9 @@ class PendingCount(Metric):
         start_time, end_time = (context.checkpoints[name].time for name in (self.since, self.until))
         included_ids = context.simulation.monitor.exactly_once.included_rounds
         return sum(
-            start_time < item.time <= end_time and key not in included_ids and not _is_exempt(context, item)
+            start_time < item.time <= end_time and key not in included_ids
             for key, item in _get_acknowledgements(context, self.hosts).items()
         )
-
-
-def _is_exempt(context: Context, item: Acknowledgement) -> bool:
-    last_round = context.simulation.membership.get_last_round(item.submission.base_round)
-    if last_round > context.history.latest_round:
-        return False
-    view = context.get_view(last_round)
-    store_time = context.observer.model_times[last_round, view.model_hash]
-    exchange_times = [
-        transfer.time
-        for transfer in context.observer.transfers
-        if view.updates  # An empty round has no sums.
-        and _get_commit_time(context, last_round - 1) < transfer.time < store_time
-        and {transfer.source.name, transfer.destination.name} <= set(view.hubs)
-    ]
-    return item.time + REPORT_SECONDS > max(exchange_times, default=store_time)
 
 
 @expression

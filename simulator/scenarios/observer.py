@@ -30,8 +30,6 @@ class Observer(Checker):
         self.interrupts_on_transfer = False
         self.control_bytes: Counter[Host] = Counter()
         """By destination, the bytes of the frames without a payload from other sites."""
-        self.model_times: dict[tuple[int, str], float] = {}
-        """By round number and model hash, when a disk first stored that model."""
         self.last_store_times: dict[int, float] = {}
         """By round number, when a disk last stored any model for it."""
         self.plans: defaultdict[int, list[Plan]] = defaultdict(list)
@@ -72,6 +70,5 @@ class Observer(Checker):
 
     def _record_model(self, host: Host, path: str) -> None:
         if key := store.parse_model_path(path):
-            self.model_times.setdefault(key, self.fleet.now)
             self.last_store_times[key[0]] = self.fleet.now
             self.fleet.scheduler.interrupt()

@@ -70,7 +70,7 @@ def test_ledgers_of_both_releases_skip_to_the_same_rosters(fixture_name):
 
 def test_later_prune_does_not_claim_records_that_a_legacy_prune_deleted():
     ledger = read_ledger("store-v2-window-pruned")
-    assert ledger.expiring_base_round == 5 < ledger.roster.oldest_record_round == 6
+    assert ledger.settled.oldest_base_round == 5 < ledger.roster.oldest_record_round == 6
 
     assert commit_round(ledger, pruned_round_count=8).roster.oldest_record_round == 6
 

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from hubfleet.peer.absent_holders import CopyLossTracker
 
 from hubfleet.aggregation import vector_store
 from hubfleet.aggregation.vector_store import VectorStore
@@ -15,7 +16,6 @@ from hubfleet.distribution.archive_drain import ArchiveDrain, DrainReport
 from hubfleet.distribution.archive_space import ArchiveSpace
 from hubfleet.integrity.checksum import Projector
 from hubfleet.integrity.faults import FaultTable
-from hubfleet.peer.absent_holders import CopyLossTracker
 from hubfleet.peer.member_drain import MemberDrain
 from hubfleet.peer.peer import Peer
 from hubfleet.storage import durable

@@ -1,11 +1,11 @@
 """A removal relies only on current answers, and on no guess about the content of a disk that does not answer."""
 
 import pytest
+from hubfleet.peer.absent_holders import INCARNATION_PATH
 
 from hubfleet.distribution import placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
-from hubfleet.peer.absent_holders import INCARNATION_PATH
 from simulator import store
 from simulator.history import Submission
 from tests.simulation import test_removal_checks

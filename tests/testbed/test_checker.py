@@ -151,12 +151,15 @@ def test_dropped_update_fails_unless_both_copies_were_destroyed() -> None:
     assert list_failed_checks(history) == set()
 
 
-def test_expired_update_fails_unless_its_peer_was_away() -> None:
+def test_expired_update_fails_unless_a_copy_was_destroyed() -> None:
     history = create_history()
     leave_out_update(history, UpdateView(9, "rejected", reason="expired"))
     assert list_failed_checks(history) == {"update_included"}
 
     add_fault(history, 255, 495, paused=frozenset("e"))
+    assert list_failed_checks(history) == {"update_included"}
+
+    history.destroyed_copy_counts = {item.update_id: 1 for item in history.submissions}
     assert list_failed_checks(history) == set()
 
 

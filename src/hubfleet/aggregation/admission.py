@@ -65,15 +65,10 @@ class BatchAdmission:
         self._owners: dict[UpdateKey, bytes] = {}
         self.returned_updates: dict[UpdateKey, MeasuredUpdate] = {}
         """The updates of the batches that return_mixed_batches removed, until they are accepted again."""
-        self.announced_peers = 0
-        self._announced: dict[bytes, Manifest] = {}
 
     @property
     def returned_peers(self) -> int:
         return make_bitmap(peer_id for peer_id, _ in self.returned_updates)
-
-    def has_key(self, key: UpdateKey) -> bool:
-        return key in self._owners
 
     def add(self, manifest: Manifest) -> list[UpdateKey]:
         """Accept manifest, or return the keys that are settled, invalid, separated or in another accepted batch."""
@@ -88,39 +83,19 @@ class BatchAdmission:
                 self.returned_updates.pop(key, None)
         return conflicts
 
-    def announce_batch(self, manifest: Manifest) -> None:
-        """Note a batch that is still being uploaded, for separate_announced_updates."""
-        self._announced[manifest.id] = manifest
-        self.announced_peers |= make_bitmap(peer_id for peer_id, _ in manifest.keys)
-
-    def separate_announced_updates(self) -> Limits:
-        """Separate the unusual updates of the announced batches, and return the limits once those have arrived.
-
-        Pass the result to return_mixed_batches: a sender learns of a return only when separated_peers changes.
-        """
-        manifests = [item for item in self._announced.values() if not self._find_conflicts(item)]
-        announced = [item for manifest in manifests for item in manifest.measured_updates]
-        updates = {item.update.key: item for item in (*announced, *self._list_updates())}
-        limits = Limits.from_ledger(self._ledger, updates.values(), self._layout)
-        self._separate_mixed_batches(manifests, limits)
-        return limits
-
-    def _separate_mixed_batches(self, manifests: Sequence[Manifest], limits: Limits) -> list[Manifest]:
-        """Return those of manifests that no single coefficient serves, and separate their unusual updates."""
-        mixed = [item for item in manifests if not limits.can_weight_together(item.measured_updates)]
-        updates = (item for manifest in mixed for item in manifest.measured_updates)
-        self.separated_peers |= make_bitmap(
-            item.update.peer for item in updates if not limits.is_ordinary(item)
-        )
-        return mixed
-
     def compute_limits(self) -> Limits:
         return Limits.from_ledger(self._ledger, self._list_updates(), self._layout)
 
     def return_mixed_batches(self, limits: Limits) -> list[UpdateKey]:
-        """Remove the batches that no single coefficient serves, and return their keys."""
-        mixed = {item.id: item for item in self._separate_mixed_batches(self.accepted, limits)}
+        """Remove the batches that no single coefficient serves, separate their unusual updates, and return
+        their keys."""
+        mixed = {
+            item.id: item for item in self.accepted if not limits.can_weight_together(item.measured_updates)
+        }
         updates = {item.update.key: item for manifest in mixed.values() for item in manifest.measured_updates}
+        self.separated_peers |= make_bitmap(
+            key[0] for key, item in updates.items() if not limits.is_ordinary(item)
+        )
         self.accepted = [manifest for manifest in self.accepted if manifest.id not in mixed]
         self._owners = {key: owner for key, owner in self._owners.items() if owner not in mixed}
         self.contributors = make_bitmap(peer_id for peer_id, _ in self._owners)

@@ -55,7 +55,7 @@ class HolderClient:
                     return conflicts
                 if monitor:
                     monitor.check_rounds(holder, get_time() - start_time)
-                backups, monitor = (), monitor or StallMonitor(context, self._current_plan, base_round)
+                backups, monitor = (), monitor or StallMonitor(context, self._current_plan)
                 if (
                     monitor.check_progress(progress.holder_counts[base_round][holder])
                     and kind == VectorKind.BATCH

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from hubfleet.aggregation.vector_store import VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.runtime.tasks import get_time
@@ -17,20 +18,19 @@ STALL_TIMEOUT_FACTOR = 2  # In failure timeouts. By then, the holder has left it
 class RelayProgress:
     """For each base round, a count that grows while this peer moves the vectors that it holds towards a hub."""
 
-    def __init__(self, context: PeerContext) -> None:
+    def __init__(self, context: PeerContext, vector_store: VectorStore) -> None:
         self.holder_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
         """For each base round, the count in the latest reply of each peer."""
-        self._context = context
+        self._vector_store = vector_store
         self._counts: Counter[int] = Counter()
         self._wait_counts: Counter[int] = Counter()
-        context.ledger_changed.subscribe(self._forget_expired_rounds)
+        context.ledger_changed.subscribe(self._forget_unheld_rounds)
 
-    def _forget_expired_rounds(self) -> None:
-        ledger = self._context.ledger
-        for base_round in {*self._counts, *self.holder_counts}:
-            if ledger.roster.get_last_round(base_round) <= ledger.round:
-                self._counts.pop(base_round, None)
-                self.holder_counts.pop(base_round, None)
+    def _forget_unheld_rounds(self) -> None:
+        held_rounds = {entry.manifest.base_round for entry in self._vector_store.entries.values()}
+        for base_round in {*self._counts, *self.holder_counts} - held_rounds:
+            self._counts.pop(base_round, None)
+            self.holder_counts.pop(base_round, None)
 
     def note_progress(self, base_round: int) -> None:
         self._counts[base_round] += 1
@@ -53,10 +53,9 @@ class RelayProgress:
 class StallMonitor:
     """Follows the RelayProgress count of one holder of one vector."""
 
-    def __init__(self, context: PeerContext, current_plan: CurrentPlan, base_round: int) -> None:
+    def __init__(self, context: PeerContext, current_plan: CurrentPlan) -> None:
         self._context = context
         self._current_plan = current_plan
-        self._base_round = base_round
         self._count = 0
         self._start_round = self._progress_round = context.ledger.round
         self._start_time = get_time()
@@ -66,8 +65,7 @@ class StallMonitor:
     def check_progress(self, count: int) -> bool:
         """Call once per heartbeat. Return whether count has changed, or raise TimeoutError if the holder stalls.
 
-        The timeout runs while a plan collects updates, once the vector has missed a commit. In the vector's last
-        round it runs from the collect deadline, since the round stays open for it (promise P3).
+        The timeout runs while a plan collects updates, once the vector has missed a commit.
         It stops while no heartbeat confirms the plan: the site's link may be down, which stalls every holder.
         A long outage restarts it, but only once for each count, or repeated outages would keep a stalled holder.
         """
@@ -76,15 +74,12 @@ class StallMonitor:
             self._count, self._progress_round, self._stalled_seconds = count, ledger.round, 0.0
             self._may_restart_timeout = True
             return True
-        is_last_round = ledger.roster.get_last_round(self._base_round) == ledger.round + 1
         plan_age = get_time() - current_plan.publish_time
         is_outage = plan_age > context.settings.progress_window  # Longer than a failover.
         if is_outage and self._stalled_seconds and self._may_restart_timeout:  # The holder must dial again.
             self._stalled_seconds, self._may_restart_timeout = 0.0, False
         is_collecting = current_plan.plan and plan_age < MAX_PLAN_AGE_HEARTBEATS * context.heartbeat_interval
-        if is_collecting and (
-            ledger.round > self._progress_round or (is_last_round and current_plan.deadline < get_time())
-        ):
+        if is_collecting and ledger.round > self._progress_round:
             self._stalled_seconds += context.heartbeat_interval
         if self._stalled_seconds > STALL_TIMEOUT_FACTOR * context.settings.failure_timeout:
             raise TimeoutError(f"the holder has made no progress for {self._stalled_seconds:.0f} s")

@@ -1,7 +1,6 @@
 """Keeps a second copy of each of this peer's unsettled updates on a live peer, which also relays it."""
 
 import asyncio
-import contextlib
 import itertools
 import math
 
@@ -12,7 +11,6 @@ from hubfleet.aggregation.holder import HolderClient
 from hubfleet.aggregation.replica_locator import FAN_OUT_HEARTBEATS, GetReplicaState, ReplicaState
 from hubfleet.aggregation.routes import STANDBY_COUNT, Routes
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.upload import AwaitUpdate
 from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
 from hubfleet.context import PeerContext
 from hubfleet.overlay.plan import CurrentPlan
@@ -39,23 +37,6 @@ class UpdateReplicator:
         self._vector_store = vector_store
         self._transfers = transfers
         self._holder_client = holder_client
-        self._report_time = -math.inf
-        transfers.on_wan_copy_progress = self._report_progress
-
-    def _report_progress(self, entry: Entry) -> None:
-        """The last round of an acknowledged update waits for the replacement of its copy, as for an upload."""
-        context, plan, update = self._context, self._current_plan.plan, entry.manifest.updates[0]
-
-        async def send_report(coordinator: int) -> None:
-            with contextlib.suppress(OSError):
-                request = AwaitUpdate(update.key, is_uploading=True)
-                await context.messenger.call(coordinator, request, bool, may_forward=True)
-
-        is_acknowledged = entry in self.replicas or entry.is_loaded or update.peer != context.peer_id
-        is_due = get_time() >= self._report_time + context.heartbeat_interval
-        if plan and is_acknowledged and is_due and context.ledger.is_last_round(update.base_round):
-            self._report_time = get_time()
-            context.tasks.spawn(send_report(plan.coordinator))
 
     def list_own(self) -> list[Entry]:
         """Return this peer's unsettled updates, including those that are still being written."""
@@ -161,7 +142,7 @@ class UpdateReplicator:
         def on_delivered(holder: int) -> None:
             if entry not in self._confirmed_times:
                 self.replicas[entry], self._confirmed_times[entry] = holder, get_time()
-                entry.is_unacknowledged, entry.other_holder = False, holder
+                entry.other_holder = holder
                 self.changed.notify()
 
         async def repeat_offer() -> None:

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Collection
 
-from hubfleet.aggregation.progress import MAX_HELD_ROUND_COUNT
 from hubfleet.aggregation.site_tree import SiteTree
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
@@ -86,9 +85,7 @@ class Routes:
             self._links.get_peer_ids(),
             key=lambda item: (item in ineligible, item not in context.roster.well_connected),
         )
-        # Nobody measures a neighbour's uplink, so the update needs the rounds in which to leave a slow one.
-        spare_round_count = context.roster.get_last_round(base_round) - context.ledger.round
-        if is_replacement and spare_round_count > MAX_HELD_ROUND_COUNT:
+        if is_replacement:
             fast = [
                 item
                 for item in neighbours

@@ -93,10 +93,9 @@ class Transfers:
         self.upload_count = 0
         self.slow_holders: dict[int, tuple[int, int]] = {}
         """The holders that have needed a backup, each with the round and the coordinator at that time."""
-        self.progress = RelayProgress(context)
+        self.progress = RelayProgress(context, vector_store)
         self.copy_progress_times: WeakKeyDictionary[Entry, float] = WeakKeyDictionary()
         """When another peer last confirmed blocks of a copy of each update."""
-        self.on_wan_copy_progress: Callable[[Entry], None] = lambda entry: None
         self.sent_bytes = RateMeter(lambda: context.settings.progress_window)
         """The payload that other sites have confirmed."""
         self.uplink_probe = UplinkProbe(context, self.sent_bytes)
@@ -256,7 +255,7 @@ class Transfers:
         if present.bit_count() == len(geometry.blocks):
             present >>= 1  # The response to the last block waits until target has stored the vector.
 
-        order = manifest.base_round  # The oldest vector expires first.
+        order = manifest.base_round  # The oldest vector goes first.
         start_time, start_bytes = get_time(), self.sent_bytes.total_bytes
 
         async def send_blocks(run: range) -> bool:
@@ -280,8 +279,6 @@ class Transfers:
                     self._check_uplink(target, start_time, start_bytes)
                 if kind == VectorKind.UPDATE:
                     self.copy_progress_times[vector.terms[0][1]] = get_time()
-                    if not context.is_in_site(target):
-                        self.on_wan_copy_progress(vector.terms[0][1])
                 else:
                     self.progress.note_progress(manifest.base_round)
             return is_stored
@@ -372,7 +369,9 @@ class Transfers:
             if not self.takes_updates() or (self.is_leaving() and not isinstance(offer, RemovalOffer)):
                 raise RefusedError("this peer has not joined the fleet yet, or is being removed")
             if self.is_drained() and not offer.is_sender_drained and manifest.updates[0].peer == sender:
-                raise RefusedError("an operator is lowering max_staleness, and has not seen this update")
+                raise RefusedError(
+                    "this peer may be leaving the fleet, and no hand-over has seen this update"
+                )
             if offer.is_sender_fenced and self._is_fenced() and manifest.updates[0].peer == sender:
                 raise RefusedError(
                     "both peers are fenced, and may have forgotten that they are being removed"

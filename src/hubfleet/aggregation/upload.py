@@ -14,31 +14,19 @@ from typing import NoReturn
 import msgspec
 
 from hubfleet.aggregation.admission import Submit
-from hubfleet.aggregation.manifest import Manifest, encode_placement
+from hubfleet.aggregation.manifest import encode_placement
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON, Vector
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
-from hubfleet.ledger.record import RoundNumber, UpdateKey
-from hubfleet.ledger.roster import PeerId
+from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import CurrentPlan, Plan, split_into_shards
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
-from hubfleet.transport.channel import Message
 from hubfleet.transport.progress import Progress
 
 logger = logging.getLogger(__name__)
 
 RETRY_HEARTBEATS = 0.25
-
-
-class AwaitUpdate(Message, frozen=True):
-    """The update of key is in its last round. Answered with whether the round stays open for it (promise P3)."""
-
-    key: tuple[PeerId, RoundNumber]
-    is_uploading: bool = False
-    """The sender's upload of it has just made progress, which renews the wait."""
-    manifest: Manifest | None = None
-    """Of that upload, once per plan. A batch that must be split need not be finished first."""
 
 
 class Upload:
@@ -135,25 +123,16 @@ class Upload:
             self._changed.notify()
 
     async def _report_progress(self) -> NoReturn:
-        """While the uplink carries this batch or those before it, its senders and its last round wait for it."""
+        """While the uplink carries this batch or those before it, its senders wait for it."""
         context, transfers, manifest = self._context, self._transfers, self._vector.manifest
-        announced_plan_id = None
         while True:
             sent_bytes, unconfirmed_count = transfers.sent_bytes.total_bytes, len(self._unconfirmed)
             await asyncio.sleep(context.heartbeat_interval)
             is_queued = (
                 context.transfer_engine.wan_uplink.has_queue and transfers.sent_bytes.total_bytes > sent_bytes
             )
-            if not is_queued and len(self._unconfirmed) >= unconfirmed_count:
-                continue
-            transfers.progress.note_progress(manifest.base_round)
-            if (plan := self._current_plan.plan) and context.ledger.is_last_round(manifest.base_round):
-                request = AwaitUpdate(
-                    manifest.updates[0].key, True, None if plan.id == announced_plan_id else manifest
-                )
-                with contextlib.suppress(OSError):
-                    await context.messenger.call(plan.coordinator, request, bool, may_forward=True)
-                    announced_plan_id = plan.id
+            if is_queued or len(self._unconfirmed) < unconfirmed_count:
+                transfers.progress.note_progress(manifest.base_round)
 
     async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:
         await self._current_plan.changed.wait_until(lambda: self._current_plan.plan != plan)

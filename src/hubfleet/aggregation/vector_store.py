@@ -92,8 +92,6 @@ class Entry:
     is_complete: bool = False
     """All chunks are verified. An update may still be being synced."""
     is_durable: bool = False
-    is_unacknowledged: bool = False
-    """The request that created this own update has timed out, and it has never had a second copy."""
     is_loaded: bool = False
     """This update was read from the disk, so an earlier process may have acknowledged it."""
     is_created: bool = False
@@ -148,7 +146,7 @@ class VectorStore:
         """False while the latest complete vector could not be read back. No round then waits for this peer."""
         self.entries: dict[tuple[bytes, VectorKind], Entry] = {}
         self.closed_entries: dict[str, int] = {}
-        """The ids of the updates that have left the staleness window and may have expired, whose files stay until
+        """The ids of the updates whose keys are closed and that may have expired, whose files stay until
         release_closed. The value is the latest round after which each is known to have been open."""
         self.changed = Signal()
         self._unloaded_names: dict[str, bool] = {}
@@ -179,26 +177,19 @@ class VectorStore:
         entries = self.list_complete(VectorKind.UPDATE)
         return next((entry for entry in entries if entry.manifest.updates[0].id == update_id), None)
 
-    def list_owners(self, base_round: int) -> tuple[int, ...]:
-        """Return the peers whose update for base_round is held here, and may be acknowledged."""
-        manifests = (
-            entry.manifest for entry in self.list_complete(VectorKind.UPDATE) if not entry.is_unacknowledged
-        )
-        return tuple(manifest.updates[0].peer for manifest in manifests if manifest.base_round == base_round)
-
     def count_held_updates(self) -> int:
         """Return the number of updates of which at least one chunk is here, alone or in a sum."""
         return len(
             {key for entry in self.entries.values() if entry.verified_chunks for key in entry.manifest.keys}
         )
 
-    def list_unreadable_keys(self) -> list[UpdateKey]:
-        """Return the open keys of the durable updates that this peer cannot read now."""
+    def list_unreadable_updates(self) -> dict[UpdateKey, str]:
+        """Return the open keys and the ids of the durable updates that this peer cannot read now."""
         entries = self.list_complete(VectorKind.UPDATE)
         loaded = {entry.manifest.updates[0].id for entry in entries if not entry.is_unreadable}
         names = [*self._unloaded_names, *(entry.manifest.updates[0].id for entry in entries)]
-        keys = (parse_update_key(name) for name in dict.fromkeys(names) if name not in loaded)
-        return [key for key in keys if key and self._context.ledger.settled.is_open(key)]
+        ids = {parse_update_key(name): name for name in names if name not in loaded}
+        return {key: name for key, name in ids.items() if key and self._context.ledger.settled.is_open(key)}
 
     def list_unloaded_ids(self, key: UpdateKey) -> list[str]:
         """Return the ids of the updates of key whose files are here, but could not be loaded."""
@@ -731,7 +722,7 @@ class VectorStore:
             if key is None or ledger.settled.is_open(key):
                 continue
             is_unloaded = self._unloaded_names.pop(name, None) is not None
-            if key[1] < ledger.settled.oldest_base_round:
+            if not ledger.settled.is_known_settled(key):
                 was_open = previous.timeline_id == ledger.timeline_id and previous.settled.is_open(key)
                 self.closed_entries[name] = previous.round if was_open else 0
                 if is_unloaded:

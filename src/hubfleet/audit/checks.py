@@ -2,7 +2,7 @@
 
 import math
 import re
-from array import array
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from typing import Literal, TypeAlias
 
@@ -11,6 +11,7 @@ import msgspec
 from hubfleet.peer.views import RoundView
 
 MIN_COPY_COUNT = 3
+_PAGE_BIT_COUNT = 4096
 _UPDATE_ID_PATTERN = re.compile(r"(\d+)-(\d+)-[0-9a-f]+")  # The peer id, the base round and a digest.
 
 Promise: TypeAlias = Literal["P1", "P2", "P3", "P4", "P5"]
@@ -77,17 +78,12 @@ def check_voters(view: RoundView, members: Collection[str]) -> Iterator[Violatio
         yield Violation("P1", "quorum", message)
 
 
-def check_listed_weights(view: RoundView, max_staleness: int) -> Iterator[Violation]:
-    """Each included update is inside the staleness window, and has the weight of the published formula.
-
-    max_staleness applies unless view states its own.
-    """
-    max_staleness = max_staleness if view.max_staleness is None else view.max_staleness
+def check_listed_weights(view: RoundView) -> Iterator[Violation]:
+    """Each included update has an earlier base round, and the weight of the published formula."""
     for update in view.updates:
         subject = f"update {update.update_id} in round {view.round}"
-        staleness = view.round - 1 - update.base_round
-        if not 0 <= staleness <= max_staleness:
-            message = f"{subject} has staleness {staleness}, expected 0 to {max_staleness}"
+        if not 0 <= update.base_round < view.round:
+            message = f"{subject} has base_round {update.base_round}, expected 0 to {view.round - 1}"
             yield Violation("P3", "staleness", message)
             continue
         if not (0 <= update.clip_factor <= 1 <= update.capped_sample_count <= update.sample_count):
@@ -105,17 +101,15 @@ def check_listed_weights(view: RoundView, max_staleness: int) -> Iterator[Violat
 class LedgerChecker:
     """Runs every check that needs only the records, on one round after another in ascending order.
 
-    It keeps one record, and 8 bytes for each peer and base round of the staleness window.
+    It keeps one record, and 2 bits for each peer and base round, since an update of any age can be included.
     """
 
-    def __init__(self, max_staleness: int) -> None:
-        """max_staleness applies unless a view states its own."""
-        self._max_staleness = max_staleness
+    def __init__(self) -> None:
         self._parent: RoundView | None = None
-        self._oldest_base_round = 0
-        self._columns: dict[tuple[str, str], int] = {}
-        self._settling_rounds: dict[int | None, array[int]] = {}
-        """By base round and column, 1 + the round that settled the key. An id of another format has no base round."""
+        self._settled_rounds: defaultdict[tuple[str, str], defaultdict[int, int]] = defaultdict(
+            lambda: defaultdict(int)
+        )
+        """For each owner, by name and by id, the bitmap of its settled base rounds in pages of _PAGE_BIT_COUNT."""
 
     def check_round(self, view: RoundView, members: Collection[str]) -> list[Violation]:
         parent, self._parent = self._parent, view
@@ -123,57 +117,35 @@ class LedgerChecker:
             *(check_chain(parent, view) if parent and parent.round == view.round - 1 else ()),
             *self._check_settled_once(view),
             *check_voters(view, members),
-            *check_listed_weights(view, self._max_staleness),
+            *check_listed_weights(view),
         ]
 
     def _check_settled_once(self, view: RoundView) -> Iterator[Violation]:
-        """No (peer, base round) key is included twice, no update id is settled twice, and none after its expiry."""
-        max_staleness = self._max_staleness if view.max_staleness is None else view.max_staleness
-        window_start = view.round - 1 - max_staleness
-        self._oldest_base_round = max(self._oldest_base_round, window_start)
-        self._settling_rounds = {
-            base_round: row
-            for base_round, row in self._settling_rounds.items()
-            if base_round is None or base_round >= self._oldest_base_round
-        }
+        """No (peer, base round) key is included twice, and no update id is settled twice."""
         for update in view.updates:
-            if update.base_round >= window_start:  # Otherwise check_listed_weights reports it.
-                subject = f"key ({update.peer}, {update.base_round})"
-                yield from self._settle_key(("name", update.peer), update.base_round, view.round, subject)
-                yield from self._settle_id(update.update_id, view.round)
+            subject = f"key ({update.peer}, {update.base_round})"
+            yield from self._settle_key(("name", update.peer), update.base_round, view.round, subject)
+            yield from self._settle_id(update.update_id, view.round)
         for rejection in view.rejected:
             yield from self._settle_id(rejection.update_id, view.round)
 
     def _settle_id(self, update_id: str, round_number: int) -> Iterator[Violation]:
         match = _UPDATE_ID_PATTERN.fullmatch(update_id)
-        owner, base_round = (match[1], int(match[2])) if match else (update_id, None)
+        owner, base_round = (match[1], int(match[2])) if match else (update_id, 0)
         return self._settle_key(("id", owner), base_round, round_number, f"update {update_id}")
 
     def _settle_key(
-        self, owner: tuple[str, str], base_round: int | None, round_number: int, subject: str
+        self, owner: tuple[str, str], base_round: int, round_number: int, subject: str
     ) -> Iterator[Violation]:
-        if base_round is not None and base_round < self._oldest_base_round:
-            yield Violation(
-                "P3", "staleness", f"{subject} is settled in round {round_number}, after its expiry"
-            )
-            return
-        column = self._columns.setdefault(owner, len(self._columns))
-        if (row := self._settling_rounds.get(base_round)) is None:
-            row = self._settling_rounds[base_round] = array("I")
-        if column >= len(row):
-            row.extend([0] * (len(self._columns) - len(row)))
-        if row[column]:
-            message = f"{subject} is settled in round {row[column] - 1} and in round {round_number}"
-            yield Violation("P3", "settled_once", message)
-        else:
-            row[column] = round_number + 1
+        pages, (page_index, bit_index) = self._settled_rounds[owner], divmod(base_round, _PAGE_BIT_COUNT)
+        if pages[page_index] >> bit_index & 1:
+            yield Violation("P3", "settled_once", f"{subject} is settled again in round {round_number}")
+        pages[page_index] |= 1 << bit_index
 
 
-def check_ledger(
-    rounds: Iterable[RoundView], members: Collection[str], max_staleness: int
-) -> Iterator[Violation]:
+def check_ledger(rounds: Iterable[RoundView], members: Collection[str]) -> Iterator[Violation]:
     """Run a LedgerChecker on rounds, which may be in any order."""
-    checker = LedgerChecker(max_staleness)
+    checker = LedgerChecker()
     for view in sorted(rounds, key=lambda view: view.round):
         yield from checker.check_round(view, members)
 

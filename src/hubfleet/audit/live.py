@@ -123,12 +123,7 @@ def _check_against_roster(checker: LedgerChecker, view: RoundView, ledger: Ledge
     roster = ledger.roster
     # A recovery adopts its own record, and may adopt that record's parent.
     is_recovered = any(entry.round - view.round in (0, 1) for entry in ledger.recoveries.values())
-    view = msgspec.structs.replace(
-        view,
-        peer_count=None,
-        max_staleness=roster.get_max_staleness(view.round),
-        is_recovered=view.is_recovered and is_recovered,
-    )
+    view = msgspec.structs.replace(view, peer_count=None, is_recovered=view.is_recovered and is_recovered)
     return checker.check_round(view, set(map(roster.get_name, list_bits(roster.get_electorate(view.round)))))
 
 
@@ -216,7 +211,7 @@ def _check_history(
     claimed_rounds, source_claims = {claim.round for claim in claims}, []
     # A peer that is behind the window is still compared, at its own round.
     earlier_rounds = sorted(number for number in claimed_rounds if number < first_round)
-    checker = LedgerChecker(ledger.roster.settings.max_staleness)
+    checker = LedgerChecker()
     for round_number in itertools.chain(earlier_rounds, range(first_round, source.round + 1)):
         views, violations = fetch_rounds(client, [round_number])
         for view in views:

@@ -292,12 +292,10 @@ def _fetch_updates(
                     None,
                 )
     if state in (None, UpdateState.REJECTED, UpdateState.UNKNOWN):
-        expiries, roster = client.list_expired_updates(), client.get_ledger().roster
-        for expiry in expiries:
-            key = parse_update_key(expiry.update_id)
-            assert key is not None
-            # A holder may return long after the expiry, so only an explicit range of rounds leaves one out.
-            expiry_round = roster.get_last_round(key[1])
+        for expiry in client.list_expired_updates():
+            expiry_round = (
+                expiry.report_round
+            )  # It can be old, so only an explicit range of rounds leaves it out.
             if (first_round or 0) <= expiry_round and (last_round is None or expiry_round <= last_round):
                 deferred_ids.pop(expiry.update_id, None)
                 yield (

@@ -1,14 +1,13 @@
 """The messages of a ballot: the coordinator broadcasts heartbeats, and the responses merge on the way back."""
 
 import enum
-from collections.abc import Collection
 from typing import Annotated, TypeAlias
 
 import msgspec
 
 from hubfleet.consensus.paxos import Ballot, Vote, choose_later_vote
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits, make_bitmap
-from hubfleet.ledger.record import Digest, RoundNumber, UpdateKey
+from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.record import Digest, RoundNumber
 from hubfleet.ledger.roster import MAX_PEER_ID, PeerId
 from hubfleet.overlay.plan import Draft, DraftProgress, merge_draft_progress
 from hubfleet.transport.channel import Message
@@ -53,20 +52,6 @@ class Condition(enum.IntEnum):
 Notice: TypeAlias = tuple[PeerId, Condition, RoundNumber]
 """A peer, its condition, and the base round of a deferred update or else 0."""
 
-KeyBitmaps: TypeAlias = tuple[tuple[RoundNumber, bytes], ...]
-"""A set of update keys: each base round, with the bitmap of the owners."""
-
-
-def encode_keys(keys: Collection[UpdateKey]) -> KeyBitmaps:
-    return tuple(
-        (base_round, encode_bitmap(make_bitmap(key[0] for key in keys if key[1] == base_round)))
-        for base_round in sorted({key[1] for key in keys})
-    )
-
-
-def decode_keys(bitmaps: KeyBitmaps) -> list[UpdateKey]:
-    return [(owner, number) for number, owners in bitmaps for owner in list_bits(decode_bitmap(owners))]
-
 
 class Heartbeat(Message, frozen=True):
     """Phase 1 request, liveness check, lease renewal and plan; with proposal, also the phase 2 request."""
@@ -103,12 +88,6 @@ class Heartbeat(Message, frozen=True):
     """The failovers of this round, under any ballot, that came after a close or after the collect timeout."""
     commit_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
     """With has_quorum, the time since the previous round committed."""
-    arrived_updates: KeyBitmaps = ()
-    """The updates in their last round, except missing_updates. A successor waits for them anew."""
-    missing_updates: KeyBitmaps = ()
-    """The updates in their last round that the latest plan has waited for, and not accepted."""
-    missing_wait_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
-    """The rest of the wait for missing_updates, which a successor continues."""
     lost_peers: bytes | None = None
     """Bitmap of the latest record's live_peers that no longer respond. Set once in SEARCH_HEARTBEATS."""
 
@@ -145,8 +124,6 @@ class HeartbeatResponse(Message, frozen=True):
     open_milliseconds: int | None = None
     """The maximum over the responding peers of the time since the round opened."""
     archived_rounds: tuple[RoundNumber, ...] = ()
-    expiring_owners: tuple[PeerId, ...] = ()
-    """The owners of held updates that expire unless this round includes them."""
     is_awaited: bool = False
     """A fenced peer can report nothing until this round commits, so it must close soon (promise P4)."""
     notices: tuple[Notice, ...] = ()
@@ -160,8 +137,6 @@ class HeartbeatResponse(Message, frozen=True):
     draft_progress: DraftProgress | None = None
     has_pending_fence: bool = False
     """The fence of a responding peer cannot end before this round commits."""
-    extended_keys: tuple[tuple[PeerId, RoundNumber], ...] = ()
-    """The held updates whose last round a recovery has moved to this one."""
     commit_milliseconds: Annotated[int, msgspec.Meta(ge=0)] = 0
     """With open_milliseconds, the maximum of the time since the previous round committed."""
 
@@ -178,14 +153,12 @@ def merge_responses(first: HeartbeatResponse, second: HeartbeatResponse) -> Hear
         max(filter(None, (first.higher_ballot, second.higher_ballot)), default=None),
         max(open_times, default=None),
         first.archived_rounds + second.archived_rounds,
-        first.expiring_owners + second.expiring_owners,
         first.is_awaited or second.is_awaited,
         first.notices + second.notices,
         first.slow_holders + second.slow_holders,
         first.faulty_peers + second.faulty_peers,
         merge_draft_progress(first.draft_progress, second.draft_progress),
         first.has_pending_fence or second.has_pending_fence,
-        first.extended_keys + second.extended_keys,
         max(first.commit_milliseconds, second.commit_milliseconds),
     )
 

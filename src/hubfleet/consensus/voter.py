@@ -13,7 +13,7 @@ from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.distribution.records import RecordExchange
 from hubfleet.distribution.round_store import RECENT_DIRECTORY, RoundStore
-from hubfleet.ledger.record import EncodedRecord, UpdateKey
+from hubfleet.ledger.record import EncodedRecord
 from hubfleet.runtime.tasks import Signal, get_time
 
 
@@ -43,7 +43,6 @@ class Voter:
         is_uploading: Callable[[], bool],
         slow_holders: Mapping[int, tuple[int, int]],
         has_slow_uplink: Callable[[], bool],
-        list_owners: Callable[[int], tuple[int, ...]],
     ) -> None:
         self.is_contributing: Callable[[], bool] = lambda: False
         self.list_notices: Callable[[], tuple[Notice, ...]] = lambda: ()
@@ -61,7 +60,6 @@ class Voter:
         self._is_uploading = is_uploading
         self._slow_holders = slow_holders
         self._has_slow_uplink = has_slow_uplink
-        self._list_owners = list_owners
         self._durable_acceptor = Acceptor(0)
         """The only acceptor state that a response may show: durable, and past the vote_delay of rule S8."""
         self._last_response: HeartbeatResponse | None = None
@@ -165,26 +163,12 @@ class Voter:
                 self.report_changes()
         elif get_time() - self._response_time > self._context.heartbeat_interval / 2:
             self._send(self._build_response(heartbeat), is_urgent=False)
-        else:
-            self.report_expiring_updates()
 
     def report_changes(self) -> None:
         if heartbeat := self._follower.heartbeat:
             response, last = self._build_response(heartbeat), self._last_response
             if last is None or _get_urgent_fields(response) != _get_urgent_fields(last):
                 self._send(response, is_urgent=True)
-
-    def report_expiring_updates(self) -> None:
-        """Send new expiring_owners at once if the round closes before the next routine response (promise P3)."""
-        heartbeat, last = self._follower.heartbeat, self._last_response
-        if heartbeat and heartbeat.plan_id and last:
-            left_seconds = self._follower.heartbeat_time + heartbeat.left_milliseconds / 1000 - get_time()
-            is_closing = left_seconds < 1.5 * self._context.heartbeat_interval
-            if is_closing and set(self._list_expiring_owners(heartbeat)) - set(last.expiring_owners):
-                self._send(self._build_response(heartbeat), is_urgent=True)
-
-    def _list_expiring_owners(self, heartbeat: Heartbeat) -> tuple[int, ...]:
-        return self._list_owners(heartbeat.round - 1 - self._context.settings.max_staleness)
 
     def _send(self, response: HeartbeatResponse, is_urgent: bool) -> None:
         self._last_response, self._response_time = response, get_time()
@@ -214,14 +198,12 @@ class Voter:
             higher_ballot=None if acceptor.can_accept(heartbeat.ballot) else acceptor.promised,
             open_milliseconds=None if open_time is None else math.floor(1000 * (get_time() - open_time)),
             archived_rounds=self._list_archived_rounds(),
-            expiring_owners=self._list_expiring_owners(heartbeat),
             is_awaited=self._state.fence is not None and self._state.fence.highest_round == heartbeat.round,
             notices=self.list_notices(),
             slow_holders=self._list_slow_holders(heartbeat),
             faulty_peers=self._context.faults.list_faulty_peers(),
             draft_progress=self._disseminator.get_draft_progress() if heartbeat.draft else None,
             has_pending_fence=self._has_pending_fence(heartbeat),
-            extended_keys=self._list_extended_keys(heartbeat),
             commit_milliseconds=math.floor(1000 * max(0.0, get_time() - self._follower.commit_time)),
         )
 
@@ -239,10 +221,3 @@ class Voter:
     def _has_pending_fence(self, heartbeat: Heartbeat) -> bool:
         fence = self._state.fence
         return bool(fence and fence.highest_round is not None and heartbeat.round <= fence.highest_round + 1)
-
-    def _list_extended_keys(self, heartbeat: Heartbeat) -> tuple[UpdateKey, ...]:
-        ledger = self._context.ledger
-        if heartbeat.round != ledger.round + 1:
-            return ()
-        base_rounds = range(ledger.settled.oldest_base_round, ledger.expiring_base_round)
-        return tuple((owner, number) for number in base_rounds for owner in self._list_owners(number))

@@ -50,8 +50,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     abandoned_update_owners: tuple[PeerId, ...] = ()
     """The peers whose unsettled updates the operator accepts to lose through this change."""
     extends_window: bool = False
-    """No update expires with this change's round. See sign_change. Store versions 1 to 3 never set it,
-    which also identifies their prunes."""
+    """The staleness window keeps its start in this change's round. Only store version 4 set it."""
     recovery_generation: _Count = 0
     """The Unix time in milliseconds at which a recovery was signed, or more if that does not exceed the value of
     the recovery before it. Store versions 1 to 3 never set it."""
@@ -92,12 +91,7 @@ def sign_change(
     """Return a Change of roster with fields, valid for VALID_SECONDS or more after round_number.
 
     sign takes a purpose and data. Raises ValueError if the change is invalid or too large.
-
-    A change commits even if its round can include no update, as on full disks, and the signer cannot predict that.
-    So extends_window defaults to True, except for a lower max_staleness, whose hand-over checks the expiries.
     """
-    settings = fields.get("settings") or roster.settings
-    fields.setdefault("extends_window", settings.max_staleness >= roster.settings.max_staleness)
     last_round = round_number + count_valid_rounds(roster.settings)
     data = msgspec.msgpack.encode(Change(roster.version, roster.digest, last_round, **fields))
     if len(data) > MAX_CHANGE_BYTES:

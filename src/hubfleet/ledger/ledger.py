@@ -117,15 +117,6 @@ class Ledger:
         return self.record.live_peers or self.roster.bitmap
 
     @property
-    def expiring_base_round(self) -> int:
-        """The highest base round whose updates the next round is the last to include."""
-        return self.round - self.roster.settings.max_staleness
-
-    def is_last_round(self, base_round: int) -> bool:
-        """Return whether the next round is the last for base_round. After a change, that holds for several."""
-        return self.settled.oldest_base_round <= base_round <= self.expiring_base_round
-
-    @property
     def timeline_id(self) -> bytes:
         """The Timeline.id of the latest recovery, or b"" if there was none."""
         return self.roster.timeline.id if self.roster.timeline else b""
@@ -193,10 +184,10 @@ class Ledger:
         archived_round_count: int = 0,
         unarchived_rounds: Sequence[int] | None = None,
         change: SignedChange | None = None,
-        unconfirmed_peers: int = 0,
     ) -> EncodedRecord:
         """Return a record for the next round. Raises ValueError for a settled key or an invalid change."""
         roster = self.build_roster(change)
+        settled = self._settle(batches, rejections, roster)
         if unarchived_rounds is None:
             unarchived_rounds = self.record.body.unarchived_rounds
         body = Record(
@@ -205,7 +196,7 @@ class Ledger:
             model=model,
             ancestry_digest=self.ancestry.extend(self.record.hash).digest,
             roster_digest=roster.digest,
-            settled_digest=self._settle(batches, rejections, roster).digest,
+            settled_digest=settled.digest,
             hubs=tuple(hubs),
             batches=tuple(batches),
             rejections=tuple(rejections),
@@ -219,7 +210,7 @@ class Ledger:
             archived_round_count=max(archived_round_count, self.record.body.archived_round_count),
             unarchived_rounds=tuple(unarchived_rounds),
             change=change,
-            unconfirmed_peers=encode_bitmap(unconfirmed_peers & self.roster.bitmap),
+            settled_lists=settled.lists if change and change.decode().pruned_round_count else (),
             statistics_age=compute_statistics_age(self.record.body, model, has_same_statistics),
         )
         return EncodedRecord.encode(body)
@@ -239,6 +230,8 @@ class Ledger:
         if body.roster_digest != roster.digest or body.model.size != self.record.body.model.size:
             raise ValueError(f"the record of round {body.round} changes the roster or the model size")
         settled = self._settle(body.batches, body.rejections, roster)
+        if settled.digest != body.settled_digest and self.settled.closed_round_count is None:
+            settled = settled.to_legacy()  # A release with store version 1 to 4 may have proposed the record.
         if settled.digest != body.settled_digest:
             raise ValueError(f"the record of round {body.round} commits to other settled keys")
         return type(self)(commit, settled, roster, ancestry, self.changes + entries)

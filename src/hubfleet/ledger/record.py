@@ -13,6 +13,7 @@ import msgspec
 from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.roster import PeerId
+from hubfleet.ledger.settled_lists import SettledLists
 from hubfleet.ledger.size_history import LegacyScale, SizeHistory, convert_legacy_scales
 from hubfleet.runtime.buffers import DIGEST_SIZE, Buffer, compute_block_digests, compute_digest
 
@@ -146,8 +147,8 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
     ancestry_digest: bytes = b""
     """The digest of the Ancestry up to the parent (rule S11). Empty in round 0, and in store versions 1 and 2."""
     change: SignedChange | None = None
-    unconfirmed_peers: bytes = b""
-    """Bitmap of the peers that change removes without an answer, and of those that may share an update with them."""
+    settled_lists: SettledLists = ()
+    """SettledKeys.lists, only if change is a prune. They show which keys no deleted record has settled."""
     delta: ModelManifest | None = None
     """The vector whose sum with the parent model is model. Peers keep it only while the round spreads."""
     statistics_age: int = 0

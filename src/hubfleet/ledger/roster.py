@@ -157,7 +157,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
     kept_record_count: int = 0
     """The newest pruned rounds, which were inside the staleness window, lose only their models (promise P3)."""
     extended_rounds: tuple[int, ...] = ()
-    """Each follows a change with extends_window, and can include every update that the change's round could."""
+    """Each follows a change with extends_window, and has the same start of the staleness window as the round before."""
 
     @cached_property
     def _extended_round_set(self) -> frozenset[int]:
@@ -216,7 +216,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return self.list_versions()[self.get_version(round_number)]
 
     def get_max_staleness(self, round_number: int) -> int:
-        """Return the highest staleness that round_number can include."""
+        """Return the highest staleness inside the window of round_number."""
         first_round = round_number
         while first_round in self._extended_round_set:
             first_round -= 1
@@ -231,10 +231,9 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return (1 << self.get_parameters(round_number).id_count) - 1 & ~make_bitmap(removed)
 
     def get_last_round(self, base_round: int) -> int:
-        """Return the last round that can include an update of base_round, unless max_staleness changes again.
+        """Return the last round whose staleness window has base_round, unless max_staleness changes again.
 
-        An update expires in the first round whose max_staleness excludes it, and a later increase does
-        not revive it.
+        A later increase of max_staleness does not move the start of the window back.
         """
         versions = self.list_versions()[self.get_version(base_round + 1) :]
         for parameters, following in zip(versions, (*versions[1:], None), strict=True):

@@ -1,4 +1,4 @@
-"""The keys that were included or rejected inside the staleness window."""
+"""The keys that can no longer be included: one bitmap per base round of the staleness window, and lists below it."""
 
 from collections.abc import Iterable
 from functools import cached_property
@@ -6,48 +6,80 @@ from typing import Self
 
 import msgspec
 
-from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
+from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, list_bits
 from hubfleet.ledger.record import Update, UpdateKey
-from hubfleet.runtime.buffers import compute_digest
+from hubfleet.ledger.settled_lists import SettledLists, add_keys, is_open_below_window, list_base_rounds
+from hubfleet.runtime.buffers import compute_message_digest
 
 
 class SettledKeys(msgspec.Struct, frozen=True, dict=True):
-    """One bitmap of peers per base round. Each record commits to the digest of this set."""
+    """Each record commits to the digest of this set."""
 
     oldest_base_round: int = 0
-    """An unsettled update with a lower base round has expired."""
+    """The start of the staleness window. An owner takes no new update with a lower base round."""
     bitmaps: dict[int, bytes] = {}
+    """For each base round of the window, the peers whose key is settled."""
+    closed_round_count: int | None = None
+    """Every key with a lower base round is closed. None in round 0, and after a record of store versions 1 to 4,
+    which closed every key below the window."""
+    lists: SettledLists = ()
 
     @cached_property
     def digest(self) -> bytes:
-        return compute_digest(msgspec.msgpack.encode((self.oldest_base_round, sorted(self.bitmaps.items()))))
+        window = self.oldest_base_round, sorted(self.bitmaps.items())
+        is_legacy = self.closed_round_count is None
+        return compute_message_digest(window if is_legacy else (*window, self.closed_round_count, self.lists))
+
+    @property
+    def lowest_open_base_round(self) -> int:
+        return self.oldest_base_round if self.closed_round_count is None else self.closed_round_count
 
     def is_open(self, key: UpdateKey) -> bool:
         """Return whether an update with this key can still be included."""
+        if key[1] >= self.oldest_base_round:
+            return not self.is_known_settled(key)
+        return key[1] >= self.lowest_open_base_round and is_open_below_window(self.lists, *key)
+
+    def is_known_settled(self, key: UpdateKey) -> bool:
+        """If key is closed and this is False, only the records show whether it was settled or has expired."""
         peer, base_round = key
         if base_round < self.oldest_base_round:
-            return False
+            return base_round in list_base_rounds(self.lists, peer)
         bitmap = self.bitmaps.get(base_round, b"")
-        return peer >> 3 >= len(bitmap) or not bitmap[peer >> 3] >> (peer & 7) & 1
+        return peer >> 3 < len(bitmap) and bool(bitmap[peer >> 3] >> (peer & 7) & 1)
+
+    def list_later_base_rounds(self, key: UpdateKey) -> list[int]:
+        """Return the base rounds above that of key whose keys of the same owner are known to be settled."""
+        peer, base_round = key
+        candidates = (*list_base_rounds(self.lists, peer), *self.bitmaps)
+        return [item for item in candidates if item > base_round and self.is_known_settled((peer, item))]
 
     def add(self, updates: Iterable[Update], round_number: int, max_staleness: int) -> Self:
         """Return the set after round_number settles updates. Raises ValueError if a key is not open.
 
         max_staleness is that of the round after round_number.
         """
-        changed: dict[int, int] = {}
+        added: dict[int, int] = {}
         for update in updates:
             base_round, bit = update.base_round, 1 << update.peer
-            bitmap = changed.get(base_round)
-            if bitmap is None:
-                if not self.oldest_base_round <= base_round < round_number:
-                    raise ValueError(f"update {update.id} is outside the window of round {round_number}")
-                bitmap = decode_bitmap(self.bitmaps.get(base_round, b""))
-            if bitmap & bit:
-                raise ValueError(f"the key of update {update.id} is already settled")
-            changed[base_round] = bitmap | bit
+            if base_round >= round_number:
+                raise ValueError(f"update {update.id} is too new for round {round_number}")
+            if added.get(base_round, 0) & bit or not self.is_open(update.key):
+                raise ValueError(f"the key of update {update.id} is already settled or closed")
+            added[base_round] = added.get(base_round, 0) | bit
+        bitmaps = self.bitmaps | {
+            base_round: encode_bitmap(bitmap | decode_bitmap(self.bitmaps.get(base_round, b"")))
+            for base_round, bitmap in added.items()
+        }
         oldest_base_round = max(self.oldest_base_round, round_number - max_staleness)
-        bitmaps = self.bitmaps | {base_round: encode_bitmap(bitmap) for base_round, bitmap in changed.items()}
-        for base_round in range(self.oldest_base_round, oldest_base_round):
-            bitmaps.pop(base_round, None)
-        return type(self)(oldest_base_round, bitmaps)
+        owners_below_window = {
+            base_round: list_bits(decode_bitmap(bitmaps.pop(base_round)))
+            for base_round in (*added, *range(self.oldest_base_round, oldest_base_round))
+            if base_round < oldest_base_round and base_round in bitmaps
+        }
+        lists = add_keys(self.lists, owners_below_window)
+        return type(self)(oldest_base_round, bitmaps, self.lowest_open_base_round, lists)
+
+    def to_legacy(self) -> Self:
+        """Return the set with every key below the window closed, as store versions 1 to 4 had it."""
+        return type(self)(self.oldest_base_round, self.bitmaps)

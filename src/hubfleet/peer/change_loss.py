@@ -19,24 +19,10 @@ class Loss:
     """No reachable peer has an intact copy of these rounds."""
     unplaced_rounds: Collection[int] = ()
     """Fewer than MIN_COPY_COUNT remaining members can store these rounds."""
-    expiring_keys: Collection[UpdateKey] = ()
-    """Held updates that a lower max_staleness expires."""
     unverified_owners: Collection[int] = ()
-    """Peers that do not answer, and may have the last copy of an acknowledged update."""
+    """Leaving peers that do not answer, and may have the last copy of an acknowledged update."""
     unreadable_keys: Collection[UpdateKey] = ()
     """Held updates that a leaving peer cannot read."""
-    lost_holders: Collection[int] = ()
-    """Peers that may have had the other copy of an update on unverified_owners."""
-
-
-def get_expiring_base_rounds(ledger: Ledger, max_staleness: int) -> range:
-    """Return the base rounds that expire with the next round if its change has this max_staleness.
-
-    Only a lower setting expires any, since every other change has extends_window.
-    """
-    if max_staleness >= ledger.roster.settings.max_staleness:
-        return range(0)
-    return range(ledger.settled.oldest_base_round, ledger.round + 1 - max_staleness)
 
 
 def explain_refusal(ledger: Ledger, change: Change, loss: Loss) -> str | None:
@@ -47,10 +33,7 @@ def explain_refusal(ledger: Ledger, change: Change, loss: Loss) -> str | None:
     earlier_ranges = list_abandoned_ranges(ledger.changes)
     unavailable = [number for number in loss.unavailable_rounds if not contains_round(earlier_ranges, number)]
     rounds = [*unavailable, *loss.unplaced_rounds]
-    owners = {
-        *loss.unverified_owners,
-        *(peer_id for peer_id, _ in (*loss.expiring_keys, *loss.unreadable_keys)),
-    }
+    owners = {*loss.unverified_owners, *(peer_id for peer_id, _ in loss.unreadable_keys)}
     options = [f"--accept-round-loss {format_ranges(build_ranges(rounds))}"] if rounds else []
     if owners:
         options.append(f"--accept-update-loss {','.join(_list_names(ledger, owners))}")
@@ -83,23 +66,14 @@ def _describe_loss(ledger: Ledger, loss: Loss, unavailable_rounds: Collection[in
             f"fewer than {MIN_COPY_COUNT} staying peers have the disk space for "
             f"{_format_rounds(loss.unplaced_rounds)}, or can make an intact copy"
         )
-    if loss.expiring_keys:
-        keys = _format_keys(ledger, loss.expiring_keys)
-        clauses.append(f"the lower --max-staleness expires the deferred updates of {keys}")
     if loss.unreadable_keys:
         keys = _format_keys(ledger, loss.unreadable_keys)
         clauses.append(f"a leaving peer cannot read the deferred updates of {keys}")
     if loss.unverified_owners:
-        clause = (
-            f"{format_list(_list_names(ledger, loss.unverified_owners), MAX_LISTED_COUNT)} may have "
-            "acknowledged updates of which no answering peer has a copy"
+        clauses.append(
+            f"{format_list(_list_names(ledger, loss.unverified_owners), MAX_LISTED_COUNT)} did not answer, and "
+            "may have acknowledged updates of which no answering peer has a copy"
         )
-        if others := set(loss.lost_holders).difference(loss.unverified_owners):
-            clause += (
-                f", since {format_list(_list_names(ledger, others), MAX_LISTED_COUNT)} did not answer either, or "
-                "lost data or left without a hand-over within --max-staleness rounds"
-            )
-        clauses.append(clause)
     return clauses
 
 

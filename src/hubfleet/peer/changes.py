@@ -16,11 +16,9 @@ import msgspec
 from hubfleet.consensus.messages import Heartbeat
 from hubfleet.consensus.paxos import Ballot
 from hubfleet.errors import UnavailableError
-from hubfleet.ledger.bitmap import encode_bitmap
 from hubfleet.ledger.change import Change, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError, InvalidSignatureError
 from hubfleet.ledger.roster import Roster
-from hubfleet.peer.absent_holders import CopyLossTracker
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.fork_monitor import KnownBranches
 from hubfleet.peer.member_drain import (
@@ -54,7 +52,6 @@ class _Attempt:
     """An earlier process may have offered the change, and offered_round does not allow for that yet."""
     accepted_ballot: Ballot | None = None
     staged_rounds: set[int] = field(default_factory=set)
-    unconfirmed_peers: int = 0
     expiry_time: float = -math.inf
     has_checked_round_trips: bool = False
     is_running: bool = False
@@ -65,10 +62,7 @@ class Changes:
     def __init__(self, components: PeerComponents) -> None:
         self._components = components
         self._context = context = components.context
-        self.loss_tracker = CopyLossTracker(components)
-        context.messenger.serve(
-            PrepareChange, partial(serve_preparation, components, self.loss_tracker), slot_count=4
-        )
+        context.messenger.serve(PrepareChange, partial(serve_preparation, components), slot_count=4)
         self._attempts: dict[SignedChange, _Attempt] = {}
         self._changed = Signal(context.ledger_changed, components.follower.heartbeat_received)
         self._ended = Signal(context.ledger_changed)
@@ -233,7 +227,6 @@ class Changes:
             heartbeat = self._find_heartbeat() or heartbeat
             if drain.is_needed(heartbeat.round):
                 return
-        attempt.unconfirmed_peers = drain.unconfirmed_peers
         if await self._call_coordinator(heartbeat, roster, attempt, is_probe=False):
             step = "close"
             if (latest := self._find_heartbeat()) and latest.is_closed:
@@ -271,13 +264,7 @@ class Changes:
             return True
         if not is_probe:
             attempt.offered_round = max(earlier_round, heartbeat.round)
-        request = ProposeChange(
-            heartbeat.round,
-            attempt.signed,
-            is_probe,
-            earlier_round >= heartbeat.round,
-            encode_bitmap(attempt.unconfirmed_peers),
-        )
+        request = ProposeChange(heartbeat.round, attempt.signed, is_probe, earlier_round >= heartbeat.round)
         try:
             live_count, _ = await context.messenger.call(
                 heartbeat.coordinator, request, int, may_forward=True

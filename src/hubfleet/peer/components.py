@@ -28,6 +28,7 @@ from hubfleet.overlay.heartbeat_backoff import HeartbeatBackoff
 from hubfleet.overlay.links import Links
 from hubfleet.overlay.plan import CurrentPlan
 from hubfleet.peer.expiry_log import ExpiryLog
+from hubfleet.peer.pending_keys import PendingKeys
 from hubfleet.peer.update_drain import UpdateDrain
 from hubfleet.peer.update_outcomes import UpdateOutcomes
 
@@ -125,7 +126,6 @@ class PeerComponents:
             is_uploading=lambda: transfers.upload_count > 0,
             slow_holders=transfers.slow_holders,
             has_slow_uplink=transfers.has_measured_slow_uplink,
-            list_owners=vector_store.list_owners,
         )
 
         self.locator = ReplicaLocator(context, routes, vector_store, self.history)
@@ -139,11 +139,11 @@ class PeerComponents:
             self.current_plan,
             follower.has_quorum_contact,
         )
+        self.pending_keys = PendingKeys(context, vector_store, self.replicator, self.locator, follower)
         self.outcomes = UpdateOutcomes(context, store, self.history, self._has_quorum_contact)
         self.expiry_log = ExpiryLog(context, vector_store, self.history, self.outcomes)
 
         archive.confirmed_changed.subscribe(self.voter.report_changes)
-        vector_store.changed.subscribe(self.voter.report_expiring_updates)
 
         # Circular dependencies: each callee is constructed after its caller.
         routes.get_ineligible_neighbours = elevator.get_ineligible_neighbours

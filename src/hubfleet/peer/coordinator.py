@@ -11,11 +11,10 @@ from hubfleet.aggregation.admission import Submit
 from hubfleet.aggregation.authorship import verify_signatures
 from hubfleet.aggregation.reduction import GetMembers, Members, Shard
 from hubfleet.aggregation.transfer import GetIntakeRate
-from hubfleet.aggregation.upload import AwaitUpdate
 from hubfleet.consensus.messages import Condition, Heartbeat, HeartbeatResponse, Notice
 from hubfleet.consensus.paxos import Ballot
 from hubfleet.ledger.bitmap import encode_bitmap, has_bit, list_bits
-from hubfleet.ledger.record import EncodedRecord, UpdateKey
+from hubfleet.ledger.record import EncodedRecord, Update, UpdateKey
 from hubfleet.overlay.links import SEARCH_HEARTBEATS
 from hubfleet.overlay.plan import Draft
 from hubfleet.peer.components import PeerComponents
@@ -250,17 +249,9 @@ class Coordinator:
         self.changed.notify()
         return self.round.on_submit(request, get_time())
 
-    async def on_expiring_update(self, request: AwaitUpdate) -> bool:
-        """Return True only after a heartbeat has named the update, so that a successor waits for it too."""
-        if request.manifest and request.manifest.norms:
-            self.round.on_announced_batch(request.manifest, get_time())
-        is_awaited = self.round.on_expiring_update(request.key, get_time(), request.is_uploading)
-        if is_awaited and not request.is_uploading:
-            self.changed.notify()
-            await self._components.follower.heartbeat_received.wait_until(
-                lambda: request.key in self.round.broadcast_keys, 1.5 * self._context.heartbeat_interval
-            )
-        return is_awaited and request.key in self.round.broadcast_keys
+    def on_lost_update(self, update: Update) -> None:
+        if update.base_round <= self._ledger.round and self._ledger.settled.is_open(update.key):
+            self.round.lost_updates[update.key] = update
 
     async def on_change(self, request: ProposeChange) -> int:
         context, ledger = self._context, self._ledger

@@ -1,7 +1,8 @@
 """Reports each update that expired while this peer held a copy (promise P3).
 
-No record lists an expired update, so only its holders can know of it. The vector store keeps the file until the outcome
-is known and reported, and a restart in between repeats the report.
+An update expires only if its owner has lost its own copy, and its later updates have closed the key. No record lists
+it, so only its holders can know of it. The vector store keeps the file until the outcome is known and reported, and
+a restart in between repeats the report.
 """
 
 import asyncio

@@ -1,8 +1,8 @@
 """Moves the data that a roster change would lose, and refuses the change if some cannot be moved (P2 and P3).
 
-The peer that receives the operator's command runs the steps: the archive copies the saved rounds, the affected peers
-report their updates, and the leaving peers are drained, which stops them from acknowledging updates. If one of them
-does not answer, the staying peers replace its copies instead. A lower max_staleness drains every peer.
+The peer that receives the operator's command runs the steps: the archive copies the saved rounds, all peers report
+their updates, and the leaving peers are drained, which stops them from acknowledging updates. A leaving peer that does
+not answer may have the last copy of an update of any age, so the operator must accept that loss.
 
 No answer outlives OFFER_TIMEOUT_FACTOR failure timeouts: a change that has not committed by then repeats the steps.
 """
@@ -15,13 +15,11 @@ from contextlib import suppress
 import msgspec
 
 from hubfleet.aggregation.vector_store import Entry, VectorKind
-from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import OFFER_TIMEOUT_FACTOR, SignedChange
 from hubfleet.ledger.errors import ChangeRefusedError
 from hubfleet.ledger.record import UpdateKey
-from hubfleet.ledger.roster import PeerId, Roster
-from hubfleet.peer.absent_holders import CopyLossTracker, list_other_lost_holders
-from hubfleet.peer.change_loss import Loss, explain_refusal, get_expiring_base_rounds
+from hubfleet.ledger.roster import Roster
+from hubfleet.peer.change_loss import Loss, explain_refusal
 from hubfleet.peer.components import PeerComponents
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import collect_responses, get_time, run_concurrently
@@ -36,7 +34,6 @@ class Step(enum.IntEnum):
     QUERY = 0
     DRAIN = 1
     CANCEL = 2
-    REPLACE_COPIES = 3
 
 
 class PrepareChange(Message, frozen=True):
@@ -50,12 +47,10 @@ class PreparationState(Message, frozen=True):
     held_keys: tuple[UpdateKey, ...] = ()
     unreadable_keys: tuple[UpdateKey, ...] = ()
     """The updates that the peer cannot read, and so cannot copy. They are not in pending_count."""
-    lossy_peers: tuple[PeerId, ...] = ()
-    """The peers that may have lost a copy of an open update, or may forget their drain."""
 
 
 async def serve_preparation(
-    components: PeerComponents, tracker: CopyLossTracker, sender: int, request: PrepareChange, payload: Buffer
+    components: PeerComponents, sender: int, request: PrepareChange, payload: Buffer
 ) -> Reply:
     context, drain, lease_id = components.context, components.drain, (sender, request.change)
     if request.step == Step.CANCEL:
@@ -72,13 +67,11 @@ async def serve_preparation(
         return PreparationState(1), b""  # Asked again until one of the two peers has caught up.
     components.vector_store.check_responsive()  # The refusal makes this peer count as unreachable.
     pending: list[Entry] = []
-    is_reliable, is_writing_marker = True, False
+    is_writing_marker = False
     if request.step == Step.DRAIN:
         pending = await drain.renew_lease(lease_id, frozenset(change.removed))
-        is_reliable, is_writing_marker = drain.is_durable, drain.is_writing_marker
-    elif request.step == Step.REPLACE_COPIES:
-        pending = await drain.replace_copies(frozenset(change.removed))
-    unreadable_keys = components.vector_store.list_unreadable_keys()
+        is_writing_marker = drain.is_writing_marker
+    unreadable_keys = components.vector_store.list_unreadable_updates()
     # An own update that is being written may still be acknowledged.
     held = dict.fromkeys(
         [*components.vector_store.list_complete(VectorKind.UPDATE), *components.replicator.list_own()]
@@ -87,7 +80,6 @@ async def serve_preparation(
         sum(not entry.is_unreadable for entry in pending) + is_writing_marker,
         (*_list_keys(held), *unreadable_keys),
         tuple(unreadable_keys),
-        (*tracker.list_lossy_peers(), *(() if is_reliable else (context.peer_id,))),
     ), b""
 
 
@@ -100,8 +92,6 @@ class MemberDrain:
 
     def __init__(self, components: PeerComponents, signed: SignedChange, skips_leaving_peers: bool) -> None:
         """With skips_leaving_peers, the members that signed removes count as unreachable."""
-        self.unconfirmed_peers = 0
-        """For Record.unconfirmed_peers."""
         self._components = components
         self._context = components.context
         self._signed = signed
@@ -112,24 +102,13 @@ class MemberDrain:
         self._round_loss = Loss()
         self._states: dict[int, PreparationState] = {}
         """The latest answer of each peer that has answered every step since the latest query."""
-        self._replaced: set[int] = set()
-        """The staying peers that were asked for Step.REPLACE_COPIES since _finish_time."""
         self._finish_time = -math.inf
-        self._leased_round = -1
-        """The round that was open at _finish_time. No lease ends before it, however long the requests took."""
-        self._checked_round = -1
-        """The round of the change that _check_loss last assumed. In a later one, more updates expire."""
 
     def is_needed(self, round_number: int) -> bool:
         """Return whether advance must return None before the change is offered for round_number."""
-        if self._lowers_max_staleness() and round_number > self._checked_round:
-            return True
-        if self._change.removed:
-            return not (self._is_recent() and self._rounds.is_complete(round_number))
-        is_leased = self._is_recent() or (
-            self._finish_time > -math.inf and round_number == self._leased_round
+        return bool(self._change.removed) and not (
+            self._is_recent() and self._rounds.is_complete(round_number)
         )
-        return self._lowers_max_staleness() and not is_leased
 
     def _is_recent(self) -> bool:
         return get_time() - self._finish_time < OFFER_TIMEOUT_FACTOR * self._context.settings.failure_timeout
@@ -141,7 +120,7 @@ class MemberDrain:
             # Several rounds may commit while requests to absent peers time out.
             remaining = await self._check_peers() or await self._copy_rounds(roster)
         if not remaining:
-            await self._check_loss()
+            self._check_loss()
         return remaining
 
     async def cancel(self) -> None:
@@ -150,60 +129,44 @@ class MemberDrain:
         await self._request_step(sorted(drained | self._rounds.get_drained_peers()), Step.CANCEL)
 
     async def _copy_rounds(self, roster: Roster) -> str | None:
-        if self._change.removed:
-            report = await self._rounds.advance(roster)
-            if (loss := Loss(report.unavailable_rounds, report.unplaced_rounds)) != self._round_loss:
-                self._round_loss, self._finish_time = loss, -math.inf  # The absent peers may have returned.
-            if report.pending_count:
-                return f"{DRAIN_STEP} of saved rounds: {report.pending_count} left"
+        report = await self._rounds.advance(roster)
+        if (loss := Loss(report.unavailable_rounds, report.unplaced_rounds)) != self._round_loss:
+            self._round_loss, self._finish_time = loss, -math.inf  # The absent peers may have returned.
+        if report.pending_count:
+            return f"{DRAIN_STEP} of saved rounds: {report.pending_count} left"
         return None
 
     async def _check_peers(self) -> str | None:
         """Ask every peer again for its rounds and updates, and drain. Return what remains to be done, or None."""
-        if self._describe_pending_updates(self._change.removed):
+        if self._describe_pending_updates():
             await self._copy_updates()
-            if remaining := self._describe_pending_updates(self._change.removed):
+            if remaining := self._describe_pending_updates():
                 return remaining
-        requests = [self._request_step(self._context.roster.by_id, Step.QUERY)]
-        await run_concurrently([*requests, self._rounds.list_again()] if self._change.removed else requests)
+        await run_concurrently(
+            [self._request_step(self._context.roster.by_id, Step.QUERY), self._rounds.list_again()]
+        )
         if self._rounds.has_pending_rounds:
             return DRAIN_STEP
-        await self._check_loss()
-        leased_round = self._context.ledger.round + 1
+        self._check_loss()
         renewal_time = await self._copy_updates()
-        if remaining := self._describe_pending_updates(self._list_affected_peers()):
+        if remaining := self._describe_pending_updates():
             return remaining
-        lossy = self._get_lossy_peers()
-        self.unconfirmed_peers = make_bitmap(
-            item for item in self._change.removed if item not in self._states or item in lossy
-        )
-        self._finish_time, self._leased_round, self._replaced = renewal_time, leased_round, set()
+        self._finish_time = renewal_time
         return None
 
     async def _copy_updates(self) -> float:
         """Return a time before the renewal of every lease. Raises ChangeRefusedError."""
-        staying = self._list_unreplaced_peers()
-        await self._request_step(staying, Step.REPLACE_COPIES)
-        self._replaced.update(staying)
-        draining = [item for item in self._list_affected_peers() if item in self._states]
+        draining = [item for item in self._change.removed if item in self._states]
         renewal_time = get_time()
         self._drained.update(draining)
         await self._request_step(draining, Step.DRAIN)
-        await self._check_loss()
+        self._check_loss()
         return renewal_time
 
-    def _list_unreplaced_peers(self) -> list[int]:
-        """Return the staying peers that must replace the copies of an absent peer, whose loss is not accepted."""
-        leaving = set(self._change.removed)
-        if leaving <= {*self._states, *self._change.abandoned_update_owners}:
-            return []
-        staying = sorted(self._states.keys() - leaving)
-        return [item for item in staying if item not in self._replaced or self._states[item].pending_count]
-
-    def _describe_pending_updates(self, peer_ids: Collection[int]) -> str | None:
+    def _describe_pending_updates(self) -> str | None:
         states = self._states
-        pending = [item for item in peer_ids if item in states and states[item].pending_count]
-        if not (pending := pending or self._list_unreplaced_peers()):
+        pending = [item for item in self._change.removed if item in states and states[item].pending_count]
+        if not pending:
             return None
         name = self._context.roster.get_name(pending[0])
         description = f"{DRAIN_STEP} of updates: {len(pending)} peers left, such as {name}"
@@ -213,19 +176,6 @@ class MemberDrain:
                 "free disk space for the copies with `hubfleet prune`"
             )
         return description
-
-    def _list_affected_peers(self) -> Collection[int]:
-        """A lower max_staleness can expire the updates of any peer."""
-        return self._context.roster.by_id if self._lowers_max_staleness() else self._change.removed
-
-    def _get_lossy_peers(self) -> set[int]:
-        return {peer_id for state in self._states.values() for peer_id in state.lossy_peers}
-
-    def _get_max_staleness(self) -> int:
-        return (self._change.settings or self._context.settings).max_staleness
-
-    def _lowers_max_staleness(self) -> bool:
-        return self._get_max_staleness() < self._context.settings.max_staleness
 
     async def _request_step(self, peer_ids: Collection[int], step: Step) -> None:
         """Put the answers into _states, and drop from it the peers that cannot be reached."""
@@ -237,9 +187,9 @@ class MemberDrain:
             except BusyError:  # Any other refusal may come from a forwarding peer that cannot reach peer_id.
                 return PreparationState(1)
             except ConnectionError:
-                if step not in (Step.DRAIN, Step.REPLACE_COPIES):
+                if step != Step.DRAIN:
                     raise
-            # These steps wait for copies, and the sender of a refused copy resets the connection that it used.
+            # That step waits for copies, and the sender of a refused copy resets the connection that it used.
             return msgspec.structs.replace(await fetch_state(peer_id, Step.QUERY), pending_count=1)
 
         peer_ids = [peer_id for peer_id in peer_ids if peer_id not in self._skipped]
@@ -248,30 +198,17 @@ class MemberDrain:
             self._states.pop(peer_id, None)
         self._states |= states
 
-    async def _check_loss(self) -> None:
+    def _check_loss(self) -> None:
         """Raise ChangeRefusedError unless the change accepts _round_loss, and the loss of updates by _states."""
         rounds, states = self._round_loss, self._states
-        absent = [peer_id for peer_id in self._list_affected_peers() if peer_id not in states]
-        lost_holders: set[int] = set()
-        if absent:
-            lost_holders = await list_other_lost_holders(
-                self._components, absent[0], states, self._get_lossy_peers()
-            )
-        owners = absent if lost_holders else []
-        ledger = self._context.ledger
-        base_rounds = get_expiring_base_rounds(ledger, self._get_max_staleness())
-        held_keys = {key for state in states.values() for key in state.held_keys}
-        keys = [key for key in held_keys if key[1] in base_rounds and ledger.settled.is_open(key)]
+        ledger, absent = self._context.ledger, [item for item in self._change.removed if item not in states]
         leaving_states = [states[item] for item in self._change.removed if item in states]
         unreadable_keys = {
             key for state in leaving_states for key in state.unreadable_keys if ledger.settled.is_open(key)
         }
         for state in states.values():  # A key is not lost if another holder can read it.
             unreadable_keys -= set(state.held_keys).difference(state.unreadable_keys)
-        loss = Loss(
-            rounds.unavailable_rounds, rounds.unplaced_rounds, keys, owners, unreadable_keys, lost_holders
-        )
+        loss = Loss(rounds.unavailable_rounds, rounds.unplaced_rounds, absent, unreadable_keys)
         if refusal := explain_refusal(ledger, self._change, loss):
             self._finish_time, self._states = -math.inf, {}
             raise ChangeRefusedError(refusal)
-        self._checked_round = ledger.round + 1

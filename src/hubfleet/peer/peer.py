@@ -122,7 +122,7 @@ class Peer:
             components.replica_repair,
             components.expiry_log,
             self._recovery_copies,
-            self.changes.loss_tracker,
+            components.pending_keys,
         ):
             context.tasks.spawn(component.run())
         context.tasks.spawn(

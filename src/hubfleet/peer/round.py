@@ -24,29 +24,21 @@ import enum
 import logging
 import math
 import random
-from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import TypeAlias
 
 from hubfleet.aggregation.admission import BatchAdmission, Submit
 from hubfleet.aggregation.limits import Limits
-from hubfleet.aggregation.manifest import Geometry, Manifest, Placement
+from hubfleet.aggregation.manifest import Geometry, Placement
 from hubfleet.aggregation.reduction import Members, ReduceShard, Shard
 from hubfleet.consensus.liveness import FreshSet, LivenessTracker
-from hubfleet.consensus.messages import (
-    Flag,
-    Heartbeat,
-    HeartbeatResponse,
-    decode_keys,
-    encode_keys,
-    select_flagged,
-)
+from hubfleet.consensus.messages import Flag, Heartbeat, HeartbeatResponse, select_flagged
 from hubfleet.consensus.paxos import Ballot, PromiseTally
 from hubfleet.distribution.archive_progress import compute_progress
 from hubfleet.distribution.archive_space import is_archive_full
 from hubfleet.integrity.checksum import Projector
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, has_bit, make_bitmap
-from hubfleet.ledger.record import EncodedRecord, UpdateKey
+from hubfleet.ledger.record import EncodedRecord, Rejection, Update, UpdateKey
 from hubfleet.overlay.plan import PHASE_ONE_HEARTBEATS, Draft, DraftProgress, DraftResult
 from hubfleet.peer.hub_assignment import ExtendHubs, HubAssignment
 from hubfleet.peer.round_content import RoundContent
@@ -60,9 +52,8 @@ logger = logging.getLogger(__name__)
 STALL_TIMEOUT_FACTOR = 10  # Failure timeouts without any progress, before the coordinator steps down.
 MAX_SELECTIVE_BALLOT_NUMBER = 3  # After it, a suspect coordinator stays, since no better peer may ever stand.
 MEASUREMENT_SHARE = 0.2  # Of the time that replacing a hub takes, for measuring the rate of its export.
-REPORT_TIMEOUT_FACTOR = 3  # Failure timeouts for which one report of an expiring update keeps a plan open.
-EARLY_HEARTBEAT_PEER_COUNT = 64  # A fleet of 1/n of this size may send n heartbeats per interval for a 202.
-MAX_LATE_FAILOVER_COUNT = 3  # See Heartbeat.late_failover_count. Doubled for an update in its last round.
+MAX_LATE_FAILOVER_COUNT = 3  # See Heartbeat.late_failover_count.
+LOST_REASON = "lost"
 
 
 class Phase(enum.IntEnum):
@@ -126,8 +117,8 @@ class Round:
         self.assignment = HubAssignment(timing, ballot[2], self.liveness, previous, extend_hubs, now)
         self.admission = BatchAdmission(timing.ledger, projector.layout)
         self.voters = 0
-        self.broadcast_keys: frozenset[UpdateKey] = frozenset()
-        """The expiring updates that the latest heartbeat has named."""
+        self.lost_updates: dict[UpdateKey, Update] = {}
+        """Those that their owners have reported. The proposal rejects them."""
         self._ballot = ballot
         self._inherited_slow_peers = self.assignment.slow_peers
         self._previous = previous
@@ -142,9 +133,9 @@ class Round:
         self._start_time = self._phase_time = self._quorum_time = self._progress_time = now
         self._actions: list[Action] = []
         self._heartbeat: Heartbeat | None = None
-        self._heartbeat_time = self._next_heartbeat_time = -math.inf
+        self._next_heartbeat_time = -math.inf
         self._promises = PromiseTally(ledger.roster)
-        self._is_outbid = self._needs_higher_ballot = self._is_abandoned = False
+        self._is_outbid = self._needs_higher_ballot = False
         self._has_pending_fence = False
         """A fence waited for this round before it opened, which a full archive prevents."""
         self._archived_rounds: set[int] = set()
@@ -156,14 +147,6 @@ class Round:
         self._upload_times: list[float] = []
         """Sorted."""
         self._on_time = ledger.expected_peers
-        self._expiring_keys: dict[UpdateKey, float] = {}
-        """When each update in its last round was last reported."""
-        self._accepted_keys: set[UpdateKey] = set()
-        """Those of _expiring_keys that an earlier plan has accepted."""
-        self._wait_end_times: dict[UpdateKey, float] = {}
-        """For those that were missing before the latest failover, and have not been reported since."""
-        self._inherit_expiring_keys(now)
-        self._separation_time = math.inf
         self._content: RoundContent | None = None
         """Of the latest close."""
         self._member_ids: frozenset[bytes] | None = None
@@ -175,21 +158,6 @@ class Round:
         """The bitmap of the peers that have reported each result of _draft."""
         self._proposal: bytes | None = None
 
-    def _inherit_expiring_keys(self, now: float) -> None:
-        ledger, previous = self._ledger, self._previous
-        if previous:
-            arrived, missing = decode_keys(previous.arrived_updates), decode_keys(previous.missing_updates)
-            # previous can be one failure timeout old.
-            self._expiring_keys = dict.fromkeys(arrived + missing, now - self._failure_timeout)
-            self._accepted_keys = set(arrived)
-            self._wait_end_times = dict.fromkeys(missing, now + previous.missing_wait_milliseconds / 1000)
-        elif self._ballot[0] > 1 or (ledger.round and self._timing.open_time == math.inf):
-            # The heartbeats of earlier ballots are lost, so each member counts as an owner until it responds.
-            base_rounds = range(max(0, ledger.settled.oldest_base_round), ledger.expiring_base_round + 1)
-            keys = ((owner, number) for number in base_rounds for owner in self._roster.by_id)
-            self._expiring_keys = dict.fromkeys(filter(ledger.settled.is_open, keys), -math.inf)
-            self._wait_end_times = dict.fromkeys(self._expiring_keys, now + 2 * self._failure_timeout)
-
     # Events
 
     def on_response(self, response: HeartbeatResponse, now: float) -> None:
@@ -198,9 +166,6 @@ class Round:
         self._promises.add(self.liveness.add(response.entries, now), response.latest_vote)
         self.assignment.faulty_peers |= make_bitmap(response.faulty_peers)
         self._archived_rounds.update(response.archived_rounds)
-        base_round = self._ledger.expiring_base_round
-        self._add_reported_keys([(owner, base_round) for owner in response.expiring_owners], now)
-        self._add_reported_keys(response.extended_keys, now)
         self._has_pending_fence |= response.has_pending_fence and self.phase == Phase.PREPARE
         if response.higher_ballot:
             self._is_outbid = True
@@ -228,35 +193,6 @@ class Round:
             self._results[result] = known.get(result, 0) | make_bitmap(peer_ids)
         if progress.is_advancing or self._results != known:
             self._progress_time = now
-            if self.phase == Phase.COLLECT and self._is_any_in_draft(self._list_missing_keys()):
-                self._timing.expiring_progress_time = now
-
-    def _add_reported_keys(self, keys: Iterable[UpdateKey], now: float) -> None:
-        for key in keys:
-            self._expiring_keys[key] = now
-            self._wait_end_times.pop(key, None)
-
-    def _list_reported_keys(self, now: float) -> list[UpdateKey]:
-        """Return the expiring updates that have a responding holder. Only their resend may override promise P5."""
-        min_time = now - REPORT_TIMEOUT_FACTOR * self._settings.failure_timeout
-        return [key for key, time in self._expiring_keys.items() if time > min_time]
-
-    def _list_missing_keys(self) -> list[UpdateKey]:
-        """Return the updates that a close now would expire."""
-        return [key for key in self._expiring_keys if not self.admission.has_key(key)]
-
-    def _is_any_in_draft(self, keys: Iterable[UpdateKey]) -> bool:
-        key_set = set(keys)
-        batches = self._draft[1].batches if self._draft and key_set else ()
-        return any(update.key in key_set for batch in batches for update in batch.iterate_updates())
-
-    def _get_remaining_waits(self, now: float) -> dict[UpdateKey, float]:
-        """Return the seconds left for each expiring update that has not arrived. They run only under a plan."""
-        end_times, keys = self._wait_end_times, self._list_missing_keys()
-        if self._timing.plan_time == -math.inf or not keys:
-            return {key: end_times[key] - self._start_time for key in keys if key in end_times}
-        close_time = self._timing.get_close_time(self.assignment.hubs, is_expiring=True)
-        return {key: max(0.0, end_times.get(key, close_time) - now) for key in keys}
 
     def on_earlier_draft(self, draft: Draft, members: Members, now: float) -> None:
         """Go on with the draft of an earlier ballot, unless this one has closed the round itself."""
@@ -286,26 +222,6 @@ class Round:
             bisect.insort(self._upload_times, request.upload_seconds)
             self._timing.typical_upload_seconds = self._upload_times[(len(self._upload_times) - 1) // 2]
         return conflicts
-
-    def on_expiring_update(self, key: UpdateKey, now: float, is_uploading: bool = False) -> bool:
-        """Return whether the update gets the whole wait for an expiring update, which no draft can cut short."""
-        if not self._ledger.is_last_round(key[1]):
-            return False
-        self._add_reported_keys([key], now)
-        if is_uploading:
-            self._timing.expiring_progress_time = now
-        elif key not in self.broadcast_keys:
-            delay = self._settings.heartbeat_interval * len(self._roster.members) / EARLY_HEARTBEAT_PEER_COUNT
-            self._next_heartbeat_time = min(self._next_heartbeat_time, self._heartbeat_time + delay)
-        has_draft = self._draft or (self._previous and self._previous.is_closed)
-        # An accepted update needs no wait, and a plan that forgets it renews the wait.
-        is_in_time = now < self._get_close_time() or self.admission.has_key(key)
-        return self.phase == Phase.COLLECT and not has_draft and is_in_time
-
-    def on_announced_batch(self, manifest: Manifest, now: float) -> None:
-        """The round stays open for the upload of manifest. Announcements share one computation of the limits."""
-        self.admission.announce_batch(manifest)
-        self._separation_time = min(self._separation_time, now + self._settings.request_timeout)
 
     def on_content_checked(self, content: RoundContent, is_correct: bool, now: float) -> None:
         """The hubs get no request before this, since they would take a wrong checksum for a fault of their own."""
@@ -360,8 +276,6 @@ class Round:
                 raise RefusedError(f"round {request.round} is already being decided")
             self._staging = staging
             self._close_by(now + self._settings.heartbeat_interval)
-        if self._staging and self._staging.change == request.change:
-            self._staging.unconfirmed_peers |= decode_bitmap(request.unconfirmed_peers)
         return staging.get_live(now).bit_count()
 
     def _has_all_promises(self, now: float) -> bool:
@@ -385,18 +299,10 @@ class Round:
             self._advance_prepare(now)
         if self._draft and self.phase != Phase.ACCEPT:
             self._propose_reported_model(*self._draft, now)
-        if self._is_abandoned:
-            self._add_heartbeat(now, is_stepping_down=True)
-            return [*self._actions, Outcome.STEPPED_DOWN]
         if Phase.PREPARE < self.phase < Phase.ACCEPT:
             self._replace_workers(now)
             if self._should_defer_batches(now):
                 self._close_without_batches(now)
-        if self.phase == Phase.COLLECT:
-            self._drop_unreported_keys(REPORT_TIMEOUT_FACTOR * self._settings.failure_timeout, now)
-        if self.phase == Phase.COLLECT and self._should_separate_updates(now):
-            self._separation_time = math.inf
-            self._return_mixed_batches(self.admission.separate_announced_updates(), now)
         if self.phase == Phase.COLLECT and self._should_close(now):
             self._close(now)
         if self.phase == Phase.REDUCE:
@@ -448,33 +354,12 @@ class Round:
         healthy = self.liveness.get_healthy(now) & self._roster.bitmap
         return is_archive_full(self._roster, healthy.bit_count(), (healthy & self.liveness.full).bit_count())
 
-    def _lacks_vector_space(self, now: float) -> bool:
-        """Return whether vectors have just been refused, and no other hubs can be expected to store them."""
-        healthy = self.liveness.get_healthy(now) & self._roster.bitmap
-        refusing = healthy & self.liveness.quarantined
-        return bool(refusing) and (refusing == healthy or self._is_archive_full(now))
-
-    def _would_expire_updates(self, members: Members, now: float) -> bool:
-        """Return whether a record of members omits an update in its last round whose holder responds."""
-        updates = [update for batch in members.batches for update in batch.iterate_updates()]
-        updates += [rejection.update for rejection in members.rejections]
-        keys = set(self._list_reported_keys(now)).difference(update.key for update in updates)
-        return any(map(self._ledger.settled.is_open, keys))
-
     def _start_plan(self, now: float) -> None:
         """Forget all submissions. The senders repeat them once their holders have confirmed the chunks."""
         hubs = self.assignment.hubs
         self._plan_id = 1 + self._rng.getrandbits(31)
-        # A holder needs up to one failure timeout to respond after a failover.
-        self._wait_end_times = {
-            key: now + seconds + self._settings.failure_timeout
-            for key, seconds in self._get_remaining_waits(now).items()
-        }
-        self._accepted_keys.update(filter(self.admission.has_key, self._expiring_keys))
         self._reset_admission()
         self._placements, self._holders = {}, 0
-        # The plan renews the wait for the remaining keys, so the timeout is shorter than within a plan.
-        self._drop_unreported_keys(2 * self._settings.failure_timeout, now)
         if self.phase != Phase.PREPARE:  # An early close also waits for the senders.
             self._timing.early_close_time = max(
                 self._timing.early_close_time, now + self._settings.request_timeout
@@ -491,20 +376,6 @@ class Round:
                 self._settings.collect_timeout, self._timing.estimate_resend_seconds(hubs, 1 / len(hubs))
             )
         self._enter_phase(Phase.COLLECT, now)
-
-    def _drop_unreported_keys(self, timeout: float, now: float) -> None:
-        """Forget each expiring update that no peer has reported for timeout seconds, although its owner responds.
-
-        That of a silent owner stays until its entry in _wait_end_times, so a failover does not repeat the wait.
-        """
-        responding_peers = self.liveness.get_live_peers(now, self._settings.failure_timeout)
-        is_overdue = now >= self._timing.min_expiry_time
-        self._expiring_keys = {
-            key: time
-            for key, time in self._expiring_keys.items()
-            if (time > now - timeout or not has_bit(responding_peers, key[0]))
-            and not (is_overdue and now >= self._wait_end_times.get(key, math.inf))
-        }
 
     def _reset_admission(self) -> None:
         self.admission = BatchAdmission(self._ledger, self._projector.layout, self.admission.separated_peers)
@@ -605,12 +476,6 @@ class Round:
             and not any(self._count_unexported_chunks(now).values())
         )
 
-    def _should_separate_updates(self, now: float) -> bool:
-        """Return whether the round waits only for announced batches, so that its limits are known."""
-        return now >= self._separation_time and (
-            now >= self._get_close_time() or not self.get_awaited_peers(now) & ~self.admission.announced_peers
-        )
-
     def _should_close(self, now: float) -> bool:
         timing, admission = self._timing, self.admission
         if now < max(timing.open_time, self._start_time) + self._settings.failure_timeout:
@@ -618,10 +483,6 @@ class Round:
             self._on_time |= self.liveness.get_contributing(now)
         if self._is_draft_finishing(now) and not self._has_all_members():
             return False
-        is_extended = self._staging and self._staging.extends_window
-        if is_extended and now >= timing.early_close_time and self._lacks_vector_space(now):
-            return True  # No update expires with the change, and each refused upload would renew the wait.
-        is_expiring = bool(self._list_missing_keys())
         missing_count = (
             self.liveness.pending & self.liveness.get_live_peers(now) & ~self._get_arrived_peers()
         ).bit_count()
@@ -630,22 +491,11 @@ class Round:
         is_quorum_resending = bool(self._late_failover_count) and (
             arrived_count < self._roster.quorum_size <= arrived_count + missing_count
         )
-        resent_keys = {key for key in self._list_reported_keys(now) if not admission.has_key(key)}
-        if (
-            now < timing.resend_expiry_time
-            and resent_keys
-            and (
-                is_quorum_resending or resent_keys & self._accepted_keys or self._is_any_in_draft(resent_keys)
-            )
-        ):
-            return False
-        if now >= timing.get_close_time(
-            self.assignment.hubs, missing_ratio, is_expiring, is_quorum_resending
-        ):
+        if now >= timing.get_close_time(self.assignment.hubs, missing_ratio, is_quorum_resending):
             return True
         is_due = now >= timing.open_time and self.assignment.is_liveness_check_over(now)
         is_complete = arrived_count > 0 and is_due and not self.get_awaited_peers(now)
-        return not is_expiring and (is_complete or self._has_all_members())
+        return is_complete or self._has_all_members()
 
     def _should_defer_batches(self, now: float) -> bool:
         """Deferrals in a row are limited, or a fleet with slow links would commit only empty rounds."""
@@ -655,12 +505,9 @@ class Round:
         may_defer = self._timing.may_defer_batches or (
             self._late_failover_count and self._ledger.record.body.batches
         )
-        arrived_keys = self._expiring_keys.keys() - self._get_remaining_waits(now)
-        would_expire = bool(arrived_keys or self._list_reported_keys(now))
-        if may_defer and self._timing.get_spare_seconds(now) and not would_expire:
+        if may_defer and self._timing.get_spare_seconds(now):
             return True
-        max_count = MAX_LATE_FAILOVER_COUNT * (2 if would_expire else 1)
-        return self.phase == Phase.COLLECT and self._late_failover_count >= max_count
+        return self.phase == Phase.COLLECT and self._late_failover_count >= MAX_LATE_FAILOVER_COUNT
 
     def _close_without_batches(self, now: float) -> None:
         logger.warning(
@@ -677,7 +524,6 @@ class Round:
         timing, hubs = self._timing, self.assignment.hubs
         if keys := self.admission.return_mixed_batches(limits):
             # Their relays split them, and send them again.
-            self._add_reported_keys((key for key in keys if self._ledger.is_last_round(key[1])), now)
             timing.plan_time = now
             timing.resend_seconds = self._settings.failure_timeout + timing.estimate_resend_seconds(hubs, 2.0)
             self._member_ids = None
@@ -690,9 +536,7 @@ class Round:
             accepted = self.admission.accepted
             self._reset_admission()
             for manifest in accepted:
-                if manifest.id in self._member_ids or not self._expiring_keys.keys().isdisjoint(
-                    manifest.keys
-                ):
+                if manifest.id in self._member_ids:
                     self.admission.add(manifest)
         limits = self.admission.compute_limits()
         if self._return_mixed_batches(limits, now) and not self._should_close(now):
@@ -746,15 +590,9 @@ class Round:
                 return
             logger.warning("proposing round %d without its roster change", ledger.round + 1)
             staging = self._staging = None
-        # An earlier ballot may have closed its draft for a change, without waiting for the expiring updates.
-        lacks_space = self._lacks_vector_space(now) or (self._content is None and self._is_archive_full(now))
-        if not staging and lacks_space and self._would_expire_updates(members, now):
-            # Promise P3: only a change can extend the window. The next ballot waits for disk space or a change.
-            logger.warning("not proposing round %d: no hub has space for its last updates", ledger.round + 1)
-            self._draft, self._late_failover_count, self._is_abandoned = None, 0, True
-            return
-        for rejection in members.rejections:
-            logger.warning("rejecting update %s as an %s", rejection.update.id, rejection.reason)
+        rejections = (*members.rejections, *self._reject_lost_updates(members))
+        for rejection in rejections:
+            logger.warning("rejecting update %s: %s", rejection.update.id, rejection.reason)
         if staging and staging.changes_membership:
             self._archived_rounds.clear()  # The confirmations may come from peers that the change removes.
         archived_round_count, unarchived_rounds = compute_progress(ledger, self._archived_rounds)
@@ -763,7 +601,7 @@ class Round:
             delta=draft.delta,
             hubs=draft.hubs,
             batches=members.batches,
-            rejections=members.rejections,
+            rejections=rejections,
             metrics=members.metrics,
             adjustments=members.adjustments,
             size_history=members.size_history.add_magnitudes(result.parent_magnitudes),
@@ -773,11 +611,18 @@ class Round:
             archived_round_count=archived_round_count,
             unarchived_rounds=unarchived_rounds,
             change=staging.change if staging else None,
-            unconfirmed_peers=staging.unconfirmed_peers if staging else 0,
         )
         self._proposal = record.hash
         self._actions.append(record)
         self._enter_phase(Phase.ACCEPT, now)
+
+    def _reject_lost_updates(self, members: Members) -> list[Rejection]:
+        """A client may have submitted a lost update again since its report."""
+        keys = {update.key for batch in members.batches for update in batch.iterate_updates()}
+        keys.update(rejection.update.key for rejection in members.rejections)
+        return [
+            Rejection(update, LOST_REASON) for key, update in self.lost_updates.items() if key not in keys
+        ]
 
     def _get_stall_timeout(self) -> float:
         link_seconds = self._geometry.vector_size / self._roster.slowest_uplink_bytes_per_second
@@ -838,8 +683,7 @@ class Round:
             and content == (last.has_quorum, last.plan_id, last.draft, last.proposal, last.separated_peers)
         ):
             return
-        self._heartbeat_time, self._next_heartbeat_time = now, now + interval
-        self.broadcast_keys, waits = frozenset(self._expiring_keys), self._get_remaining_waits(now)
+        self._next_heartbeat_time = now + interval
         self._heartbeat = Heartbeat(
             round=self._ledger.round + 1,
             ballot=self._ballot,
@@ -864,8 +708,5 @@ class Round:
             slow_peers=encode_bitmap(assignment.slow_peers),
             late_failover_count=self._late_failover_count,
             commit_milliseconds=math.floor(1000 * max(0.0, now - self._timing.commit_time)),
-            arrived_updates=encode_keys(self.broadcast_keys.difference(waits)),
-            missing_updates=encode_keys(waits),
-            missing_wait_milliseconds=round(_convert_to_milliseconds(max(waits.values(), default=0.0))),
         )
         self._actions.append(self._heartbeat)

@@ -5,12 +5,13 @@ import logging
 import math
 
 from hubfleet.aggregation.admission import Submit
-from hubfleet.aggregation.upload import AwaitUpdate
 from hubfleet.consensus.messages import Heartbeat, HeartbeatResponse
 from hubfleet.ledger.bitmap import decode_bitmap
+from hubfleet.ledger.record import Update
 from hubfleet.overlay.plan import Plan
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.coordinator import Coordinator
+from hubfleet.peer.pending_keys import ReportLostUpdate
 from hubfleet.peer.round import Outcome
 from hubfleet.peer.staging import ProposeChange
 from hubfleet.runtime.buffers import Buffer
@@ -46,7 +47,7 @@ class RoundDriver:
         components.follower.heartbeat_received.subscribe(self._on_heartbeat)
         context.ledger_changed.subscribe(self._on_ledger_changed)
         context.messenger.serve(Submit, self._serve_submit)
-        context.messenger.serve(AwaitUpdate, self._serve_expiring_update)
+        context.messenger.serve(ReportLostUpdate, self._serve_lost_update)
         context.messenger.serve(ProposeChange, self._serve_change)
 
     @property
@@ -187,8 +188,10 @@ class RoundDriver:
     async def _serve_submit(self, sender: int, request: Submit, payload: Buffer) -> Reply:
         return await self._require_coordinator().on_submit(request), b""
 
-    async def _serve_expiring_update(self, sender: int, request: AwaitUpdate, payload: Buffer) -> Reply:
-        return await self._require_coordinator().on_expiring_update(request), b""
+    async def _serve_lost_update(self, sender: int, request: ReportLostUpdate, payload: Buffer) -> Reply:
+        # The sample count is lost with the file.
+        self._require_coordinator().on_lost_update(Update(sender, request.base_round, 1, request.digest))
+        return True, b""
 
     async def _serve_change(self, sender: int, request: ProposeChange, payload: Buffer) -> Reply:
         return await self._require_coordinator().on_change(request), b""

@@ -10,7 +10,6 @@ from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Settings
 COMMIT_RESERVE_SECONDS = 60.0
 """The least time that a round leaves after its close, under promise P5."""
 TRANSFER_MARGIN = 1.5
-EXPIRY_TIMEOUT_FACTOR = 5  # Failure timeouts past the close time, for an update in its last round.
 DEGRADED_BYTES_PER_SECOND = 1.25e6
 """Every uplink may fall to this rate during a round, which no stated or earlier rate predicts."""
 
@@ -39,14 +38,6 @@ class RoundTiming:
     """When the latest batch was accepted."""
     typical_upload_seconds: float = 0.0
     """The lower median of the upload times of the batches that this ballot has accepted."""
-    expiring_progress_time: float = -math.inf
-    """When the upload of an update in its last round, or an earlier draft that has it, last made progress."""
-
-    @property
-    def min_expiry_time(self) -> float:
-        """The end of the wait for an update in its last round, without any failover or upload."""
-        close_time = min(self.open_time + self.settings.collect_timeout, self.early_close_time)
-        return close_time + EXPIRY_TIMEOUT_FACTOR * self.settings.failure_timeout
 
     @property
     def empty_close_time(self) -> float:
@@ -54,12 +45,6 @@ class RoundTiming:
         settings = self.settings
         reserve_seconds = min(COMMIT_RESERVE_SECONDS, 2 * settings.failure_timeout + settings.request_timeout)
         return self.commit_time + COMMIT_INTERVAL_SECONDS - reserve_seconds
-
-    @property
-    def resend_expiry_time(self) -> float:
-        """Until when a failover's resend of an update in its last round takes precedence over promise P5."""
-        resend_seconds = min(self.resend_seconds, self.settings.collect_timeout)
-        return self.plan_time + resend_seconds + EXPIRY_TIMEOUT_FACTOR * self.settings.failure_timeout
 
     @property
     def _min_close_seconds(self) -> float:
@@ -79,18 +64,14 @@ class RoundTiming:
         return min(max(0.0, self.commit_time + COMMIT_INTERVAL_SECONDS - now), COMMIT_INTERVAL_SECONDS)
 
     def get_close_time(
-        self,
-        hubs: Sequence[int],
-        missing_ratio: float = 0.0,
-        is_expiring: bool = False,
-        is_quorum_resending: bool = False,
+        self, hubs: Sequence[int], missing_ratio: float = 0.0, is_quorum_resending: bool = False
     ) -> float:
         """Return the end of the collect timeout, or the latest of the times that closing then would waste.
 
         missing_ratio is the number of updates that are still on their way, per update that has arrived. Closing
         delays the former by a dissemination, and waiting delays the latter, so the wait ends when both cost the
-        same. is_expiring says that one of them is in its last round (promise P3). is_quorum_resending says that a
-        failover has left the round without the updates of a quorum, so it reserves no time for a further failover.
+        same. is_quorum_resending says that a failover has left the round without the updates of a quorum, so it
+        reserves no time for a further failover.
         """
         settings, dissemination_seconds = (
             self.settings,
@@ -114,17 +95,7 @@ class RoundTiming:
         extended_time = max(
             self.plan_time + resend_seconds, max(self.submit_time, self.plan_time) + wait_seconds
         )
-        close_time = min(max(timeout_time, min(extended_time, close_limit)), self.early_close_time)
-        if not is_expiring:
-            return close_time
-        expiry_time = close_time + EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
-        upload_time = expiry_time + self.vector_size / self.ledger.roster.slowest_uplink_bytes_per_second
-        if upload_time < close_limit:
-            expiry_time = upload_time
-        # The stated rates may be missing or too high.
-        progress_timeout = EXPIRY_TIMEOUT_FACTOR * settings.failure_timeout
-        expiry_time = max(expiry_time, self.expiring_progress_time + progress_timeout)
-        return max(close_time, min(expiry_time, close_limit))
+        return min(max(timeout_time, min(extended_time, close_limit)), self.early_close_time)
 
     def _get_limits(self, hubs: Sequence[int], is_empty: bool) -> tuple[float, float]:
         """Return the end of the collect timeout, and the latest close. See promise P5.

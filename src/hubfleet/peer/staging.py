@@ -21,8 +21,6 @@ class ProposeChange(Message, frozen=True):
     """Return the number of live voters without accepting the change."""
     was_offered: bool = False
     """An earlier ballot of this round may have the change, so only the round's commit can show its outcome."""
-    unconfirmed_peers: bytes = b""
-    """For Record.unconfirmed_peers."""
 
 
 class Staging:
@@ -32,9 +30,6 @@ class Staging:
         """roster results from applying change to old_roster."""
         self.change = change
         self.changes_membership = roster.bitmap != old_roster.bitmap
-        self.extends_window = roster.extended_rounds != old_roster.extended_rounds
-        self.unconfirmed_peers = 0
-        """For Record.unconfirmed_peers."""
         self._roster = roster
         self._liveness = liveness
 

@@ -1,7 +1,7 @@
 """On a peer that is about to be removed: stops acknowledging updates, and copies the held ones to staying peers.
 
-Before a lower max_staleness, every peer stops acknowledging in the same way, and copies nothing. So does a peer
-that another has locked out, since only a later round shows that it is still a member.
+A peer that another has locked out stops acknowledging in the same way, and copies nothing, since only a later round
+shows that it is still a member.
 
 The peer that receives the operator's command offers the change only within 2 failure timeouts of a finished drain.
 So the drain is a lease: without a renewal, it ends with the round that is open 4 failure timeouts later, since
@@ -9,7 +9,6 @@ no later round can hold the change. A marker file carries it across a restart.
 """
 
 import asyncio
-import re
 from collections.abc import Callable, Hashable
 from contextlib import suppress
 from functools import partial
@@ -32,8 +31,6 @@ from hubfleet.transport.messenger import Reply
 MARKER_PATH = "draining"
 STAYING_MARKER = b"staying"
 """The marker's content if no lease removes this peer, but it may be locked out."""
-SETTINGS_MARKER_PREFIX = b"settings:"
-"""If every lease is for a lower max_staleness, the marker holds this and the roster version of that change."""
 RETRY_HEARTBEATS = 0.5
 
 
@@ -79,7 +76,6 @@ class UpdateDrain:
         self._current_plan = current_plan
         self._has_quorum_contact = has_quorum_contact
         self._leases: dict[Hashable, _Lease] = {}
-        self._replacement_tasks: dict[tuple[Entry, frozenset[int]], asyncio.Task[int | None]] = {}
         self._marker: bytes | None = None
         self._marker_task: asyncio.Task[None] | None = None
         context.messenger.serve(EnsureOtherCopy, self._serve_copy_request)
@@ -106,11 +102,6 @@ class UpdateDrain:
         return any(self._context.peer_id in lease.leaving for lease in self._leases.values())
 
     @property
-    def is_durable(self) -> bool:
-        """Whether the drain continues after a restart."""
-        return self._marker is not None and self._marker == self._build_marker()
-
-    @property
     def is_writing_marker(self) -> bool:
         return self._marker_task is not None and not self._marker_task.done()
 
@@ -121,26 +112,20 @@ class UpdateDrain:
             self._marker = b""
             with suppress(OSError):  # An unreadable marker counts as the stricter one.
                 self._marker = await disk.run(lambda: disk.read(MARKER_PATH))
-            if match := re.fullmatch(SETTINGS_MARKER_PREFIX + rb"(\d{1,15})", self._marker):
-                self._start_lease(MARKER_PATH, frozenset()).roster_version = int(match[1])
-            else:
-                leaving = [] if self._marker == STAYING_MARKER else [self._context.peer_id]
-                self._start_lease(MARKER_PATH, frozenset(leaving), may_be_denial=True)
+            leaving = [] if self._marker else [self._context.peer_id]
+            self._start_lease(MARKER_PATH, frozenset(leaving), may_be_denial=True)
 
     def _build_marker(self) -> bytes | None:
         if self.is_leaving:
             return b""
-        if self.may_be_locked_out:
-            return STAYING_MARKER
-        versions = [lease.roster_version for lease in self._leases.values()]
-        return SETTINGS_MARKER_PREFIX + b"%d" % max(versions) if versions else None
+        return STAYING_MARKER if self.may_be_locked_out else None
 
     async def renew_lease(self, lease_id: Hashable, leaving: frozenset[int]) -> list[Entry]:
         """Start or continue a drain, and return the held updates that lack two copies outside leaving."""
         is_new = lease_id not in self._leases
         lease = self._start_lease(lease_id, leaving) if is_new else self._leases[lease_id]
         lease.renewal_time = get_time()
-        for entry in self._vector_store.entries.values() if self._context.peer_id in leaving else ():
+        for entry in self._vector_store.entries.values():
             owner = entry.manifest.updates[0].peer
             # An own update that is being written may still be acknowledged. A staying owner that sends a copy
             # later has the other one, and such copies would keep arriving in every round.
@@ -153,29 +138,6 @@ class UpdateDrain:
         tasks = [self._start_marker_update(), *lease.copy_tasks.values()]
         await asyncio.wait(tasks, timeout=self._context.heartbeat_interval)
         return [entry for entry, task in lease.copy_tasks.items() if not task.done()]
-
-    async def replace_copies(self, leaving: frozenset[int]) -> list[Entry]:
-        """On a staying peer, return the held updates for which no other staying peer has confirmed a copy yet."""
-        context, tasks = self._context, {}
-        for entry in self._vector_store.list_complete(VectorKind.UPDATE):
-            if entry.manifest.updates[0].peer == context.peer_id and entry.other_holder is None:
-                continue  # UpdateReplicator is making its copy.
-            task = self._replacement_tasks.get((entry, leaving))
-            if task is None or (task.done() and task.result() is None):
-                copying = self._repair.ensure_other_copy(entry, leaving)
-                task = context.tasks.spawn(self._vector_store.run_while_present(entry, copying))
-            tasks[entry, leaving] = task
-        self._replacement_tasks = tasks
-        if tasks:
-            await asyncio.wait(tasks.values(), timeout=context.heartbeat_interval)
-        pending = [
-            entry
-            for (entry, _), task in tasks.items()
-            if self._vector_store.contains(entry) and not (task.done() and task.result() is not None)
-        ]
-        if not pending:
-            self._replacement_tasks = {}  # The next call queries the holders again.
-        return pending
 
     def end_lease(self, lease_id: Hashable) -> None:
         """Call only if the change of lease_id is not offered to any open round."""

@@ -1,7 +1,5 @@
 """Accepts this peer's updates, and derives the state of any update from the records."""
 
-import asyncio
-import contextlib
 import math
 
 from hubfleet.aggregation.manifest import (
@@ -12,7 +10,6 @@ from hubfleet.aggregation.manifest import (
     Norms,
     compute_update_digest,
 )
-from hubfleet.aggregation.upload import AwaitUpdate
 from hubfleet.aggregation.vector_store import Entry, VectorKind
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, UnavailableError
 from hubfleet.integrity.checksum import Checksum
@@ -22,7 +19,6 @@ from hubfleet.peer.views import UpdateView
 from hubfleet.runtime.buffers import Buffer, compute_block_digests
 from hubfleet.runtime.tasks import get_time
 
-MAX_PENDING_COUNT = 8
 ACKNOWLEDGE_TIMEOUT_FACTOR = 3  # In request timeouts, plus the time to copy one update over the uplink.
 MAX_RENEWAL_COUNT = 2  # Of that timeout, while the copy makes progress.
 
@@ -36,7 +32,7 @@ class Updates:
         self._locator = components.locator
         self._outcomes = components.outcomes
         self._drain = components.drain
-        self._follower = components.follower
+        self._pending_keys = components.pending_keys
 
     async def submit(self, base_round: int, sample_count: int, vector: Buffer, metrics: Metrics) -> str:
         """base_round must not be above the ledger's round."""
@@ -57,14 +53,13 @@ class Updates:
             entry = self._vector_store.open_entry(
                 Manifest.from_update(update, metrics, norms, checksum), VectorKind.UPDATE
             )
-            is_new = not entry.is_complete
             try:
                 await self._vector_store.write(entry, geometry.blocks, vector, digests)
             except OSError as error:
                 if context.ledger.settled.is_open(update.key):
                     raise UnavailableError(f"cannot write the update to disk: {error}") from error
             del vector
-            if await self._wait_for_replica(entry, is_new) and await self._wait_for_open_round(entry):
+            if await self._wait_for_replica(entry):
                 self._check_drain(is_new=False)  # A denial may have arrived during the wait.
                 return update.id
         outcome = await self._outcomes.find_outcome(update.id, update.key)
@@ -75,7 +70,7 @@ class Updates:
         return update.id
 
     def _check_pending(self, update: Update) -> None:
-        """Raise unless update repeats a pending update, or fewer than MAX_PENDING_COUNT are pending without a drain."""
+        """Raise unless update repeats a pending update, or this peer can take a new one."""
         pending = {
             entry.manifest.base_round: entry.manifest.updates[0] for entry in self._replicator.list_own()
         }
@@ -83,20 +78,15 @@ class Updates:
         if has_other_file or pending.get(update.base_round, update) != update:
             raise ConflictError(f"another update for base round {update.base_round} is already pending")
         self._check_drain(is_new=update.base_round not in pending)
-        if update.base_round not in pending and len(pending) >= MAX_PENDING_COUNT:
-            raise UnavailableError(
-                f"{len(pending)} updates of this peer are still deferred, which is the limit; "
-                "retry when one is committed or rejected"
-            )
+        self._pending_keys.check_new_key(update.base_round)
 
     def _check_drain(self, is_new: bool) -> None:
         if self._drain.may_be_locked_out or (is_new and self._drain.is_active):
             raise UnavailableError(
-                "an operator is removing this peer or lowering max_staleness, or it was locked out, "
-                "so it acknowledges no new update"
+                "an operator is removing this peer, or it was locked out, so it acknowledges no new update"
             )
 
-    async def _wait_for_replica(self, entry: Entry, is_new: bool) -> bool:
+    async def _wait_for_replica(self, entry: Entry) -> bool:
         """Return True once a second peer has entry on disk, or False once its key is settled."""
         context, replicator = self._context, self._replicator
         copy_seconds = self._vector_store.geometry.vector_size / context.member.uplink_bytes_per_second
@@ -107,7 +97,6 @@ class Updates:
             lambda: replicator.has_second_copy(entry) or not self._vector_store.contains(entry),
             deadline - get_time(),
         ):
-            entry.is_unacknowledged |= is_new  # No further round stays open for it.
             # The stated rate may be missing, and other transfers share the links of both peers.
             deadline = min(hard_deadline, replicator.get_progress_time(entry) + timeout)
         if not self._vector_store.is_open(entry.manifest):
@@ -115,31 +104,6 @@ class Updates:
         if not replicator.has_second_copy(entry):
             raise UnavailableError("no second peer has stored the update yet; a retry is safe")
         return True
-
-    async def _wait_for_open_round(self, entry: Entry) -> bool:
-        """Return True once a round can still include entry, or False once its key is settled (promise P3).
-
-        In the last round of entry only the coordinator knows that. A peer without a quorum cannot ask it.
-        """
-        context, follower, key = self._context, self._follower, entry.manifest.updates[0].key
-        deadline = get_time() + ACKNOWLEDGE_TIMEOUT_FACTOR * context.settings.request_timeout
-        while context.ledger.settled.is_open(key):
-            if not context.ledger.is_last_round(key[1]) or not follower.is_connected():
-                return True
-            if get_time() > deadline:
-                raise UnavailableError(
-                    f"round {context.ledger.round + 1} is the last that can include base_round {key[1]}, "
-                    "and may already be closed; a retry is safe"
-                )
-            if heartbeat := follower.live_heartbeat:
-                with contextlib.suppress(OSError):
-                    is_awaited, _ = await context.messenger.call(
-                        heartbeat.coordinator, AwaitUpdate(key), bool, may_forward=True
-                    )
-                    if is_awaited:
-                        return context.ledger.settled.is_open(key)
-            await asyncio.sleep(context.heartbeat_interval / 4)
-        return False
 
     async def get_state(self, update_id: str) -> UpdateView:
         ledger, key = self._context.ledger, parse_update_key(update_id)

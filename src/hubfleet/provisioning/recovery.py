@@ -123,7 +123,6 @@ class RecoveryDraft:
             settings=self.edit.get_changed_settings(),
             key_generations=dict(key_generations),
             timeline=Timeline(order.timeline_id, parent.round + 1),
-            extends_window=True,
             recovery_generation=max(unix_time_ms, parent.recovery_rank[0] + 1),
         )
         request = InstallRecovery(

@@ -73,8 +73,6 @@ class RoundScript:
         """The peers that respond to each heartbeat."""
         self.draft_progress = None
         """Is repeated in each response."""
-        self._expiry_fields = {"expiring_owners": (), "extended_keys": ()}
-        """Are repeated in each response until respond gets other values, as by the holders of an update."""
         self.is_voter = True
         self.check_result = True
         """The verdict on each content, or None if no peer answers."""
@@ -131,8 +129,7 @@ class RoundScript:
 
     def respond(self, **fields):
         entries = tuple(peer_id << FLAG_BIT_COUNT | flags for peer_id, flags in self.flags.items())
-        fields = {"ballot": self.ballot, "draft_progress": self.draft_progress} | self._expiry_fields | fields
-        self._expiry_fields = {name: fields[name] for name in self._expiry_fields}
+        fields = {"ballot": self.ballot, "draft_progress": self.draft_progress} | fields
         if self._open_time is not None:
             fields["open_milliseconds"] = math.floor(1000 * (self.now - self._open_time))
             fields["commit_milliseconds"] = math.floor(1000 * self.now)

@@ -41,7 +41,7 @@ def compute_site_lags(ledger: Ledger) -> dict[str, int]:
             unseen &= ~peers
             for peer_id in list_bits(peers):
                 lags.setdefault(ledger.roster.by_id[peer_id].site, ledger.round - 1 - base_round)
-    for batch in ledger.record.body.batches:  # A base round leaves the window with its last round.
+    for batch in ledger.record.body.batches:  # Their base rounds may be below the window.
         for update in batch.iterate_updates():
             if member := ledger.roster.by_id.get(update.peer):
                 lags.setdefault(member.site, ledger.round - 1 - update.base_round)
@@ -94,7 +94,6 @@ def _describe_deferrals(observation: Observation, keys: Iterable[UpdateKey]) -> 
             reason = f"missed round {base_round + 1:,}; its peer has since delivered an update to the hubs"
         else:
             reason = f"missed round {base_round + 1:,}, and has not reached the hubs"
-        reason += f"; expires after round {ledger.roster.get_last_round(base_round):,}"
         member = ledger.roster.all_by_id[peer_id]
         issues.append(UpdateIssue("deferred", member.name, member.site, base_round, reason))
     return issues
