@@ -50,14 +50,14 @@ def create_rounds() -> list[RoundView]:
         ({"voters": ["a", "b", "c"], "peer_count": 5}, []),
         ({"peer_count": 8}, ["quorum"]),
         ({"voters": [], "updates": [], "is_recovered": True}, []),
-        ({"updates": [IncludedUpdate("b1", "b", 1, 10, 10, 1.0, 5.0)], "max_staleness": 2}, ["staleness"]),
+        ({"updates": [IncludedUpdate("b1", "b", 1, 10, 10, 1.0, 5.0)], "max_staleness": 2}, []),
         ({"voters": ["a", "b", "c", "c"]}, ["quorum"]),
         ({"voters": ["a", "b", "c", "stranger"]}, ["quorum"]),
         ({"updates": [IncludedUpdate("b1", "b", 1, 10, 4, 0.5, 1.0)]}, []),
         ({"updates": [IncludedUpdate("b1", "b", 1, 10, 4, 0.5, 5.0)]}, ["weight"]),
         ({"updates": [IncludedUpdate("b1", "b", 1, 10, 20, 1.0, 10.0)]}, ["weight"]),
         ({"updates": [IncludedUpdate("b1", "b", 1, 10, 10, 1.0, 10.0)]}, ["weight"]),
-        ({"updates": [IncludedUpdate("b0", "b", 0, 10, 10, 1.0, 10 / 5**0.5)]}, ["staleness"]),
+        ({"updates": [IncludedUpdate("b0", "b", 0, 10, 10, 1.0, 10 / 5**0.5)]}, []),
         ({"updates": [IncludedUpdate("b5", "b", 5, 10, 10, 1.0, 10.0)]}, ["staleness"]),
         ({"updates": [IncludedUpdate("other-content", "a", 1, 10, 10, 1.0, 5.0)]}, ["settled_once"]),
         ({"rejected": [RejectedUpdate("a1", "norm")]}, ["settled_once"]),
@@ -67,7 +67,7 @@ def test_ledger_checks(changes: dict[str, object], expected_checks: list[str]) -
     rounds = create_rounds()
     rounds[5] = replace(rounds[5], **changes)
 
-    assert [violation.check for violation in check_ledger(rounds, MEMBERS, MAX_STALENESS)] == expected_checks
+    assert [violation.check for violation in check_ledger(rounds, MEMBERS)] == expected_checks
 
 
 class FakeClient(AdminClient):
@@ -228,11 +228,16 @@ def test_two_holders_fail() -> None:
     assert list_failed_checks(client) == {"holders"}
 
 
-def test_update_that_is_rejected_after_it_has_left_the_window_fails() -> None:
+@pytest.mark.parametrize("round_number", [5, 4097, 100_000])
+def test_key_that_is_settled_again_long_after_it_has_left_the_window_fails(round_number: int) -> None:
     rounds = create_rounds()
-    rounds[5] = replace(rounds[5], rejected=[RejectedUpdate("1-0-ab", "norm")])
+    rounds[1] = replace(rounds[1], rejected=[RejectedUpdate("1-0-ab", "norm")])
+    late_update = IncludedUpdate("0-0-cd", "a", 0, 10, 10, 1.0, 10 / round_number**0.5)
+    rounds[5] = replace(
+        rounds[5], round=round_number, updates=[late_update], rejected=[RejectedUpdate("1-0-ef", "lost")]
+    )
 
-    assert [violation.check for violation in check_ledger(rounds, MEMBERS, MAX_STALENESS)] == ["staleness"]
+    assert [violation.check for violation in check_ledger(rounds, MEMBERS)] == ["settled_once"] * 2
 
 
 def test_violations_beyond_the_limit_are_only_counted(monkeypatch: pytest.MonkeyPatch) -> None:

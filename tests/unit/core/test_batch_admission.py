@@ -49,12 +49,20 @@ def test_one_peer_may_contribute_for_two_base_rounds():
 
 
 @pytest.mark.parametrize(
-    "key", [(0, 1), (1, 0), (1, 3), (6, 2)], ids=["settled", "expired", "future base round", "not enrolled"]
+    "key",
+    [(0, 1), (0, 0), (1, 3), (6, 2)],
+    ids=["settled", "settled below the window", "future base round", "not enrolled"],
 )
 def test_invalid_key_is_refused(key):
-    admission = BatchAdmission(commit_round(commit_round(LEDGER), create_manifest(0, base_round=1)), LAYOUT)
+    admission = BatchAdmission(
+        commit_round(commit_round(LEDGER, create_manifest(0)), create_manifest(0, base_round=1)), LAYOUT
+    )
     assert admission.add(create_manifest(key[0], base_round=key[1])) == [key]
     assert (admission.accepted, admission.contributors) == ([], 0)
+
+
+def test_open_key_below_the_window_is_accepted():
+    assert BatchAdmission(commit_round(commit_round(LEDGER)), LAYOUT).add(create_manifest(1)) == []
 
 
 def test_resubmitted_remainders_cover_each_key_once_in_any_arrival_order():

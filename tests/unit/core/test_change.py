@@ -108,7 +108,7 @@ def test_skipping_needs_the_whole_log_and_ignores_newer_entries():
 
 
 @given(st.integers(0, 5), st.lists(st.none() | st.integers(0, 5), max_size=12))
-def test_last_round_of_an_update_is_where_the_ledger_closes_its_key(first_staleness, steps):
+def test_last_round_of_a_base_round_is_where_it_leaves_the_window(first_staleness, steps):
     """Each step commits a round, with a new max_staleness unless it is None."""
     ledgers = [create_ledger(create_roster(3, max_staleness=first_staleness))]
     for value in (*steps, *[None] * 7):
@@ -117,11 +117,8 @@ def test_last_round_of_an_update_is_where_the_ledger_closes_its_key(first_stalen
         ledgers.append(commit_round(ledger) if value is None else commit_change(ledger, settings=settings))
     roster = ledgers[-1].roster
     for base_round in range(len(steps) + 1):
-        last_round = max(item.round + 1 for item in ledgers if item.settled.is_open((0, base_round)))
+        last_round = max(item.round + 1 for item in ledgers if item.settled.oldest_base_round <= base_round)
         assert roster.get_last_round(base_round) == last_round
         for round_number in range(base_round + 1, last_round + 1):
             staleness = round_number - 1 - base_round
-            if staleness > roster.get_parameters(round_number).max_staleness:
-                assert ledgers[round_number - 1].record.body.change
-                assert ledgers[round_number - 2].roster.settings.max_staleness <= steps[round_number - 2]
             assert staleness <= roster.get_max_staleness(round_number)

@@ -38,21 +38,8 @@ def test_key_cannot_be_settled_twice_in_one_round_or_in_two():
         SettledKeys().add([first], 1, 5).add([second], 2, 5)
 
 
-@pytest.mark.parametrize("max_staleness", [0, 3])
-def test_key_is_open_up_to_max_staleness_and_its_bitmap_is_then_dropped(max_staleness):
-    settled, last_round = SettledKeys(), max_staleness + 1
-    for round_number in range(1, last_round):
-        settled = settled.add([], round_number, max_staleness)
-    assert settled.is_open((2, 0))
-    settled = settled.add([create_update(1)], last_round, max_staleness)
-    assert not settled.is_open((2, 0))
-    assert settled.bitmaps == {}
-    with pytest.raises(ValueError, match="outside the window"):
-        settled.add([create_update(2)], last_round + 1, max_staleness)
-
-
 def test_update_cannot_be_based_on_the_round_that_includes_it():
-    with pytest.raises(ValueError, match="outside the window"):
+    with pytest.raises(ValueError, match="too new"):
         SettledKeys().add([create_update(1, base_round=3)], 3, 5)
 
 
@@ -81,7 +68,7 @@ def test_valid_record_settles_its_included_and_rejected_keys(ledger):
         ("batches", (), "commits to other settled keys"),
         ("batches", (create_manifest(0, 1).batch,), "already settled"),
         ("batches", (create_manifest(1, 2).batch, create_manifest(2, 3).batch), "already settled"),
-        ("batches", (create_manifest(1, base_round=2).batch,), "outside the window"),
+        ("batches", (create_manifest(1, base_round=2).batch,), "too new"),
         ("rejections", (Rejection(create_update(1), "invalid"),), "already settled"),
     ],
     ids=range(10),

@@ -5,16 +5,13 @@ import pytest
 from hubfleet.consensus.messages import Flag
 from hubfleet.consensus.paxos import Vote
 from hubfleet.ledger.bitmap import decode_bitmap, list_bits
+from hubfleet.ledger.record import Rejection
 from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS, Settings
 from hubfleet.overlay.plan import DraftProgress
 from hubfleet.peer.round import STALL_TIMEOUT_FACTOR, Outcome, Phase
-from hubfleet.peer.round_timing import (
-    COMMIT_RESERVE_SECONDS,
-    DEGRADED_BYTES_PER_SECOND,
-    EXPIRY_TIMEOUT_FACTOR,
-)
+from hubfleet.peer.round_timing import COMMIT_RESERVE_SECONDS, DEGRADED_BYTES_PER_SECOND
 from hubfleet.transport.channel import RefusedError
-from tests.unit.core.builders import commit_round
+from tests.unit.core.builders import commit_round, create_update
 from tests.unit.core.round_script import (
     DISSEMINATION_SECONDS,
     PEERS,
@@ -131,18 +128,6 @@ def test_round_without_updates_needs_no_shards_and_keeps_the_quorum_rule():
     assert script.list_included_peers() == []
 
 
-@pytest.mark.parametrize("is_submitted", [True, False])
-def test_expiring_update_extends_the_round_for_a_bounded_time(is_submitted):
-    script = RoundScript(create_ledger(max_staleness=0))
-    script.respond(expiring_owners=(6,))
-    script.submit([5])
-    script.run_for(script.settings.collect_timeout + 1.0)
-    assert script.phase == Phase.COLLECT
-    script.submit([6] * is_submitted)
-    expected_seconds = 0 if is_submitted else EXPIRY_TIMEOUT_FACTOR * script.settings.failure_timeout - 1.0
-    assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
-
-
 @pytest.mark.parametrize("arrived_count", [2, 6])
 def test_round_waits_past_its_timeout_while_that_costs_less_than_a_further_round(arrived_count):
     script = RoundScript(create_ledger(collect_timeout=2.0))
@@ -181,15 +166,6 @@ def test_round_waits_longer_for_its_last_update_if_most_uploads_were_slow(slow_c
     assert script.run_until(lambda: script.phase == Phase.REDUCE) == pytest.approx(expected_seconds, abs=0.5)
 
 
-def test_accepted_update_in_its_last_round_is_confirmed_after_the_close_time():
-    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=2.0))
-    script.respond(expiring_owners=(6,))
-    script.run_for(10.0)
-    assert not script.round.on_expiring_update((5, 0), script.now)
-    script.submit([5])
-    assert script.round.on_expiring_update((5, 0), script.now)
-
-
 def test_pending_updates_that_never_arrive_do_not_delay_the_rotation_of_the_hubs():
     script = RoundScript()
     script.flags = dict.fromkeys(PEERS, USUAL_FLAGS | Flag.PENDING)
@@ -197,10 +173,10 @@ def test_pending_updates_that_never_arrive_do_not_delay_the_rotation_of_the_hubs
     assert close_time == pytest.approx(script.settings.collect_timeout, abs=0.5)
 
 
-def test_only_update_of_a_round_does_not_hold_it_past_p5_if_it_expires():
+def test_only_update_of_a_round_does_not_hold_it_past_p5():
     script = RoundScript(create_ledger(max_staleness=0))
     script.flags[6] |= Flag.PENDING
-    script.respond(expiring_owners=(6,))
+    script.respond()
     close_time = script.run_until(lambda: script.phase != Phase.COLLECT)
     assert close_time + DISSEMINATION_SECONDS <= COMMIT_INTERVAL_SECONDS
 
@@ -272,10 +248,11 @@ def test_time_for_resending_extends_the_round_but_ends_early_enough_to_commit():
     assert script.now + script.settings.request_timeout < measure_close_time(script) <= close_limit
 
 
-def test_expiring_update_does_not_hold_the_round_past_the_limit_of_p5():
+def test_slow_upload_does_not_hold_the_round_past_the_limit_of_p5():
     """Its upload needs 400 s."""
     script = RoundScript(create_ledger(5_000_000, max_staleness=0, last_mbit=0.1))
-    script.respond(expiring_owners=(6,))
+    script.flags[6] |= Flag.PENDING
+    script.submit(PEERS[:6])
     script.run_until(lambda: script.phase != Phase.COLLECT)
     assert script.now <= COMMIT_INTERVAL_SECONDS - COMMIT_RESERVE_SECONDS
 
@@ -349,17 +326,13 @@ def test_failed_holder_without_chunks_of_the_shard_excludes_the_hub():
     )
 
 
-@pytest.mark.parametrize("is_expiring", [False, True])
-def test_failover_after_an_early_close_waits_for_the_repeated_submissions(is_expiring):
-    """Peer 6 never submits, so the first close has used up the wait for expiring updates."""
+def test_failover_after_an_early_close_waits_for_the_repeated_submissions():
     script = RoundScript(create_ledger(max_staleness=0))
-    script.respond(is_awaited=True, expiring_owners=tuple(PEERS) * is_expiring)
+    script.respond(is_awaited=True)
     script.submit(PEERS[:-1])
     script.run_until(lambda: script.phase == Phase.REDUCE)
-    script.respond(expiring_owners=tuple(PEERS) * is_expiring)
     script.fail_shard(1)
-    timeout = EXPIRY_TIMEOUT_FACTOR * script.settings.failure_timeout * is_expiring
-    script.run_for(timeout + script.settings.request_timeout - 0.5)
+    script.run_for(script.settings.request_timeout - 0.5)
     assert script.phase == Phase.COLLECT
     script.submit(PEERS[:-1])
     script.run_until(lambda: script.phase == Phase.REDUCE)
@@ -644,20 +617,12 @@ def test_coordinator_that_cannot_be_a_hub_steps_down(cause):
     assert (script.outcome, script.heartbeat.is_stepping_down) == (Outcome.STEPPED_DOWN, True)
 
 
-def test_last_round_ends_its_wait_for_an_update_that_was_never_acknowledged():
-    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=2.0))
-    script.respond(expiring_owners=(6,))
+def test_proposal_rejects_a_lost_update_unless_it_was_submitted_again():
+    script = RoundScript()
+    script.round.lost_updates = {(peer_id, 0): create_update(peer_id) for peer_id in (5, 6)}
     script.submit(PEERS[:6])
-    script.respond(expiring_owners=())
-    script.run_for(3 * script.settings.failure_timeout)  # Peer 6 responds, and no longer reports the update.
-    assert script.phase != Phase.COLLECT
-
-
-def test_last_round_waits_for_an_unreported_update_whose_owner_does_not_respond():
-    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=2.0))
-    script.respond(expiring_owners=(6,))
-    script.submit(PEERS[:6])
-    del script.flags[6]
-    script.respond(expiring_owners=())
-    expected_seconds = 2.0 + EXPIRY_TIMEOUT_FACTOR * script.settings.failure_timeout
-    assert script.run_until(lambda: script.phase != Phase.COLLECT) == pytest.approx(expected_seconds, abs=0.5)
+    script.run_until(lambda: script.phase == Phase.REDUCE)
+    script.return_shards()
+    script.report_draft({RESULT: QUORUM})
+    assert script.list_included_peers() == [*PEERS[:6]]
+    assert script.record.body.rejections == (Rejection(create_update(6), "lost"),)

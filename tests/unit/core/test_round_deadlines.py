@@ -1,4 +1,4 @@
-"""Every round ends, and no sooner than an acknowledged update in its last round allows."""
+"""Every round ends in time for promise P5, and no sooner than its updates need."""
 
 from unittest.mock import Mock
 
@@ -42,12 +42,11 @@ def test_slow_round_without_a_failover_keeps_its_batches():
 
 @pytest.mark.parametrize(
     ("settings", "is_deferred"),
-    [({}, True), ({"collect_timeout": 570.0}, False), ({"max_staleness": 0}, False)],
+    [({}, True), ({"collect_timeout": 570.0}, False), ({"max_staleness": 0}, True)],
 )
 def test_slow_round_with_a_spare_deferral_keeps_the_commit_interval(settings, is_deferred):
-    """Unless the settings rule promise P5 out, or an update would expire."""
+    """Unless the settings rule promise P5 out."""
     script = RoundScript(create_ledger(**settings), spare_deferral_count=1)
-    script.round.on_expiring_update((6, 0), script.now)
     script.submit()
     script.return_shards()
     script.report_draft(is_advancing=True)
@@ -74,60 +73,6 @@ def test_deferrals_are_renewed_only_by_a_round_with_batches_in_time(rounds, expe
         follower.commit_time, follower.heartbeat = now, Mock(late_failover_count=int(not has_batches))
         follower._measure_round(now := now + seconds)
     assert follower.spare_deferral_count == expected_count
-
-
-def test_round_waits_for_an_expiring_update_that_fresh_ones_overtake():
-    script = RoundScript(commit_round(create_ledger(max_staleness=1)))
-    assert script.round.on_expiring_update((6, 0), script.now)
-    script.submit()
-    script.run_for(3 * script.settings.failure_timeout - 1.0)
-    script.respond(expiring_owners=(6,))  # The holders' first report is late.
-    script.run_for(script.settings.collect_timeout)
-    assert script.phase == Phase.COLLECT
-    script.run_until(lambda: script.phase == Phase.REDUCE)
-    assert not script.round.on_expiring_update((5, 0), script.now)
-
-
-@pytest.mark.parametrize("expiring_owners", [(), (6,)])
-def test_early_close_waits_for_an_expiring_update_while_it_uploads(expiring_owners):
-    script = RoundScript(create_ledger(max_staleness=0))
-    script.propose_change(settings=script.settings)
-    script.respond(expiring_owners=expiring_owners)
-    for _ in range(20):
-        script.round.on_expiring_update((6, 0), script.now, is_uploading=True)
-        script.run_for(5.0)
-    assert script.phase == Phase.COLLECT
-    assert script.run_until(lambda: script.phase != Phase.COLLECT) < 30
-
-
-def test_advancing_draft_is_not_replaced_by_one_without_its_expiring_update():
-    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=10.0))
-    script.submit()
-    script.return_shards()
-    script.report_draft(exported_chunks=[0, 1, 2, 3], is_advancing=True)
-    script.run_to_next_plan()
-    script.respond(expiring_owners=(2,))
-    script.submit([peer_id for peer_id in PEERS if peer_id != 2])
-    script.run_for(200.0)
-    assert script.phase == Phase.COLLECT
-    script.report_draft({RESULT: PEERS})
-    assert script.list_included_peers() == [*PEERS]
-
-
-@pytest.mark.parametrize("missing_count", [1, len(PEERS)])
-def test_failover_after_the_latest_close_waits_for_the_resend_of_expiring_updates(missing_count):
-    script = RoundScript(commit_round(create_ledger(max_staleness=0, round_period=530.0)), open_time=530.0)
-    script.respond(expiring_owners=tuple(PEERS))
-    script.submit()
-    script.run_until(lambda: script.phase == Phase.REDUCE)
-    script.fail_shard(1)
-    script.submit(PEERS[missing_count:])
-    script.run_for(30.0)
-    assert script.phase == Phase.COLLECT
-    script.submit(PEERS[:missing_count])
-    script.return_shards()
-    script.report_draft({RESULT: PEERS})
-    assert script.list_included_peers() == [*PEERS]
 
 
 @pytest.mark.parametrize("is_resent", [False, True])
@@ -161,19 +106,3 @@ def test_restarted_coordinator_closes_as_early_as_one_that_saw_the_commit(
         script.submit(PEERS[:-1])
         close_times.append(script.run_until(lambda script=script: script.phase != Phase.COLLECT))
     assert close_times[1] == close_times[0] <= COMMIT_INTERVAL_SECONDS - 60
-
-
-@pytest.mark.parametrize(("timeout_count", "expected_phase"), [(1.5, Phase.COLLECT), (2.1, Phase.REDUCE)])
-def test_new_plan_waits_only_for_a_recently_reported_expiring_update(timeout_count, expected_phase):
-    """timeout_count is the age of the last report at the failover, in failure timeouts."""
-    script = RoundScript(create_ledger(max_staleness=0, collect_timeout=2.0))
-    script.respond(expiring_owners=(6,))
-    script.submit(PEERS[:6])
-    script.run_until(lambda: script.phase == Phase.REDUCE)
-    script.respond()
-    script.respond(expiring_owners=())
-    script.run_for(timeout_count * script.settings.failure_timeout)
-    script.fail_shard(1)
-    script.submit(PEERS[:6])
-    script.run_for(0.8 * script.settings.failure_timeout)
-    assert script.phase == expected_phase

@@ -19,13 +19,3 @@ def test_restarted_coordinator_keeps_the_collect_timeout_if_no_response_has_the_
     script = RoundScript(ledger, open_time=None, is_restarted=True)
     script.submit(PEERS[:-1])
     assert script.run_until(lambda: script.phase != Phase.COLLECT) >= 400
-
-
-def test_restarted_coordinator_keeps_the_wait_for_an_expiring_update_if_no_response_has_the_times():
-    """The round opened at 100 s, and every peer has restarted at 150 s."""
-    ledger = commit_round(create_ledger(max_staleness=0, round_period=300.0, collect_timeout=240.0))
-    script = RoundScript(ledger, now=150.0, open_time=None, is_restarted=True)
-    script.respond(expiring_owners=(6,))
-    script.submit(PEERS[:6])
-    script.run_until(lambda: script.phase != Phase.COLLECT)
-    assert script.now >= 340.0 + 32.5
