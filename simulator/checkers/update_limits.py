@@ -1,5 +1,6 @@
 """What the documented limits allow a record to cap and to clip, from the submissions and not from the record."""
 
+import math
 import statistics
 from collections.abc import Iterator
 
@@ -9,6 +10,7 @@ from simulator.history import Submission
 
 MAX_COUNT_RATIO = 100
 SPREAD_EXPONENT = 8
+NORM_ERROR = 1e-6
 MEMORY_PRECISION = 1.003
 """A record remembers the norm of a peer that is not in the round to within this factor."""
 
@@ -34,6 +36,7 @@ class LimitModel:
             if not submission.is_absurd:
                 self._max_ordinary_value = max(self._max_ordinary_value, abs(submission.value))
         low, high, widening = self._bound_count_limit(view.round) if pairs else (0, 0, 1)
+        max_norm = self._fleet.membership.get_version(view.round).settings.max_update_norm or math.inf
         uncapped = sum(
             item.sample_count for item in view.updates if item.capped_sample_count == item.sample_count
         )
@@ -47,9 +50,16 @@ class LimitModel:
                 )
             if not is_count_right:
                 yield f"has the wrong count in {update}: 100 medians are {low} to {high}, the others {uncapped}"
-            if not submission.is_absurd and update.clip_factor != 1:
-                yield f"clips the ordinary {update}"
             effective_value = abs(submission.value) * update.clip_factor
+            if abs(submission.value) <= max_norm:
+                if not submission.is_absurd and update.clip_factor != 1:
+                    yield f"clips the ordinary {update}"
+            elif (
+                not (0 if submission.is_absurd else 1 - NORM_ERROR)
+                < effective_value / max_norm
+                < 1 + NORM_ERROR
+            ):
+                yield f"scales {submission} to {effective_value}, and max_update_norm is {max_norm}"
             if submission.is_absurd and not 0 < effective_value <= self._get_max_value():
                 yield f"includes the absurd {submission} with the value {effective_value}"
 

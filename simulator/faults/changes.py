@@ -47,6 +47,7 @@ class ChangeFaults:
         self._operator = operator
         operator.commit_callbacks.append(self._on_commit)
         operator.refusal_callbacks.append(self._accept_update_loss)
+        self._norm_rng = context.fleet.create_rng("max_update_norm")
         self._fields: dict[SignedChange, dict[str, Any]] = {}
 
     def add_members(self, context: FaultContext) -> Steps:
@@ -157,6 +158,9 @@ class ChangeFaults:
             "heartbeat_interval": min(2.0, context.heartbeat * rng.choice((0.5, 1.0, 2.0))),
         }
         names = rng.sample(list(values), rng.randint(1, len(values)))
+        # Ordinary norms are from 1 to 2, so these bounds scale down none, half or all of the updates.
+        values["max_update_norm"] = self._norm_rng.choice((msgspec.UNSET, 2.0, 1.5, 0.5))
+        names.append("max_update_norm")
         yield from self._submit(
             settings=msgspec.structs.replace(context.fleet.settings, **{name: values[name] for name in names})
         )

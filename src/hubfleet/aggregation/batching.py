@@ -38,8 +38,7 @@ def group_inputs(
         excess = SEPARATION_MARGIN * max(map(limits.measure_excess, items))
         level = math.ceil(math.log(min(max(1.0, excess), sys.float_info.max), MAX_NORM_RATIO))
         is_alone = alone[index] or any(
-            count_margin * item.update.sample_count > limits.max_sample_count
-            or limits.find_rejection_reason(item)
+            count_margin * item.update.sample_count > limits.max_sample_count or limits.needs_own_batch(item)
             for item in items
         )
         groups.setdefault((level, index if is_alone else -1), []).append(index)

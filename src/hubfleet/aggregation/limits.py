@@ -1,8 +1,9 @@
 """Caps mistaken sample counts, and scales down updates that are far larger than the usual ones. No I/O.
 
+Settings.max_update_norm is the only bound. The other limits are heuristics, since the updates themselves move them.
 Every median is over the enrolled peers that have ever sent a non-zero value, with the latest value of each: from
-the open round, or else from the last record. A minority therefore cannot move a limit, whatever it sends and
-however few others are in its round. See journal/faulty-updates.md for the experiments behind the constants.
+the open round, or else from the last record. A minority therefore cannot move a limit directly, whatever it
+sends and however few others are in its round. See journal/faulty-updates.md for the experiments behind the constants.
 """
 
 import math
@@ -18,6 +19,7 @@ from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Update
 from hubfleet.ledger.size_history import SizeHistory, decode_table, encode_counts, encode_table
+from hubfleet.model.arithmetic import FLOAT64_MAX
 from hubfleet.model.layout import Layout
 
 MAX_COUNT_RATIO = 100
@@ -62,6 +64,11 @@ class MeasuredUpdate(NamedTuple):
     update: Update
     norms: Sequence[float]
     """In the order of NORM_KINDS. A missing one is 0."""
+
+    @property
+    def float_norm(self) -> float:
+        """The L2 norm over all floating-point tensors. A counter's increment says nothing of an update's size."""
+        return min(math.hypot(_get_item(self.norms, 0, 0.0), _get_item(self.norms, 2, 0.0)), FLOAT64_MAX)
 
 
 @dataclass(frozen=True)
@@ -120,8 +127,10 @@ class Limits:
         updates: Iterable[MeasuredUpdate],
         peer_ids: Collection[int],
         value_count: int,
+        max_update_norm: float = math.inf,
     ) -> None:
         """peer_ids are the enrolled peers, and value_count is the number of values in a delta."""
+        self._max_update_norm = max_update_norm
         self._history = history
         self._peer_ids = peer_ids
         self._updates = sorted(updates, key=lambda item: item.update.base_round)
@@ -137,13 +146,14 @@ class Limits:
 
     @classmethod
     def from_ledger(cls, ledger: Ledger, updates: Iterable[MeasuredUpdate], layout: Layout) -> Self:
-        """Return the limits of the round after ledger.round. Without enrolled peers, nothing is limited."""
+        """Return the limits of the round after ledger.round. Without enrolled peers, no heuristic applies."""
+        max_update_norm = ledger.roster.settings.max_update_norm or math.inf
         if not ledger.roster.settings.has_update_limits:
-            return cls(SizeHistory(), (), (), layout.value_count)
+            return cls(SizeHistory(), (), (), layout.value_count, max_update_norm)
         history = ledger.record.size_history
         if ledger.record.body.scales and layout.statistics:  # Their norm includes the far larger statistics.
             history = msgspec.structs.replace(history, norm_tables=(), peak_norms=())
-        return cls(history, updates, ledger.roster.by_id, layout.value_count)
+        return cls(history, updates, ledger.roster.by_id, layout.value_count, max_update_norm)
 
     def _merge_values(self, known: dict[int, _Number], values: Sequence[_Number]) -> dict[int, _Number]:
         """values has one item for each update. A zero says nothing about the usual size."""
@@ -228,25 +238,32 @@ class Limits:
     def compute_clip_factor(self, item: MeasuredUpdate) -> float:
         pairs = zip(self._norm_limits, item.norms, strict=False)
         exceeded = [pair for pair in pairs if self._compute_excess(item.update, *pair) > 1]
-        return min((limit.compute_clip_factor(norm) for limit, norm in exceeded), default=1.0)
+        factor = self._max_update_norm / item.float_norm if self.exceeds_max_norm(item) else 1.0
+        return min([factor, *(limit.compute_clip_factor(norm) for limit, norm in exceeded)])
+
+    def exceeds_max_norm(self, item: MeasuredUpdate) -> bool:
+        return item.float_norm > self._max_update_norm
+
+    def needs_own_batch(self, item: MeasuredUpdate) -> bool:
+        """Return whether no other update can share the coefficient of item, or its rejection."""
+        is_capped = item.update.sample_count > self.max_sample_count
+        return is_capped or self.exceeds_max_norm(item) or self.find_rejection_reason(item) is not None
 
     def can_weight_together(self, batch: Sequence[MeasuredUpdate]) -> bool:
         """Return whether one coefficient serves the sample-weighted mean of batch, or all of it is rejected."""
         rejected_count = sum(self.find_rejection_reason(item) is not None for item in batch)
         if rejected_count or len(batch) == 1:
             return rejected_count in (0, len(batch))
-        is_capped = any(update.sample_count > self.max_sample_count for update, _ in batch)
-        if is_capped or len({self.measure_excess(item) > 1 for item in batch}) > 1:
+        if (
+            any(map(self.needs_own_batch, batch))
+            or len({self.measure_excess(item) > 1 for item in batch}) > 1
+        ):
             return False
         factors = list(map(self.compute_clip_factor, batch))
         return max(factors) <= MAX_SHARED_FACTOR_RATIO * min(factors)
 
     def is_ordinary(self, item: MeasuredUpdate) -> bool:
-        return (
-            item.update.sample_count <= self.max_sample_count
-            and self.measure_excess(item) <= 1
-            and self.find_rejection_reason(item) is None
-        )
+        return self.measure_excess(item) <= 1 and not self.needs_own_batch(item)
 
     def compute_adjustments(self, batches: Sequence[Sequence[MeasuredUpdate]]) -> list[Adjustment]:
         """Return the adjustments of a round that includes batches, each of which satisfies can_weight_together.
@@ -271,7 +288,7 @@ class Limits:
         latest = {item.update.peer: item for item in self._updates}
         capped = {peer: item.update.sample_count > self.max_sample_count for peer, item in latest.items()}
         clipped = {
-            peer: self.measure_excess(item) > 1 or self.find_rejection_reason(item) is not None
+            peer: self.compute_clip_factor(item) < 1 or self.find_rejection_reason(item) is not None
             for peer, item in latest.items()
         }
         return SizeHistory(

@@ -91,13 +91,6 @@ def test_oversized_update_with_a_large_uncapped_count_is_clipped(counts):
     assert adjustments == {len(counts) - 1: (counts[-1], pytest.approx(1 / 800, rel=0.01))}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the norms are also those of a large half with one small norm"
-)
-def test_oversized_update_of_one_of_two_large_peers_is_clipped():
-    test_oversized_update_with_a_large_uncapped_count_is_clipped([10, 10, 10**4, 10**4])
-
-
 @pytest.mark.parametrize("half_size", [2, 3])
 def test_one_small_norm_does_not_clip_the_rest_of_the_large_half(half_size):
     fleet, counts = Fleet(2 * half_size), [10] * half_size + [10**4] * half_size
@@ -220,11 +213,6 @@ def test_minority_cannot_raise_the_limit_through_the_damage_that_it_does(faulty_
         fleet.commit_norms(list(map(abs, steps)))
         error += sum(pair[0] * step for pair, step in zip(fleet.weighting.coefficients, steps, strict=True))
         assert abs(error) < 15
-
-
-@pytest.mark.xfail(strict=True, reason="the norms are also those of a fleet that raises its learning rate")
-def test_large_minority_that_grows_slowly_cannot_raise_the_limit_through_its_damage():
-    test_minority_cannot_raise_the_limit_through_the_damage_that_it_does(4, 1.05)
 
 
 @pytest.mark.parametrize("growth", [1.2, 3, 10])
