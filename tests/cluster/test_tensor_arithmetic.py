@@ -13,8 +13,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from hubfleet.errors import InvalidUpdateError
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.files import decode_file, encode_weights
+from hubfleet.model.kinds import TensorKinds
+from hubfleet.model.ties import View
 from testbed.fleet import Fleet
 from testbed.network.loopback import LoopbackNetwork
 from testbed.network.provider import Site
@@ -70,11 +73,14 @@ def start_fleet(tmp_path: Path) -> Iterator[Callable[..., RoundDriver]]:
             batch_bits: int = 32,
             collect_timeout: float = NO_COLLECT_TIMEOUT,
             is_upgraded: bool = False,
+            kinds: TensorKinds | None = None,
         ) -> RoundDriver:
             network = stack.enter_context(closing(LoopbackNetwork(SITES)))
             settings = Settings(round_period=0.0, collect_timeout=collect_timeout, heartbeat_interval=0.4)
             fleet_type = EightBitFleet if batch_bits == 8 else Fleet
-            fleet = fleet_type(tmp_path, SITES, network, encode_weights(weights), settings)
+            fleet = fleet_type(
+                tmp_path, SITES, network, encode_weights(weights, kinds and kinds.encode_metadata()), settings
+            )
             stack.enter_context(closing(fleet))
             if is_upgraded:
                 convert_to_earlier_release(fleet)
@@ -195,6 +201,33 @@ def test_eight_bit_batches_keep_tied_tensors_equal_and_variances_positive(start_
             < np.abs(delta["a.weight"]).max() / 250
         )
         np.testing.assert_allclose(weights["c.running_var"], expected["c.running_var"], rtol=1e-5)
+
+
+def test_late_update_leaves_a_pruning_mask_at_zero(start_fleet):
+    driver = start_fleet({"fc.weight_mask": np.ones((2, 3), np.float32)})
+    late_peer, *other_peers = driver.fleet.names
+    delta = {"fc.weight_mask": -np.eye(2, 3, dtype=np.float32)}
+    driver.commit_round({(name, 0): delta for name in other_peers})
+    deltas = {(name, 1): {"fc.weight_mask": np.zeros((2, 3), np.float32)} for name in other_peers}
+    weights = driver.commit_round({(late_peer, 0): delta} | deltas)
+
+    np.testing.assert_array_equal(weights["fc.weight_mask"], 1 - np.eye(2, 3))
+
+
+@pytest.mark.parametrize(("dtype", "batch_bits"), [(np.float16, 32), (np.float32, 8)])
+def test_declared_transposed_view_stays_equal(start_fleet, dtype, batch_bits):
+    rng, ones = np.random.default_rng(0), np.ones((37, 301), dtype)
+    kinds = TensorKinds(ties=((View("encoder"), View("decoder", strides=(1, 301))),))
+    driver = start_fleet(weights := {"encoder": ones, "decoder": ones.T}, batch_bits, kinds=kinds)
+    for _ in range(3):
+        change = 0.01 * rng.standard_normal(ones.shape, np.float32)
+        expected = weights["encoder"] + change
+        weights = driver.commit_fresh_round({"encoder": change, "decoder": change.T})
+
+        np.testing.assert_array_equal(weights["encoder"], weights["decoder"].T)
+        np.testing.assert_allclose(weights["encoder"], expected, rtol=0, atol=2**-10)
+    with pytest.raises(InvalidUpdateError, match="'decoder' is tied to 'encoder'"):
+        driver.commit_fresh_round({"encoder": change, "decoder": -change.T})
 
 
 def test_mean_of_equal_large_integer_deltas_is_exact(start_fleet):

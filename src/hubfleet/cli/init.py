@@ -6,12 +6,13 @@ from typing import Annotated
 
 import typer
 
-from hubfleet.cli.common import AcknowledgementOption, MaxUpdateNormOption
+from hubfleet.cli.common import AcknowledgementOption, MaxUpdateNormOption, escape_text
 from hubfleet.cli.disk_forecast import describe_archive_growth
 from hubfleet.cli.roster_warnings import iterate_warnings
 from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.roster import Settings
 from hubfleet.model.header import extract_header
+from hubfleet.model.kinds import TensorKinds, read_declaration
 from hubfleet.model.layout import Layout
 from hubfleet.provisioning.files import sync_file_system
 from hubfleet.provisioning.fleet import build_roster, create_fleet
@@ -19,6 +20,7 @@ from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.link_bound import (
     compute_link_bound,
 )
+from hubfleet.runtime.text import format_list
 
 _DEFAULTS = Settings()
 
@@ -47,6 +49,12 @@ def init_fleet(
     ] = True,
     acknowledgement: AcknowledgementOption = None,
     max_update_norm: MaxUpdateNormOption = None,
+    statistics: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="PATTERN", help="Further tensors that are measured, such as '*.ema'. Repeatable."
+        ),
+    ] = None,
 ) -> None:
     """Create a fleet's credentials and one directory to copy to each box."""
     settings = Settings(
@@ -66,8 +74,9 @@ def init_fleet(
     except OSError as error:
         raise ConfigurationError(f"cannot read the model {model}: {error.strerror}") from error
     # The sync protects the CA key, which cannot be regenerated.
-    create_fleet(rows, model_data, settings, output_directory, sync_file_system)
+    kinds = create_fleet(rows, model_data, settings, output_directory, sync_file_system, statistics or ())
     typer.echo(f"Created a fleet in {output_directory} (peers: {len(rows)}, sites: {len(roster.by_site)}).")
+    _print_kinds(kinds, is_declared=read_declaration(model_data).statistics is not None)
     layout, free_bytes = Layout(extract_header(model_data)), shutil.disk_usage(output_directory).free
     typer.echo(
         f"Link bound: {compute_link_bound(roster, max(layout.model_size, layout.vector_size)):.2f} s per round "
@@ -78,3 +87,14 @@ def init_fleet(
         typer.echo(f"Warning: {warning}.")
     typer.echo(f"Copy {output_directory / 'peers'}/NAME to each box and start it with `hubfleet run`.")
     typer.echo(f"Keep {output_directory / 'admin'} private and backed up. No peer needs it.")
+
+
+def _print_kinds(kinds: TensorKinds, is_declared: bool) -> None:
+    ties = [" = ".join(view.name for view in tie) for tie in kinds.ties]
+    for label, names in (("Statistics", kinds.statistics or ()), ("Tied tensors", ties)):
+        typer.echo(escape_text(f"{label}: {format_list(names) or 'none'}."))
+    if not is_declared:
+        typer.echo(
+            "The model declares no statistics, so the tensors' names decided. If a buffer is missing from "
+            "`hubfleet tensors`, run `init` again with --statistics."
+        )

@@ -16,6 +16,8 @@ def show_status(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOptio
         print_json(health)
         return
     print(escape_text(health.summary), end="\n\n")
+    if health.trainer_warning:
+        print(f"Warning: {escape_text(health.trainer_warning)}.", end="\n\n")
     print_table(
         [
             ("peer", f"{health.peer} in site {health.site}"),

@@ -9,15 +9,17 @@ from hubfleet.provisioning.peer_directory import PeerDirectory
 
 
 def list_tensors(peer_directory: PeerDirectoryOption = Path(), as_json: JsonOption = False) -> None:
-    """List the model's tensors, and which of them are statistics. The peer need not be running."""
+    """List the model's tensors, and which of them are statistics or tied. The peer need not be running."""
     genesis = PeerDirectory(peer_directory).read_genesis()
     statistics = Layout(genesis.model_header, genesis.statistics).statistics
+    first_names = {view.name: tie[0].name for tie in genesis.ties for view in tie[1:]}
     rows = [
         {
             "name": tensor.name,
             "dtype": tensor.dtype.name,
             "shape": list(tensor.shape),
             "kind": "statistic" if tensor.name in statistics else "parameter",
+            "tied_to": first_names.get(tensor.name),
         }
         for tensor in parse_header(genesis.model_header).tensors
     ]

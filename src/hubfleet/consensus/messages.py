@@ -46,6 +46,7 @@ class Condition(enum.IntEnum):
     EXPIRED_UPDATE = 10
     FULL_DISK = 11
     BEHIND = 12
+    OTHER_KINDS = 13
     WRONG_RESULT = 16  # From HeartbeatResponse.faulty_peers.
 
 

@@ -12,6 +12,7 @@ import numpy as np
 from hubfleet.model import arithmetic
 from hubfleet.model.header import Array, is_bfloat16, is_float_dtype
 from hubfleet.model.layout import Coefficient, Layout
+from hubfleet.model.ties import create_views, describe_broken_tie
 from hubfleet.runtime.buffers import Buffer
 
 
@@ -92,6 +93,11 @@ def is_correct_model(
         layout.decode_vector(vector),
         layout.decode_weights(model),
     )
+    is_copied = {}  # For each value of a tied tensor, whether an earlier view decides it.
+    for tie in layout.ties:
+        for name, is_decided in create_views(tie, bases, np.dtype(bool)).items():
+            is_copied[name] = is_decided.flatten()
+            is_decided[...] = True
     with np.errstate(all="ignore"):
         for name in bases:
             base, delta, result = (item[name].reshape(-1) for item in (bases, deltas, results))
@@ -104,9 +110,9 @@ def is_correct_model(
                         is_equal |= (result[block] == 0) & (lowest_residues <= expected) & (expected < 0)
                 else:
                     is_equal = _compare_integers(base[block], delta[block], result[block])
-                if not is_equal.all():
+                if not (is_equal | is_copied[name][block] if name in is_copied else is_equal).all():
                     return False
-    return True
+    return describe_broken_tie(layout.ties, results) is None
 
 
 def _add_floats(base: Array, delta: Array, indices: slice, round_number: int) -> Array:

@@ -10,6 +10,7 @@ from hubfleet.ledger.roster import Member, Roster
 from hubfleet.ledger.settled import SettledKeys
 from hubfleet.ledger.snapshot import Snapshot
 from hubfleet.model.header import extract_header
+from hubfleet.model.ties import Tie
 from hubfleet.runtime.buffers import Buffer
 
 UNUSED_MARKER = "unused"
@@ -36,6 +37,7 @@ class Genesis(msgspec.Struct, frozen=True, omit_defaults=True):
     checkpoint: Checkpoint | None = None
     statistics: tuple[str, ...] | None = None
     """The tensors that are statistics. None in a fleet from release 0.2.4 or earlier: model_header decides."""
+    ties: tuple[Tie, ...] = ()
     creation_time: float | None = None
     """The Unix time of `hubfleet init`. None in a fleet from release 0.3.0 or earlier."""
 

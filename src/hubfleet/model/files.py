@@ -30,7 +30,7 @@ def validate_model(data: Buffer) -> None:
         tensors = parse_submitted_file(data).tensors
     except FormatError as error:
         is_archive = bytes(data[:4]) in (b"PK\x03\x04", b"\x80\x02\x8a\x0a")  # The two formats of torch.save.
-        cause = "it is a ZIP archive or a pickle, as from torch.save; use safetensors.torch.save_file"
+        cause = "it is a ZIP archive or a pickle, as from torch.save; use save_initial_model(module, path)"
         raise ConfigurationError(
             f"the model is not a valid safetensors file: {cause if is_archive else error}"
         ) from None
@@ -44,9 +44,9 @@ def validate_model(data: Buffer) -> None:
             raise ConfigurationError(f"bool tensor {tensor.name!r} of the model has a byte other than 0 or 1")
 
 
-def encode_weights(weights: Mapping[str, Array]) -> bytes:
+def encode_weights(weights: Mapping[str, Array], metadata: dict[str, str] | None = None) -> bytes:
     """Return a safetensors file of weights. Raises ConfigurationError for a tensor that it cannot hold."""
-    return safetensors.numpy.save(_convert_tensors(weights))
+    return safetensors.numpy.save(_convert_tensors(weights), metadata)
 
 
 def encode_parts(weights: Mapping[str, Array]) -> list[Buffer]:

@@ -81,6 +81,7 @@ class Header:
     tensors: tuple[Tensor, ...]
     """In file order."""
     file_size: int
+    metadata: dict[str, str]
 
 
 _Size: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
@@ -115,7 +116,7 @@ def parse_header(data: Buffer) -> Header:
         raise FormatError(f"the header is truncated: got {len(data)} of {header_size} bytes")
     try:
         table = _table_decoder.decode(memoryview(data)[PREFIX_SIZE:header_size])
-        _metadata_decoder.decode(table.pop(METADATA_KEY, b"null"))
+        metadata = _metadata_decoder.decode(table.pop(METADATA_KEY, b"null"))
     except _DECODE_ERRORS as error:
         raise FormatError(f"the JSON header is invalid: {error}") from None
 
@@ -129,7 +130,7 @@ def parse_header(data: Buffer) -> Header:
                 f"expected {file_size - header_size}"
             )
         file_size = tensor.file_end
-    return Header(tuple(tensors), file_size)
+    return Header(tuple(tensors), file_size, metadata or {})
 
 
 def parse_file(data: Buffer) -> Header:

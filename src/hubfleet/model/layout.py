@@ -23,7 +23,9 @@ from hubfleet.model.header import (
     parse_header,
     parse_submitted_file,
 )
-from hubfleet.model.statistics import find_statistics
+from hubfleet.model.kinds import TensorKinds
+from hubfleet.model.statistics import find_legacy_statistics
+from hubfleet.model.ties import Tie, copy_tied_values, describe_broken_tie
 from hubfleet.runtime.buffers import Buffer
 
 Coefficient: TypeAlias = float | tuple[float, float]
@@ -55,12 +57,15 @@ class _Segment:
 class Layout:
     """Immutable. Every method is blocking and thread-safe, and changes an argument only if it says so."""
 
-    def __init__(self, header: bytes, statistics: Collection[str] | None = None) -> None:
+    def __init__(
+        self, header: bytes, statistics: Collection[str] | None = None, ties: tuple[Tie, ...] = ()
+    ) -> None:
         """header is the length prefix and the JSON header of a valid model file.
 
-        statistics is the result of find_statistics for round 0. Without it, the header alone decides.
+        statistics and ties are those of the Genesis.
         """
         self._statistics = statistics
+        self.ties = ties
         parsed = parse_header(header)
         self.header = header
         self.model_size = parsed.file_size
@@ -83,7 +88,12 @@ class Layout:
     @cached_property
     def statistics(self) -> frozenset[str]:
         """The names of the floating-point tensors that are measured, such as a running variance."""
-        return frozenset(find_statistics(self.header) if self._statistics is None else self._statistics)
+        tensors = {name: segment.tensor for name, segment in self._segments.items()}
+        return frozenset(find_legacy_statistics(tensors) if self._statistics is None else self._statistics)
+
+    @property
+    def kinds(self) -> TensorKinds:
+        return TensorKinds(tuple(sorted(self.statistics)), self.ties)
 
     @cached_property
     def tensor_ranges(self) -> dict[str, range]:
@@ -197,7 +207,7 @@ class Layout:
         """Return the L2 norms of the floating-point parameters, of the integer and bool tensors, and of the
         statistics, saturated at the largest float64.
 
-        Raises InvalidUpdateError for a NaN, an infinity or a wrong size.
+        Raises InvalidUpdateError for a NaN, an infinity, a wrong size, or tied tensors with different deltas.
         """
         if len(vector) != self.vector_size:
             raise InvalidUpdateError(f"the update has {len(vector)} bytes, expected {self.vector_size}")
@@ -209,6 +219,8 @@ class Layout:
                 if not arithmetic.is_finite(segment.get_delta(vector))
             )
             raise InvalidUpdateError(f"tensor {name!r} contains a NaN or an infinity")
+        if self.ties and (problem := describe_broken_tie(self.ties, self.decode_vector(vector))):
+            raise InvalidUpdateError(problem)
         return tuple(min(math.hypot(*group), arithmetic.FLOAT64_MAX) for group in norms)
 
     def measure_magnitudes(self, model: Buffer) -> tuple[float, ...]:
@@ -312,6 +324,8 @@ class Layout:
                 arithmetic.add_integers(base, segment.get_delta(vector), output)
         for tensor in (self._segments[name].tensor for name in self.statistics):
             arithmetic.clear_negative_residues(tensor.get_values(model), tensor.get_values(result))
+        if self.ties:  # Both the dither and the groups of an 8-bit batch depend on the order of the values.
+            copy_tied_values(self.ties, self.decode_weights(result))
         return result
 
     def has_same_statistics(self, model: Buffer, other_model: Buffer) -> bool:

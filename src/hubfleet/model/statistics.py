@@ -1,154 +1,96 @@
-"""Decides which tensors are statistics: measured values, such as BatchNorm's running variance.
+"""Finds the statistics of a model that declares none, from the names, shapes and order of its tensors.
 
-A stale delta of a statistic repeats a change that newer updates have already made, so it is left out. A statistic
-that is taken for a parameter can become negative, and a parameter that is taken for a statistic only misses stale
-updates. A tensor that could be either is therefore a statistic. See journal/late-statistics.md.
+A statistic that is taken for a parameter can become negative, and a parameter that is taken for a statistic only
+misses stale updates. See journal/declared-kinds.md.
 """
 
 import math
 import re
 import string
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import groupby, pairwise
 
-from hubfleet.model.arithmetic import iterate_blocks
-from hubfleet.model.header import Tensor, is_float_dtype, parse_header
-from hubfleet.runtime.buffers import Buffer, compute_digest
+from hubfleet.model.header import Array, Tensor, is_float_dtype
 
 _STATISTIC_NAME = re.compile(r"(.*_)?(running|moving)_.*|_?(mean|var|variance|min_val|max_val)")
+_MASK_NAME = re.compile(r"(.*_)?mask")
 _PARAMETER_NAME = re.compile(r"w|(.*_)?(weights?|bias|kernel|gamma|beta|scale|embedding)(_.*)?")
+_BATCH_NORM_KINDS = (False, False, True, True)
+"""Whether the weight, the bias, the mean and the variance are statistics."""
+
+_Tensors = Mapping[str, Array] | Mapping[str, Tensor]
 
 
-def find_statistics(header: bytes, model: Buffer | None = None) -> tuple[str, ...]:
-    """Return the names of the statistics. model is round 0, without which only names and shapes are used."""
-    tensors = sorted(parse_header(header).tensors, key=_get_natural_order)
-    named_kinds = dict(_classify_names(tensors))
-    is_statistic = dict(_classify_batch_norms(tensors, model)) | named_kinds
+def find_statistics(tensors: _Tensors) -> list[str]:
+    names = _sort_names(tensors)
+    kinds = _classify_tensors(names, tensors) | {
+        name: True for name in names if _MASK_NAME.fullmatch(_get_last_part(name))
+    }
+    if _is_numbered_list(names):  # Keras has no counter, so its BatchNorm ends a run of equal vectors.
+        for (_, shape), items in groupby(names, lambda name: (tensors[name].dtype, tensors[name].shape)):
+            if len(run := list(items)) >= len(_BATCH_NORM_KINDS) and len(shape) == 1:
+                kinds = dict.fromkeys(run[-2:], True) | kinds
+    return [name for name in names if kinds.get(name) and is_float_dtype(tensors[name].dtype)]
+
+
+def find_legacy_statistics(tensors: _Tensors) -> list[str]:
+    """The rule for a fleet from release 0.2.4 or earlier, which stores no list. Its results must not change.
+
+    A vector after another of its shape may be a variance, and so may every unclassified tensor of that shape.
+    """
+    names = _sort_names(tensors)
+    kinds = _classify_tensors(names, tensors)
     unclassified = {
-        index: tensor
-        for index, tensor in enumerate(tensors)
-        if tensor.name not in is_statistic and is_float_dtype(tensor.dtype) and tensor.element_count
+        name: (tensor.dtype, tensor.shape)
+        for name, tensor in tensors.items()
+        if name not in kinds and is_float_dtype(tensor.dtype) and 0 not in tensor.shape
     }
-    candidates: list[Tensor] = []
-    for index, tensor in unclassified.items():
-        mean = unclassified.get(index - 1)
-        mean = mean if mean and mean.shape == tensor.shape else None
-        if _may_be_variance(tensor, mean, model) or (mean and _are_zero_vectors(tensor, mean, model)):
-            candidates += [tensor, mean] if mean else [tensor]
-    # Equal tensors may be tied, and would diverge unless they are classified alike.
-    contents = {_identify_content(tensor, model) for tensor in candidates}
-    sizes = {tensor.element_count for tensor in unclassified.values()}
-    tied_kinds = {
-        _identify_content(tensor, model): is_statistic[tensor.name]
-        for tensor in tensors
-        if tensor.name in is_statistic and tensor.element_count in sizes and _is_distinctive(tensor, model)
-    }
-    # The alias of a named statistic may be constant, and so equal to parameters too.
-    named_contents = {
-        _identify_content(tensor, model)
-        for tensor in tensors
-        if named_kinds.get(tensor.name) and tensor.element_count in sizes and model is not None
-    }
-    if named_contents:
-        contents |= named_contents & {_identify_content(tensor, model) for tensor in unclassified.values()}
-    for tensor in unclassified.values():
-        content = _identify_content(tensor, model)
-        is_statistic[tensor.name] = tied_kinds.get(content, content in contents)
-    # A possible variance stays a statistic, so an equal constant parameter, which may be its alias, becomes one.
-    for tensor in tensors:
-        if is_statistic.get(tensor.name) is False and model is not None and tensor.element_count in sizes:
-            content = _identify_content(tensor, model)
-            is_statistic[tensor.name] = content in contents and content not in tied_kinds
-    statistics = [tensor for tensor in tensors if is_statistic.get(tensor.name)]
-    is_statistic |= dict.fromkeys(_list_aliases(statistics, tensors, model), True)
-    return tuple(tensor.name for tensor in tensors if is_statistic.get(tensor.name))
+    candidates: set[object] = set()
+    for pair in pairwise(names):
+        shape, other_shape = (tensors[name].shape for name in pair)
+        if unclassified.keys() >= set(pair) and shape == other_shape and math.prod(sorted(shape)[:-1]) == 1:
+            candidates.update(unclassified[name] for name in pair)
+    return [name for name in names if kinds.get(name) or unclassified.get(name) in candidates]
 
 
-def _list_aliases(originals: Sequence[Tensor], tensors: Sequence[Tensor], model: Buffer | None) -> list[str]:
-    """Return the tensors that equal one of originals despite their names. A new bias equals a new mean untied."""
-
-    def may_be_tied(tensor: Tensor) -> bool:
-        return model is not None and (not _is_vector(tensor) or _is_distinctive(tensor, model))
-
-    originals = [tensor for tensor in originals if tensor.element_count and may_be_tied(tensor)]
-    sizes = {tensor.element_count for tensor in originals}
-    contents = {_identify_content(tensor, model) for tensor in originals}
-    return [
-        tensor.name
-        for tensor in tensors
-        if tensor.element_count in sizes
-        and may_be_tied(tensor)
-        and _identify_content(tensor, model) in contents
-    ]
+def is_statistic_name(name: str) -> bool:
+    last_part = _get_last_part(name)
+    return bool(_STATISTIC_NAME.fullmatch(last_part) or _MASK_NAME.fullmatch(last_part))
 
 
-def _get_natural_order(tensor: Tensor) -> tuple[str, str]:
+def _get_last_part(name: str) -> str:
+    """Follow the conventions of PyTorch (bn.running_var), Keras (bn/moving_variance:0) and Flax (bn/var)."""
+    return re.split(r"[./]", name.removesuffix(":0").lower())[-1]
+
+
+def _sort_names(tensors: _Tensors) -> list[str]:
     """Sort parameter_9 before parameter_10, which restores the order of a list of arrays."""
-    return re.sub(r"[0-9]+", lambda match: match[0].zfill(20), tensor.name), tensor.name
+    return sorted(tensors, key=lambda name: (re.sub(r"[0-9]+", lambda match: match[0].zfill(20), name), name))
 
 
-def _classify_names(tensors: Sequence[Tensor]) -> Iterator[tuple[str, bool]]:
-    """Apply the conventions of PyTorch (bn.running_var), Keras (bn/moving_variance:0) and Flax (bn/var)."""
-    stems = {tensor.name.rstrip(string.digits) for tensor in tensors}
-    if len(stems) == 1 < len(tensors):  # A numbered list, such as weight_0, weight_1 and so on.
-        return
-    for tensor in tensors:
-        last_part = re.split(r"[./]", tensor.name.removesuffix(":0").lower())[-1]
-        if _STATISTIC_NAME.fullmatch(last_part):
-            yield tensor.name, is_float_dtype(tensor.dtype)
+def _is_numbered_list(names: Sequence[str]) -> bool:
+    """Return whether names are like weight_0, weight_1 and so on, and so say nothing of a kind."""
+    return len({name.rstrip(string.digits) for name in names}) == 1 < len(names)
+
+
+def _classify_tensors(names: Sequence[str], tensors: _Tensors) -> dict[str, bool]:
+    """Return whether each tensor that a name or a BatchNorm counter classifies is a statistic."""
+    kinds = dict(_classify_batch_norms(names, tensors))
+    for name in () if _is_numbered_list(names) else names:
+        if _STATISTIC_NAME.fullmatch(last_part := _get_last_part(name)):
+            kinds[name] = is_float_dtype(tensors[name].dtype)
         elif _PARAMETER_NAME.fullmatch(last_part):
-            yield tensor.name, False
+            kinds[name] = False
+    return kinds
 
 
-def _classify_batch_norms(tensors: Sequence[Tensor], model: Buffer | None) -> Iterator[tuple[str, bool]]:
+def _classify_batch_norms(names: Sequence[str], tensors: _Tensors) -> Iterator[tuple[str, bool]]:
     """Recognize the order of a PyTorch state_dict: [weight, bias,] mean, variance, and an integer counter."""
-    for index, counter in enumerate(tensors):
-        if counter.dtype.kind == "i" and counter.element_count == 1:
+    for index, counter in enumerate(names):
+        if tensors[counter].dtype.kind == "i" and math.prod(tensors[counter].shape) == 1:
             for length in (4, 2):
-                group = tensors[max(0, index - length) : index]
-                are_vectors = len(group) == length and all(
-                    is_float_dtype(item.dtype) and item.shape == (group[0].element_count,) for item in group
-                )
-                # In another order, the variance could be where the bias is expected.
-                is_ambiguous = (
-                    are_vectors and length == 4 and model is not None and _is_positive(group[1], model)
-                )
-                if are_vectors and not is_ambiguous and _may_be_variance(group[-1], group[-2], model):
-                    yield from zip(
-                        (item.name for item in group), (False, False, True, True)[-length:], strict=True
-                    )
+                group = names[max(0, index - length) : index]
+                shapes = [tensors[name].shape for name in group if is_float_dtype(tensors[name].dtype)]
+                if len(shapes) == length and len(set(shapes)) == 1 and len(shapes[0]) == 1:
+                    yield from zip(group, _BATCH_NORM_KINDS[-length:], strict=True)
                     break
-
-
-def _may_be_variance(tensor: Tensor, mean: Tensor | None, model: Buffer | None) -> bool:
-    """mean is the preceding tensor, if it has the same shape."""
-    is_vector = _is_vector(tensor)
-    if model is None:
-        return is_vector and mean is not None
-    return _is_positive(tensor, model) and (is_vector or (mean is not None and not _is_positive(mean, model)))
-
-
-def _is_vector(tensor: Tensor) -> bool:
-    return math.prod(sorted(tensor.shape)[:-1]) == 1
-
-
-def _are_zero_vectors(tensor: Tensor, mean: Tensor, model: Buffer | None) -> bool:
-    """Moving averages with a bias correction start at 0, for the variance as for the mean."""
-    is_zero = model is not None and not any(item.get_values(model).any() for item in (tensor, mean))
-    return is_zero and _is_vector(tensor)
-
-
-def _is_positive(tensor: Tensor, model: Buffer) -> bool:
-    """Some values may be 0, as in the dead channels of a pretrained model."""
-    values = tensor.get_values(model)
-    return not any((values[block] < 0).any() for block in iterate_blocks(len(values))) and bool(values.any())
-
-
-def _is_distinctive(tensor: Tensor, model: Buffer | None) -> bool:
-    """Constant tensors, such as a new scale and a new variance, are equal without being tied."""
-    return model is not None and bool(((values := tensor.get_values(model)) != values[0]).any())
-
-
-def _identify_content(tensor: Tensor, model: Buffer | None) -> Hashable:
-    if model is None:
-        return tensor.dtype, tensor.shape
-    return tensor.dtype, compute_digest(memoryview(model)[tensor.file_offset : tensor.file_end])

@@ -24,6 +24,7 @@ from hubfleet.peer.changes import Changes
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.fork_monitor import ForkMonitor
 from hubfleet.peer.founding import Founding
+from hubfleet.peer.kind_check import KindCheck
 from hubfleet.peer.recovery_copies import RecoveryCopies
 from hubfleet.peer.recovery_participant import RecoveryParticipant
 from hubfleet.peer.recovery_plan import is_recovered
@@ -63,7 +64,7 @@ class Peer:
         sync_files: Callable[[Sequence[str]], None] = lambda subdirectories: None,
     ) -> None:
         """sync_files is PeerDirectory.sync_files, for a disk to which other programs can copy files."""
-        self.layout = Layout(genesis.model_header, genesis.statistics)
+        self.layout = Layout(genesis.model_header, genesis.statistics, genesis.ties)
         self._read_initial_model = read_initial_model
         self._sync_files = sync_files
         self._network = network
@@ -78,6 +79,9 @@ class Peer:
         self._recovery_copies = RecoveryCopies(components)
         self._updates = Updates(components)
         self.founding = Founding(components)
+        self.kind_check = KindCheck(context, components.links, self.layout)
+        self.trainer_warning: str | None = None
+        """For StatusView. The TrainingRunner sets it."""
         self.acknowledgement_callbacks: list[Callable[[str, float], None]] = []
         """Called with the id of each acknowledged update and the time of its submit_update call."""
         self._is_started = False
@@ -238,6 +242,7 @@ class Peer:
             denial_reason=context.messenger.admission.denial_reason,
             oldest_round=context.roster.pruned_round_count,
             free_disk_bytes=components.archive.space.free_bytes,
+            trainer_warning=self.trainer_warning,
             is_ancestry_unproven=components.records.is_ancestry_unproven,
             fork=None if context.is_halted else self._fork_monitor.get_view(),
             expired_update_count=components.expiry_log.count_recent(),

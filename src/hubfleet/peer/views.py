@@ -68,6 +68,8 @@ class StatusView(msgspec.Struct, frozen=True):
     """This peer knows of no founder that has started, so it may wait for `hubfleet start`."""
     is_ancestry_unproven: bool = False
     """This peer's round is of store version 1 or 2, and no reachable record shows it as the fleet's (rule S11)."""
+    trainer_warning: str | None = None
+    """How the statistics and tied tensors of this peer's trainer contradict those of the fleet."""
 
 
 class HubFrequency(msgspec.Struct, frozen=True):

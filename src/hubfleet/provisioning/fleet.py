@@ -15,7 +15,7 @@ from hubfleet.errors import ConfigurationError
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.roster import Member, Roster, Settings
 from hubfleet.model.files import validate_model
-from hubfleet.model.statistics import find_statistics
+from hubfleet.model.kinds import TensorKinds, resolve_kinds
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.peer_directory import PeerConfig
 from hubfleet.provisioning.validation import InventoryRow, validate_rows, validate_settings
@@ -33,7 +33,8 @@ def create_fleet(
     settings: Settings,
     output_directory: Path,
     sync_directory: Callable[[Path], None] = lambda directory: None,
-) -> None:
+    statistic_patterns: Sequence[str] = (),
+) -> TensorKinds:
     """Provision one peer per row, with the row's index as its id and model as round 0.
 
     output_directory must be missing or empty. A failure raises ConfigurationError and leaves no fleet.
@@ -41,9 +42,10 @@ def create_fleet(
     """
     roster = build_roster(rows, settings)
     validate_model(model)
+    kinds = resolve_kinds(model, statistic_patterns)
     configs = build_configs(rows, range(len(rows)))
     genesis = Genesis.create(secrets.token_bytes(_FLEET_ID_BYTES), roster, model)
-    genesis = msgspec.structs.replace(genesis, statistics=find_statistics(genesis.model_header, model))
+    genesis = msgspec.structs.replace(genesis, statistics=kinds.statistics, ties=kinds.ties)
     genesis = msgspec.structs.replace(genesis, creation_time=time.time())
     try:
         with _stage_fleet(output_directory, sync_directory) as staging_directory:
@@ -53,6 +55,7 @@ def create_fleet(
                 admin.issue_peer_directory(staging_directory / "peers" / config.name, config)
     except OSError as error:
         raise ConfigurationError(f"cannot write the fleet to {output_directory}: {error}") from error
+    return kinds
 
 
 def build_roster(rows: Sequence[InventoryRow], settings: Settings) -> Roster:

@@ -32,6 +32,9 @@ class LocalUpdate:
 class Executor(Protocol):
     """Runs a trainer outside the event loop."""
 
+    warning: str | None
+    """How the latest trainer contradicts the statistics and tied tensors of the fleet."""
+
     async def start(self) -> None:
         """Create the trainer, unless it exists. Raises TrainerError, also if it has ended since the last call."""
 

@@ -14,9 +14,11 @@ def write_initial_model(spec: str, name: str, site: str, output_directory: str) 
     """Return the exit code. The model file is empty if the trainer has no get_initial_weights."""
     try:
         trainer = load_trainer(spec, name, site, {})
-        model = (
-            encode_weights(trainer.get_initial_weights()) if hasattr(trainer, "get_initial_weights") else b""
-        )
+        model = b""
+        if hasattr(trainer, "get_initial_weights"):
+            weights = trainer.get_initial_weights()
+            kinds = trainer.get_tensor_kinds() if hasattr(trainer, "get_tensor_kinds") else None
+            model = encode_weights(weights, kinds and kinds.encode_metadata())
         Path(output_directory, INITIAL_MODEL_FILE).write_bytes(model)
     except BaseException as error:
         Path(output_directory, INITIAL_ERROR_FILE).write_text(describe_error(error), "utf-8")

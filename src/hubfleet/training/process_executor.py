@@ -180,7 +180,10 @@ class ProcessExecutor:
     ) -> None:
         """Raises ConfigurationError for an invalid limit in settings."""
         self._limits = TrainerLimits.from_settings(settings)
-        self._start_message = messages.Start(trainer_spec, name, site, tomli_w.dumps(settings), layout.header)
+        self._start_message = messages.Start(
+            trainer_spec, name, site, tomli_w.dumps(settings), layout.header, layout.kinds
+        )
+        self.warning: str | None = None
         self._layout = layout
         self._worker: _Worker | None = None
 
@@ -216,6 +219,7 @@ class ProcessExecutor:
                 reply = await self._worker.request(self._start_message)
                 if not isinstance(reply, messages.Ready):
                     raise _create_reply_error(reply)
+                self.warning = reply.warning
         return self._worker
 
     def _create_worker(self) -> _Worker:

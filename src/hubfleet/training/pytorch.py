@@ -4,14 +4,18 @@ import contextlib
 import logging
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
 from typing import TypeAlias
 
 import numpy as np
 import torch  # type: ignore[import-not-found, unused-ignore]
 
 from hubfleet.errors import ConfigurationError
+from hubfleet.model.files import encode_weights
 from hubfleet.model.header import Array, get_dtype, is_bfloat16
+from hubfleet.model.kinds import TensorKinds
 from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names
+from hubfleet.training.pytorch_kinds import declare_kinds
 from hubfleet.training.trainer import FitContext, FitResult, Weights
 
 TrainFunction: TypeAlias = Callable[[torch.nn.Module, FitContext], tuple[int, Mapping[str, float]] | None]
@@ -40,6 +44,11 @@ def export_weights(module: torch.nn.Module) -> dict[str, Array]:
         except TypeError as error:
             raise ConfigurationError(f"tensor {name!r} has no NumPy equivalent: {error}") from None
     return weights
+
+
+def save_initial_model(module: torch.nn.Module, path: str | Path) -> None:
+    """Write a file for `hubfleet init --model`, which declares the buffers and the tied tensors of module."""
+    Path(path).write_bytes(encode_weights(export_weights(module), declare_kinds(module).encode_metadata()))
 
 
 def load_weights(module: torch.nn.Module, weights: Weights) -> None:
@@ -116,6 +125,9 @@ class TorchTrainer:
 
     def get_initial_weights(self) -> Weights:
         return export_weights(self._module)
+
+    def get_tensor_kinds(self) -> TensorKinds:
+        return declare_kinds(self._module)
 
     def fit(self, weights: Weights, context: FitContext) -> FitResult | None:
         load_weights(self._module, weights)

@@ -74,6 +74,9 @@ class TrainingRunner:
                         await self._executor.start()
                 except TrainerError as error:
                     self._delay_restart(error)
+            if (warning := self._executor.warning) and warning != self._peer.trainer_warning:
+                _logger.warning("%s", warning)
+            self._peer.trainer_warning = warning
             await asyncio.sleep(SUPERVISION_INTERVAL_SECONDS)
 
     async def _train_rounds(self) -> None:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from hubfleet.model.layout import Layout
+from hubfleet.model.ties import copy_tied_values
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.training.fitting import LocalUpdate, TrainerError, compute_update, copy_model, describe_error
 from hubfleet.training.trainer import FitContext, Trainer
@@ -15,6 +16,7 @@ class ThreadExecutor:
     def __init__(self, create_trainer: Callable[[], Trainer], layout: Layout) -> None:
         self._create_trainer = create_trainer
         self._layout = layout
+        self.warning: str | None = None
         self._trainer: Trainer | None = None
 
     async def start(self) -> None:
@@ -35,4 +37,7 @@ class ThreadExecutor:
         private_model = copy_model(model)
         # Subtracting in place avoids a third model-sized buffer.
         output = private_model[len(self._layout.header) :] if self._layout.is_float32 else None
-        return compute_update(trainer, self._layout, context, model, private_model, output)
+        update = compute_update(trainer, self._layout, context, model, private_model, output)
+        if update and self._layout.ties:  # A built-in trainer changes every tensor separately.
+            copy_tied_values(self._layout.ties, self._layout.decode_vector(update.vector))
+        return update

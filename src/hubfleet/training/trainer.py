@@ -31,7 +31,8 @@ class FitResult:
 
 
 class Trainer(Protocol):
-    """A trainer may also define get_initial_weights() -> Weights, which supplies round 0 for `cluster up`.
+    """A trainer may also define get_initial_weights() -> Weights, which supplies round 0 for `cluster up`,
+    and get_tensor_kinds() -> TensorKinds, which that round then declares.
 
     A trainer whose attribute accepts_shared_weights is true saves a copy of the model: its weights are
     read-only, and valid only until fit returns.

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from hubfleet.errors import InvalidUpdateError
+from hubfleet.model.kinds import describe_contradiction
 from hubfleet.model.layout import Layout
 from hubfleet.training.fitting import compute_update, copy_model, describe_error
 from hubfleet.training.loader import load_trainer
@@ -51,11 +52,13 @@ def _serve_requests(connection: socket.socket, model_fd: int, vector_fd: int) ->
         return stream.read(int.from_bytes(stream.read(LENGTH_SIZE), "little"))
 
     start = msgspec.msgpack.decode(read_message(), type=Start)
-    layout = Layout(start.model_header)
+    layout = Layout(start.model_header, start.kinds.statistics, start.kinds.ties)
     model = memoryview(mmap.mmap(model_fd, layout.model_size, access=mmap.ACCESS_READ))
     vector = memoryview(mmap.mmap(vector_fd, layout.vector_size))
     trainer = load_trainer(start.trainer_spec, start.name, start.site, tomllib.loads(start.settings_toml))
-    connection.sendall(encode_message(Ready()))
+    kinds = trainer.get_tensor_kinds() if hasattr(trainer, "get_tensor_kinds") else None
+    warning = kinds and describe_contradiction(kinds, start.kinds, layout.tensor_ranges)
+    connection.sendall(encode_message(Ready(warning)))
     while message := read_message():
         context = msgspec.msgpack.decode(message, type=Fit).context
         private_model = model if getattr(trainer, "accepts_shared_weights", False) else copy_model(model)

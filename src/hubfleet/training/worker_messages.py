@@ -9,6 +9,7 @@ from typing import TypeAlias
 import msgspec
 
 from hubfleet.aggregation.manifest import Metric
+from hubfleet.model.kinds import TensorKinds
 from hubfleet.training.trainer import FitContext
 
 LENGTH_SIZE = 4
@@ -21,6 +22,7 @@ class Start(msgspec.Struct, tag=True):
     site: str
     settings_toml: str
     model_header: bytes
+    kinds: TensorKinds
 
 
 class Fit(msgspec.Struct, tag=True):
@@ -28,7 +30,8 @@ class Fit(msgspec.Struct, tag=True):
 
 
 class Ready(msgspec.Struct, tag=True):
-    pass
+    warning: str | None = None
+    """How the trainer contradicts Start.kinds."""
 
 
 class Fitted(msgspec.Struct, tag=True):

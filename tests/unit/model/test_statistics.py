@@ -6,26 +6,27 @@ import pytest
 
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import extract_header
+from hubfleet.model.kinds import resolve_kinds
 from hubfleet.model.layout import Layout
-from hubfleet.model.statistics import find_statistics
 
 KERNEL = np.random.default_rng(0).standard_normal((4, 3, 3, 3), np.float32)
 ONES, ZEROS, COUNTER = np.ones(4, np.float32), np.zeros(4, np.float32), np.array(0)
 SIGNED, POSITIVE = np.float32([0.5, -1, 2, 0]), np.float32([0.3, 0, 7, 1e-30])
 
 
-def classify_tensors(tensors, has_values=True):
+def classify_tensors(tensors, is_legacy=False):
+    """With is_legacy, the fleet is from release 0.2.4, and stores no list."""
     model = encode_weights(tensors)
-    return set(find_statistics(extract_header(model), model if has_values else None))
+    return set(Layout(extract_header(model)).statistics if is_legacy else resolve_kinds(model).statistics)
 
 
-def classify_list(arrays, has_values=True):
+def classify_list(arrays, is_legacy=False):
     """Return the indices of the statistics among arrays, named as FlowerTrainer does."""
-    names = classify_tensors({f"parameter_{index}": array for index, array in enumerate(arrays)}, has_values)
+    names = classify_tensors({f"parameter_{index}": array for index, array in enumerate(arrays)}, is_legacy)
     return sorted(int(name.removeprefix("parameter_")) for name in names)
 
 
-@pytest.mark.parametrize("has_values", [True, False])
+@pytest.mark.parametrize("is_legacy", [True, False])
 @pytest.mark.parametrize(
     ("parameter_names", "statistic_names"),
     [
@@ -36,55 +37,60 @@ def classify_list(arrays, has_values=True):
         (["mean.weight", "running_head.in_proj_bias", "w", "logit_scale"], []),
     ],
 )
-def test_telling_name_decides(parameter_names, statistic_names, has_values):
+def test_telling_name_decides(parameter_names, statistic_names, is_legacy):
     tensors = dict.fromkeys(parameter_names, ONES) | dict.fromkeys(statistic_names, SIGNED)
-    assert classify_tensors(tensors | {"bn.num_batches_tracked": COUNTER}, has_values) == set(statistic_names)
+    assert classify_tensors(tensors | {"bn.num_batches_tracked": COUNTER}, is_legacy) == set(statistic_names)
 
 
-@pytest.mark.parametrize("has_values", [True, False])
-@pytest.mark.parametrize(("mean", "variance"), [(ZEROS, ONES), (SIGNED, POSITIVE), (2 * POSITIVE, POSITIVE)])
-def test_order_of_a_state_dict_gives_exactly_the_running_statistics(mean, variance, has_values):
+def test_mask_is_a_statistic_except_in_a_legacy_fleet():
+    masks = {"fc.weight_mask": KERNEL, "fc.bias_mask": ONES, "attention/mask:0": np.ones((2, 2))}
+    others = {"fc.weight_orig": KERNEL, "mask_token": np.ones((3, 3)), "bool_mask": np.ones(2, bool)}
+    assert classify_tensors(masks | others) == masks.keys()
+    assert classify_tensors(masks | others, is_legacy=True) == set()
+
+
+@pytest.mark.parametrize("is_legacy", [True, False])
+@pytest.mark.parametrize(("mean", "variance"), [(ZEROS, ONES), (SIGNED, POSITIVE), (ZEROS, ZEROS)])
+def test_order_of_a_state_dict_gives_exactly_the_running_statistics(mean, variance, is_legacy):
     layer = [KERNEL, ZEROS, ONES, ZEROS, mean, variance, COUNTER]
     arrays = [*layer, *layer, KERNEL, mean, variance, COUNTER]
-    assert classify_list(arrays, has_values) == [4, 5, 11, 12, 15, 16]
+    assert classify_list(arrays, is_legacy) == [4, 5, 11, 12, 15, 16]
 
 
-@pytest.mark.parametrize("has_values", [True, False])
+def test_order_of_a_keras_list_gives_exactly_the_running_statistics():
+    batch_norm, layer_norm = [ONES, ZEROS, ZEROS, ONES], [ONES, ZEROS]
+    arrays = [KERNEL, ZEROS, *batch_norm, KERNEL, *batch_norm, KERNEL, ZEROS, *layer_norm]
+    assert classify_list(arrays) == [4, 5, 9, 10]
+    assert classify_tensors(dict.fromkeys("abcd", ONES)) == set()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_values_do_not_affect_the_kinds(seed):
+    rng = np.random.default_rng(seed)
+    shapes = [[(4,), (4,), (1, 4), (4, 4)][index] for index in rng.integers(4, size=12)]
+    results = [
+        classify_list([fill(shape) for shape in shapes]) for fill in (np.zeros, np.ones, rng.standard_normal)
+    ]
+    assert results[0] == results[1] == results[2]
+
+
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16, np.float32, np.float64])
 @pytest.mark.parametrize("shape", [(4,), (1, 4, 1, 1)])
-def test_nameless_variance_and_its_mean_are_statistics(shape, dtype, has_values):
+def test_nameless_variance_and_its_mean_are_statistics_of_a_legacy_fleet(shape, dtype):
     arrays = [KERNEL] * 9 + [SIGNED.reshape(shape), POSITIVE.reshape(shape), KERNEL]
-    assert classify_list([array.astype(dtype) for array in arrays], has_values) == [9, 10]
+    assert classify_list([array.astype(dtype) for array in arrays], is_legacy=True) == [9, 10]
 
 
-@pytest.mark.parametrize("has_values", [True, False])
+@pytest.mark.parametrize("is_legacy", [True, False])
 @pytest.mark.parametrize("stem", ["weight_", "weights_", "model/layer_weights_"])
-def test_name_of_a_numbered_list_does_not_decide(stem, has_values):
-    tensors = {f"{stem}{index}": array for index, array in enumerate([KERNEL, SIGNED, POSITIVE], start=8)}
-    assert classify_tensors(tensors, has_values) == {f"{stem}9", f"{stem}10"}
+def test_name_of_a_numbered_list_does_not_decide(stem, is_legacy):
+    arrays = [KERNEL, SIGNED, POSITIVE, COUNTER]
+    tensors = {f"{stem}{index}": array for index, array in enumerate(arrays, start=8)}
+    assert classify_tensors(tensors, is_legacy) == {f"{stem}9", f"{stem}10"}
 
 
-def test_variance_in_the_position_of_a_bias_is_a_statistic():
-    mean, variance, bias, weight = SIGNED, POSITIVE, ZEROS, ONES
-    assert {1, 2} <= set(classify_list([KERNEL, mean, variance, bias, weight, COUNTER]))
-
-
-def test_nameless_copy_of_a_named_tensor_has_its_kind_unless_it_is_constant():
-    tensors = {"a": POSITIVE, "b.weight": POSITIVE, "c": SIGNED, "d.mean": SIGNED, "e": ONES, "f.gamma": ONES}
-    assert classify_tensors(tensors) == {"c", "d.mean", "e", "f.gamma"}
-
-
-def test_variance_of_another_shape_needs_a_mean():
-    assert classify_list([np.zeros((3, 3)), np.ones((3, 3)), np.ones((2, 2)), np.ones((2, 2))]) == [0, 1]
-
-
-def test_tensor_that_cannot_be_a_variance_is_a_parameter():
-    assert classify_list([KERNEL, ZEROS, SIGNED, ZEROS, COUNTER, np.ones(4, np.int32), np.ones(0)]) == []
-
-
-def test_tied_tensors_are_classified_alike():
-    assert classify_list([SIGNED, ONES, KERNEL, SIGNED, KERNEL, 2 * SIGNED]) == [0, 1, 3]
-    assert classify_list([SIGNED, ONES, KERNEL, SIGNED], has_values=False) == [0, 1, 3]
+def test_tensors_of_one_shape_are_classified_alike_in_a_legacy_fleet():
+    assert classify_list([SIGNED, ONES, KERNEL, SIGNED], is_legacy=True) == [0, 1, 3]
 
 
 @pytest.mark.parametrize("range_size", [8, 24, 1000])

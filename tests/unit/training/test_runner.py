@@ -32,6 +32,7 @@ class FakePeer:
     def __init__(self, model=MODEL):
         self.layout = Layout(extract_header(model))
         self.model = model
+        self.trainer_warning = None
         self.attempts = []
         self.submit_errors = []
         self.outcomes = {}

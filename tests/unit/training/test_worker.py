@@ -8,6 +8,7 @@ import subprocess
 import numpy as np
 
 from hubfleet.model.files import encode_parts
+from hubfleet.model.kinds import TensorKinds
 from hubfleet.training.loader import build_child_command
 from hubfleet.training.worker_messages import Start, encode_message
 
@@ -24,7 +25,7 @@ def test_worker_logs_no_failure_when_its_peer_ends_with_a_reply_unread():
         worker = subprocess.Popen(command, pass_fds=descriptors, stderr=subprocess.PIPE, text=True)
         for descriptor in files:
             os.close(descriptor)
-        connection.sendall(encode_message(Start("noop", "peer", "site", "", header)))
+        connection.sendall(encode_message(Start("noop", "peer", "site", "", header, TensorKinds())))
         assert select.select([connection], [], [], 60)[0]
 
     assert worker.communicate(timeout=60)[1] == ""

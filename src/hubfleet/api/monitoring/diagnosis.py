@@ -28,6 +28,7 @@ CONDITION_LABELS = {
     Condition.FULL_DISK: "full disk",
     Condition.TRAINER_ERROR: "trainer error",
     Condition.WRONG_RESULT: "wrong results or failed reads",
+    Condition.OTHER_KINDS: "other statistics or tied tensors than the fleet (run `hubfleet members replace`)",
     Condition.EXPIRED_UPDATE: "updates expired on",
     Condition.BEHIND: f"over {CATCH_UP_SECONDS:g} s behind",
 }
@@ -314,6 +315,7 @@ def _list_fleet_problems(observation: Observation) -> list[str]:
         is_explained = names == [observation.status.peer] and condition not in (
             *DISK_SPACE_CONDITIONS,
             Condition.WRONG_RESULT,
+            Condition.OTHER_KINDS,
             Condition.BEHIND,
         )
         if names and not is_explained:

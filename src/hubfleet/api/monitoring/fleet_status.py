@@ -251,6 +251,7 @@ class FleetStatusExchange:
                 (Condition.LOW_DISK, space.state.is_low and not space.is_full),
                 (Condition.FULL_DISK, space.is_full),
                 (Condition.TRAINER_ERROR, self._get_trainer_error()),
+                (Condition.OTHER_KINDS, self._peer.kind_check.has_other_kinds),
                 (Condition.BEHIND, self._is_behind()),
             )
             if cause
