@@ -176,6 +176,10 @@ class Host(Machine):
             self.disk.extra_latency = seconds
             self._fleet.record_fault(self.name, f"has {seconds:.2f} s of extra disk latency")
 
+    def set_wall_clock_offset(self, seconds: float) -> None:
+        self.wall_clock_offset = seconds
+        self._fleet.record_event(self.name, f"has a wall clock that is {seconds:.0f} s ahead")
+
     def wipe_disk(self) -> None:
         self._replace_store({}, "has its disk wiped")
 

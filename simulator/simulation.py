@@ -127,7 +127,7 @@ class Simulation(Fleet):
         if self.has_lost_stores:
             self._finish_without_progress()
             return
-        self._found_damaged_fleet()
+        self._found_waiting_fleet()
         self.wait_for_round(self.history.latest_round + 2)
         self.workload.is_submitting = False
         self.wait_for_round(self.history.latest_round, self.hosts)
@@ -136,12 +136,16 @@ class Simulation(Fleet):
         self._audit_history()
         self.scheduler.run_until(self.now)
 
-    def _found_damaged_fleet(self) -> None:
-        """A new fleet founds itself once all its peers run, unless one of them has lost its unused store."""
+    def _found_waiting_fleet(self) -> None:
+        """A new fleet founds itself once all its peers run, unless one has lost its unused store or is late."""
         deadline = self.now + CATCH_UP_TIMEOUT_SECONDS
-        while not self.is_founded and not all(host.is_intact for host in self.hosts) and self.now < deadline:
+        is_automatic = all(
+            host.is_intact and self.genesis.is_recent(self.unix_time + host.wall_clock_offset)
+            for host in self.hosts
+        )
+        while not self.is_founded and not is_automatic and self.now < deadline:
             with suppress(HubfleetError):
-                self.found_fleet(next(host for host in self.hosts if host.is_intact))
+                self.found_fleet(max(self.hosts, key=lambda host: host.is_intact))
             self.run_for(self.settings.heartbeat_interval)
 
     def _finish_without_progress(self) -> None:

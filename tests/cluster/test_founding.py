@@ -1,4 +1,4 @@
-"""Rule S10: unused directories found a fleet only all together, or on the order of `hubfleet start`."""
+"""Rule S10: unused directories found a fleet only all together within a day, or on the order of `hubfleet start`."""
 
 import shutil
 import subprocess
@@ -6,11 +6,13 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from hubfleet import Client
 from hubfleet.cluster.ports import LOOPBACK_HOST, reserve_ports
 from hubfleet.errors import UnavailableError
+from hubfleet.provisioning.peer_directory import PeerDirectory
 from testbed.fleet import Fleet
 from tests.cluster.admin_commands import (
     copy_admin_with_other_key,
@@ -31,6 +33,15 @@ def reimage_peers(fleet: Fleet, image_directory: Path, *names: str) -> None:
     for name in names:
         shutil.rmtree(fleet.get_peer_directory(name))
         shutil.copytree(image_directory / name, fleet.get_peer_directory(name))
+
+
+def age_directories(directory: Path, hours: float) -> None:
+    """Let the peer directories under directory appear as if `init` had written them hours ago."""
+    for path in directory.iterdir():
+        peer = PeerDirectory(path)
+        genesis = msgspec.structs.replace(peer.read_genesis(), creation_time=time.time() - 3600 * hours)
+        peer.genesis_path.unlink()
+        peer.genesis_path.write_bytes(msgspec.msgpack.encode(genesis))
 
 
 def assert_nothing_is_reported(workload: Workload, *names: str) -> None:
@@ -75,6 +86,81 @@ def test_status_of_waiting_reimaged_peers_names_a_remedy_that_prevents_a_second_
 
     assert_nothing_is_reported(workload, first, *others)
     assert remedy not in fleet.clients[first].get_health().summary
+
+
+@pytest.mark.parametrize("cause", ["expired", "empty"])
+def test_status_of_a_fleet_that_cannot_found_itself_leads_to_a_running_fleet(
+    create_workload: WorkloadFactory, cause: str
+) -> None:
+    workload = create_workload(start=False, collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet, via = workload.fleet, workload.fleet.names[0]
+    if cause == "expired":
+        age_directories(fleet.directory / "fleet" / "peers", 24.1)
+    else:
+        for name in fleet.names:
+            shutil.rmtree(fleet.stores[name].path)
+    fleet.start(*fleet.names)
+    assert_nothing_is_reported(workload, *fleet.names)
+    summary = run_through_peer(fleet, via, "status").stdout
+    assert "the fleet waits for `hubfleet start`" in summary and "24 hours" in summary
+
+    [report] = parse_lines(run_as_admin(fleet, via, "start", "--json"))
+
+    assert report == {"is_changed": True, "founders": fleet.names, "absent": []}
+    workload.wait_until_voting(*fleet.names)
+    workload.run_rounds(2)
+    workload.verify_history()
+
+
+def test_reimaged_first_roster_neither_founds_nor_starts_the_fleet_again(
+    create_workload: WorkloadFactory,
+) -> None:
+    """The later members reach the re-imaged boxes only afterwards, and the history continues without a recovery."""
+    workload = create_workload(3, start=False, collect_timeout=NO_COLLECT_TIMEOUT)
+    fleet, founders = workload.fleet, list(workload.fleet.names)
+    image_directory, _ = start_and_train(workload)
+    age_directories(image_directory, 24.1)
+    with ExitStack() as stack:
+        addresses = [f"{LOOPBACK_HOST}:{port}" for port in stack.enter_context(reserve_ports(8))]
+        added, processes = [f"new-{index}" for index in range(4)], []
+
+        def start_process(name: str) -> None:
+            directory = fleet.get_peer_directory(name)
+            processes.append(stack.enter_context(subprocess.Popen(build_command("run", directory))))
+            stack.callback(processes[-1].kill)
+            fleet.clients[name] = Client.from_peer_directory(directory)
+
+        for names in (added[:2], added[2:]):
+            rows = [f"{name},new,{addresses.pop()},{addresses.pop()}" for name in names]
+            (path := fleet.directory / "new.csv").write_text(
+                "\n".join(["name,site,address,api_address", *rows])
+            )
+            parse_lines(run_as_admin(fleet, founders[0], "members", "add", "--inventory", path, "--json"))
+            for name in names:
+                start_process(name)
+            workload.wait_until_voting(*names)
+        latest = fleet.clients[founders[0]].get_round(fleet.clients[founders[0]].get_status().round)
+        wait_until(
+            lambda: all(fleet.clients[name].get_status().roster_version == 2 for name in added), "the roster"
+        )
+        for process in processes:
+            process.kill()
+            process.wait()
+        fleet.kill(*founders)
+        reimage_peers(fleet, image_directory, *founders)
+
+        fleet.start(*founders)
+
+        assert_nothing_is_reported(workload, *founders)
+        result = run_as_admin(fleet, founders[0], "start")
+        assert result.returncode == 1 and "has seen later rounds" in result.stderr
+        for name in added:
+            start_process(name)
+        workload.wait_until_voting(*added)
+        parse_lines(run_as_admin(fleet, added[0], "members", "update", "--max-staleness", "20", "--json"))
+        for name in founders:
+            assert workload.wait_for_round(latest.round + 1, name) and workload.get_status(name).fork is None
+        assert fleet.clients[founders[0]].get_round(latest.round).record_hash == latest.record_hash
 
 
 def test_reimaged_majority_does_not_found_the_fleet_again(create_workload: WorkloadFactory) -> None:

@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Settings
 from hubfleet.model.files import encode_weights
 from tests.cluster.operated_fleet import OperatedFleet
 from tests.cluster.workload import create_tensors, wait_until
@@ -51,6 +51,11 @@ def join_fleet(fleet, output_directory, name, member_names):
     """Start member_names and the new peer name, and wait until they vote."""
     (fleet.directory / output_directory / name).rename(fleet.get_peer_directory(name))
     fleet.start(*member_names, name)
+    wait_until(
+        lambda: all(fleet.clients[item].get_status() for item in (*member_names, name)), "the peers run"
+    )
+    if len(member_names) < MIN_QUORUM_SIZE:
+        fleet.run_script("hubfleet start", HUBFLEET_PEER_DIRECTORY=str(fleet.get_peer_directory(name)))
     fleet.wait_until_voting(*member_names, name)
 
 
@@ -205,50 +210,3 @@ def test_fork_is_reported_through_a_peer_with_a_reused_id(fleet, bridge):
     assert "Survivors: 4 of 4" in output and "Abandoned, with" not in output
     fleet.wait_until_voting(*founders, other_name)
     assert not fleet.clients[bridge].get_status().is_voter
-
-
-@pytest.mark.parametrize(
-    "is_id_reused",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only ids beyond the roster count as unknown peers"
-            ),
-        ),
-    ],
-)
-def test_second_founding_that_reuses_an_id_does_not_stop_the_fleet(fleet, is_id_reused):
-    """The second branch has at most 4 peers, which do not outnumber the 4 that only the fleet has enrolled."""
-    founders, added = ("north-1", "north-2", "north-3"), LOST[:4]
-    peers_directory = fleet.directory / "fleet" / "peers"
-    fleet.provision(founders, encode_weights(create_tensors(0)))
-    shutil.copytree(peers_directory, fleet.directory / "image")
-    fleet.start(*founders)
-    fleet.wait_until_voting(*founders)
-    for names in (added[:2], added[2:]):
-        fleet.run_script(f"hubfleet members add --inventory {fleet.write_inventory('new.csv', names)}")
-        fleet.start(*names)
-        fleet.wait_until_voting(*names)
-    wait_until(
-        lambda: all(fleet.clients[name].get_status().roster_version == 2 for name in added),
-        f"{added} have the new roster",
-    )
-    stop_peers(fleet, *added, *founders)
-    for name in founders:
-        shutil.rmtree(peers_directory / name)
-        shutil.copytree(fleet.directory / "image" / name, peers_directory / name)
-    if is_id_reused:
-        run_enrolment(fleet, "members add", founders, ["east-1"], "added")
-        join_fleet(fleet, "added", "east-1", founders)
-    else:
-        fleet.start(*founders)
-        fleet.wait_until_voting(*founders)
-        fleet.run_script("hubfleet members update --max-staleness 300")  # Without a round, there is no fork.
-
-    fleet.start(*added)
-
-    wait_until(lambda: all(fleet.clients[name].get_status().fork for name in added), "the fork is reported")
-    time.sleep(10 * SETTINGS.failure_timeout)
-    assert [name for name in added if fleet.clients[name].get_status().fork.is_stopped] == []

@@ -10,7 +10,9 @@ from hubfleet.ledger.roster import Settings
 from hubfleet.peer.founding import sign_start_order
 from hubfleet.storage.durable import decode_with_checksum, encode_with_checksum
 from simulator import Simulation, store
+from simulator.faults.founding import HOUR_SECONDS
 from simulator.keyring import sign_as_admin
+from simulator.operator import send_start_order
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 
@@ -195,3 +197,96 @@ def test_box_without_a_data_directory_joins_a_fleet_that_start_has_founded():
         simulation.found_fleet(simulation.hosts[1])
 
         simulation.finish()
+
+
+def assert_fleet_waits(simulation, hosts):
+    simulation.run_for(60.0)
+    for host in hosts:
+        status = host.get_status()
+        assert (status.round, status.is_voter, status.is_fleet_unfounded) == (None, False, True)
+
+
+@pytest.mark.parametrize("offset_hours", [-23.9, 23.9])
+def test_fleet_founds_itself_within_a_day_of_its_creation(offset_hours):
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        for host in simulation.hosts:
+            host.set_wall_clock_offset(offset_hours * HOUR_SECONDS)
+
+        start_fleet(simulation)
+
+
+@pytest.mark.parametrize("offset_hours", [-24.1, 24.1])
+@pytest.mark.parametrize("late_count", [1, 5])
+def test_fleet_waits_for_start_if_any_clock_is_outside_the_window(offset_hours, late_count):
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        for host in simulation.hosts[:late_count]:
+            host.set_wall_clock_offset(offset_hours * HOUR_SECONDS)
+        simulation.start_all()
+
+        assert_fleet_waits(simulation, simulation.hosts)
+        assert all(read_state(host).is_unused for host in simulation.hosts)
+
+        simulation.found_fleet(simulation.hosts[-1])
+        simulation.finish()
+
+
+def test_fleet_founds_itself_once_a_wrong_clock_is_set():
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        simulation.hosts[0].set_wall_clock_offset(-simulation.unix_time)
+        simulation.start_all()
+        assert_fleet_waits(simulation, simulation.hosts)
+
+        simulation.hosts[0].set_wall_clock_offset(0.0)
+
+        simulation.wait_for_round(1, simulation.hosts)
+
+
+def test_late_peer_joins_a_running_fleet_with_any_clock():
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        *founders, late = simulation.hosts
+        start_hosts(simulation, founders)
+        simulation.found_fleet(founders[0])
+        late.set_wall_clock_offset(8760 * HOUR_SECONDS)
+
+        start_hosts(simulation, [late])
+
+        assert late.get_status().is_voter
+
+
+@pytest.mark.parametrize("claim_count", [0, 1, 4])
+def test_start_founds_a_fleet_whose_data_directories_are_all_empty(claim_count):
+    """A first command is interrupted by a power loss once claim_count stores are claimed."""
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        hosts = simulation.hosts
+        for host in hosts:
+            host.wipe_disk()
+        start_hosts(simulation, hosts)
+        if claim_count:
+            hosts[0].loop.create_task(send_start_order(hosts[0].peer))
+            run_until_durable(simulation, lambda state: state.fence is None, claim_count)
+            for host in hosts:
+                host.lose_power()
+            start_hosts(simulation, hosts)
+
+        simulation.found_fleet(hosts[1])
+
+        simulation.wait_for_round(1, hosts)
+        simulation.finish()
+
+
+def test_start_does_not_count_empty_stores_while_a_member_is_absent():
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        start_fleet(simulation)
+        *wiped, witness = simulation.hosts
+        witness.kill()
+        for host in wiped:
+            host.wipe_disk()
+        start_hosts(simulation, wiped)
+
+        with pytest.raises(ConflictError, match="counts only while every member runs"):
+            simulation.found_fleet(wiped[0])
+        start_hosts(simulation, [witness])
+        with pytest.raises(ConflictError, match="already started"):
+            simulation.found_fleet(wiped[0])
+
+        assert all(host.get_status().fence_reason for host in wiped)

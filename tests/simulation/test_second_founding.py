@@ -1,9 +1,12 @@
 """Forks with peers that only one branch has enrolled, as after a re-image of the whole first roster."""
 
+from contextlib import contextmanager
+
 import pytest
 
 from hubfleet.distribution.ledger_transfer import LedgerTransfer
 from hubfleet.peer.branch_comparison import BranchComparison
+from simulator.faults.founding import HOUR_SECONDS
 from tests.simulation.test_forks import (
     list_hashes,
     recover_fleet,
@@ -16,9 +19,12 @@ from tests.simulation.test_forks import (
 from tests.simulation.test_membership import commit_change, run_fleet, submit_change
 
 
-@pytest.fixture
-def simulation():
-    """Yield a fleet of 8 peers, whose first 3 have been re-imaged, and have then run cut off for 60 s."""
+@contextmanager
+def reimage_first_roster(offset_hours):
+    """Yield a fleet of 8 peers, whose first 3 have been re-imaged, and have then run cut off for 60 s.
+
+    offset_hours has the age of the fleet on the clock of each of the 3.
+    """
     with run_fleet(3, 0, spares=(1,) * 5, is_audited=False) as simulation:
         for added_count in (2, 3):
             commit_change(simulation, simulation.hosts[0], added_count=added_count)
@@ -32,8 +38,9 @@ def simulation():
         )
         founders = simulation.hosts[:3]
         cut_id = simulation.partition(founders, simulation.hosts[3:])
-        for host in founders:
+        for host, hours in zip(founders, offset_hours, strict=True):
             host.restore_unused_bundle()
+            host.set_wall_clock_offset(hours * HOUR_SECONDS)
         for host in founders:
             host.start()
         simulation.run_for(60.0)
@@ -41,25 +48,61 @@ def simulation():
         yield simulation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have the files of a new fleet")
-def test_reimaged_first_roster_does_not_found_the_fleet_again(simulation):
-    assert not any(host.get_status().is_voter for host in simulation.hosts[:3])
+@pytest.mark.parametrize("offset_hours", [(25, 25, 25), (0, 0, 25), (0, 0, -8760)], ids=str)
+def test_reimaged_first_roster_does_not_found_the_fleet_again(offset_hours):
+    with reimage_first_roster(offset_hours) as simulation:
+        founders, added = simulation.hosts[:3], simulation.hosts[3:]
+        assert [(host.get_status().is_voter, host.ledger.round) for host in founders] == [(False, 0)] * 3
+        expected_hashes = list_hashes(added[0])
+
+        simulation.run_until(lambda: all(host.get_status().is_voter for host in founders), 120, "the rejoin")
+
+        for host in simulation.hosts:
+            assert list_hashes(host)[: len(expected_hashes)] == expected_hashes
+            assert not host.get_status().fork
 
 
-def test_second_founding_is_reported_and_stops_at_the_first_contact(simulation):
-    founders, added = simulation.hosts[:3], simulation.hosts[3:]
+def test_second_founding_within_a_day_is_reported_and_stops_both_branches():
+    with reimage_first_roster((0, 0, 0)) as simulation:
+        founders, added = simulation.hosts[:3], simulation.hosts[3:]
 
-    wait_until_reported(simulation, simulation.hosts)
+        wait_until_reported(simulation, simulation.hosts)
+        simulation.run_for(60.0)
 
-    assert all(host.get_status().fork.is_stopped for host in founders)
-    expected_hashes = list_hashes(added[0])
-    recover_fleet(simulation, added[0])
-    simulation.run_until(
-        lambda: all(host.is_running and host.get_status().is_voter for host in founders), 120, "the rejoin"
-    )
-    for host in simulation.hosts:
-        assert list_hashes(host)[: len(expected_hashes)] == expected_hashes
-        assert not host.get_status().fork
+        assert all(host.get_status().fork.is_stopped for host in simulation.hosts)
+        expected_hashes = list_hashes(added[0])
+        recover_fleet(simulation, added[0])
+        simulation.run_until(
+            lambda: all(host.is_running and host.get_status().is_voter for host in founders),
+            120,
+            "the rejoin",
+        )
+        for host in simulation.hosts:
+            assert list_hashes(host)[: len(expected_hashes)] == expected_hashes
+            assert not host.get_status().fork
+
+
+def test_reimaged_first_roster_that_first_meets_a_lagging_member_does_not_stop_the_fleet():
+    with run_fleet(3, 0, spares=(1,) * 4, is_audited=False) as simulation:
+        commit_change(simulation, simulation.hosts[0], added_count=2)
+        run_rounds(simulation, simulation.hosts, 2)
+        founders, lagging = simulation.hosts[:3], simulation.hosts[3]
+        lagging.kill()
+        commit_change(simulation, founders[0], added_count=2)
+        others = simulation.list_other_hosts([*founders, lagging])
+        run_rounds(simulation, [*founders, *others], 2)
+        simulation.monitor.checkers.clear()  # Three of the five holders of each old round are erased.
+        stop_hosts(others)
+        for host in founders:
+            host.restore_unused_bundle()
+            host.set_wall_clock_offset(25 * HOUR_SECONDS)
+
+        for hosts in (founders, [lagging], others):
+            start_hosts(hosts)
+            simulation.run_for(60.0)
+
+        assert not any(host.get_status().fork for host in simulation.hosts)
+        run_rounds(simulation, simulation.hosts, 3)
 
 
 def test_peer_that_never_started_is_in_no_quorum_of_a_branch():

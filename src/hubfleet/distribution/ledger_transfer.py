@@ -34,6 +34,8 @@ class GetLedger(Message, frozen=True):
     received_hash_count: RoundNumber = 0
     known_hash: Digest | None = None
     """The record hash of known_round. On a conflict no snapshot is sent, since it could not be adopted."""
+    is_comparison: bool = False
+    """The sender is on another branch, and adopts nothing. It may not know yet that this one has a quorum."""
 
 
 class LedgerUpdate(Message, frozen=True):
@@ -118,9 +120,13 @@ class LedgerTransfer:
     async def fetch_whole_ledger(self, source: Channel) -> Ledger:
         """Return the ledger of source, which may be of another branch. Raises OSError or ValueError."""
         genesis = msgspec.structs.replace(self._context.genesis, checkpoint=None)
-        return await self._receive_ledger(source, Ledger.from_genesis(genesis), must_skip=True)
+        return await self._receive_ledger(
+            source, Ledger.from_genesis(genesis), must_skip=True, is_comparison=True
+        )
 
-    async def _receive_ledger(self, source: Channel, ledger: Ledger, must_skip: bool) -> Ledger:
+    async def _receive_ledger(
+        self, source: Channel, ledger: Ledger, must_skip: bool, is_comparison: bool = False
+    ) -> Ledger:
         context = self._context
         changes: list[CommittedChange] = []
         hashes = bytearray()
@@ -131,6 +137,7 @@ class LedgerTransfer:
                 must_skip,
                 len(hashes) // DIGEST_SIZE,
                 ledger.record.hash,
+                is_comparison,
             )
             update, _ = await source.call(request, LedgerUpdate, context.settings.request_timeout)
             if update.commit:
@@ -192,7 +199,9 @@ class LedgerTransfer:
         if ledger.round <= request.known_round or is_conflicting:
             return LedgerUpdate(), b""
         outvoting = list_outvoting_branches(self._context.branches, ledger)
-        if any(request.known_round < branch.first_round for branch in outvoting):
+        if not request.is_comparison and any(
+            request.known_round < branch.first_round for branch in outvoting
+        ):
             raise RefusedError("another branch of the history has a quorum")
         is_near = ledger.round - request.known_round <= MAX_STEPPED_ROUND_COUNT and not request.must_skip
         if (timeline := ledger.roster.timeline) and timeline.first_round > request.known_round + 1:
