@@ -38,6 +38,8 @@ class History:
     views: dict[int, RoundView] = field(default_factory=dict)
     models: dict[int, bytes] = field(default_factory=dict)
     """Copies from the disks, for the audit of rounds that are pruned or lost."""
+    destroyed_rounds: set[int] = field(default_factory=set)
+    """The rounds of which a fault has left only symbols, until the operator has restored them."""
     submissions: dict[tuple[str, int], list[Submission]] = field(default_factory=dict)
     """By peer name and base round. The submissions of one key have distinct sample counts."""
 

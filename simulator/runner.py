@@ -17,6 +17,7 @@ from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_w
 from simulator.faults.links import drop_large_frames
 from simulator.faults.restores import erase_majority
 from simulator.faults.retention import RetentionFaults
+from simulator.faults.symbols import destroy_holders
 from simulator.operator import CHANGE_TIMEOUT_SECONDS
 from simulator.simulation import Simulation
 from simulator.violation import Violation
@@ -29,6 +30,8 @@ SMALL_DISK_PROBABILITY = 0.2
 MAX_DEFERRED_ROUNDS = 2
 FIRST_COPY_FAULT_SEED = 700_000_000
 """Lower seeds lack the faults of get_copy_weights, so that fixed seeds keep their schedules."""
+FIRST_SYMBOL_FAULT_SEED = 800_000_000
+"""Lower seeds lack destroy_holders."""
 
 
 @dataclass(frozen=True)
@@ -95,6 +98,10 @@ def run_seed(
         if fault_names or seed >= FIRST_COPY_FAULT_SEED:
             copy_context = FaultContext(simulation, "copies")
             injectors.append(FaultInjector(copy_context, get_copy_weights(changes), fault_names))
+        if fault_names or seed >= FIRST_SYMBOL_FAULT_SEED:
+            injectors.append(
+                FaultInjector(FaultContext(simulation, "symbols"), {destroy_holders: 1}, fault_names)
+            )
         if has_black_holes:
             simulation.network.has_large_handshakes = simulation.create_rng("handshakes").random() < 0.5
             injectors.append(FaultInjector(FaultContext(simulation, "black holes"), {drop_large_frames: 1}))

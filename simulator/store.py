@@ -16,6 +16,7 @@ PREFIXES = (*VECTOR_PREFIXES, "rounds/", "archive/", STATE_PATH, CHANGES_PATH, S
 
 _ROUND_DIRECTORIES = ("rounds", "archive")
 _MODEL_PATH_PATTERN = re.compile(r"(?:rounds|archive)/([0-9]{10})-([0-9a-f]{64})\.safetensors")
+_SYMBOL_PATH_PATTERN = re.compile(r"symbols/([0-9]{10})-([0-9]+)\.symbols")
 
 
 def get_model_paths(round_number: int, model_hash: str) -> list[str]:
@@ -36,9 +37,25 @@ def parse_model_path(path: str) -> tuple[int, str] | None:
     return (int(match[1]), match[2]) if match else None
 
 
+def parse_round(path: str) -> int:
+    """Return the round of a record, a model or a symbol file."""
+    return int(path.partition("/")[2][:10])
+
+
+def is_symbol_path(path: str) -> bool:
+    return _SYMBOL_PATH_PATTERN.fullmatch(path) is not None
+
+
+def count_symbols(files: FileSystem) -> dict[int, int]:
+    """Return the number of durable symbols of each round."""
+    names = files.list_directory("symbols") if files.find_inode("symbols") else ()
+    matches = filter(None, (_SYMBOL_PATH_PATTERN.fullmatch(f"symbols/{name}") for name in names))
+    return dict(sorted((int(match[1]), int(match[2])) for match in matches if files.read_durable(match[0])))
+
+
 def has_model_sized_content(path: str) -> bool:
     """Return whether path is a model or a vector, whose true size FleetConfig.byte_scale gives."""
-    return path.startswith(VECTOR_PREFIXES) or ".safetensors" in path
+    return path.startswith(VECTOR_PREFIXES) or ".safetensors" in path or ".symbols" in path
 
 
 def list_state_inodes(files: FileSystem) -> list[Inode]:

@@ -8,11 +8,16 @@ from hubfleet.peer.views import RoundView
 from hubfleet.runtime.buffers import Buffer
 from simulator import store
 from simulator.checkers.base import Checker
+from simulator.disk import DEFAULT_FREE_BYTES
 from simulator.fleet import Fleet
 from simulator.host import Host
 
 MIN_COPY_COUNT = 3
 ARCHIVE_COPY_COUNT = 5
+MIN_SYMBOL_FLEET_SIZE = 11
+REQUIRED_SYMBOL_COUNT = 1056
+RECENT_ROUND_COUNT = 2
+"""The latest rounds, which are whole on every peer."""
 
 
 class DurabilityChecker(Checker):
@@ -64,6 +69,24 @@ class DurabilityChecker(Checker):
                     conditions.append(f"P2: the pruned round {round_number} still has files on {hosts}")
             elif round_number > 0 and len(holders) < min(ARCHIVE_COPY_COUNT, len(self.fleet.hosts)):
                 conditions.append(f"P2: round {round_number} is stored only on {holders} (rule S9)")
+        return conditions or self._list_symbol_conditions()
+
+    def _list_symbol_conditions(self) -> list[str]:
+        """The quorum with the fewest symbols decodes each retained round, and a pruned round has none."""
+        fleet, conditions = self.fleet, []
+        host_counts = [store.count_symbols(host.disk.files) for host in fleet.hosts]
+        for number in range(self.history.latest_round + 1 - RECENT_ROUND_COUNT):
+            counts = sorted(item.get(number, 0) for item in host_counts)
+            if fleet.membership.is_pruned(number):
+                if any(counts):
+                    conditions.append(f"P2: the pruned round {number} still has symbols")
+            elif (
+                len(counts) >= MIN_SYMBOL_FLEET_SIZE
+                and sum(counts[: fleet.quorum_size]) < REQUIRED_SYMBOL_COUNT
+            ):
+                conditions.append(
+                    f"P2: round {number} has the symbol counts {counts}, too few for a minority's loss"
+                )
         return conditions
 
     def _is_record_kept(self, round_number: int) -> bool:
@@ -80,6 +103,10 @@ class DurabilityChecker(Checker):
         membership = self.fleet.membership
         versions = membership.list_possible_versions() if host.has_lacked_space else membership.versions
         released_count = max(version.pruned_round_count for version in versions)
+        if store.is_symbol_path(path):
+            if (number := store.parse_round(path)) >= released_count and not self._has_symbols(host, number):
+                self.report_violation(f"{host} removes {path} without a prune or a replacement")
+            return
         round_number, model_hash = store.parse_model_path(path) or (0, "")
         report = self.history.reports.get(round_number)
         if not report or report.model_hash != model_hash:
@@ -88,6 +115,20 @@ class DurabilityChecker(Checker):
             self._released_rounds.add(round_number)
         elif round_number not in self._released_rounds:
             self._check_copy_count(round_number, f"{host} removes {path}")
+            if self._must_encode(host, round_number) and not self._has_symbols(host, round_number):
+                self.report_violation(f"{host} removes {path} without symbols of that round (rule S9)")
+
+    def _has_symbols(self, host: Host, round_number: int) -> bool:
+        return round_number in store.count_symbols(host.disk.files)
+
+    def _must_encode(self, host: Host, round_number: int) -> bool:
+        """Return whether host has the record in rounds/, and has had no fault that prevents a write of symbols."""
+        is_faulty = host.has_lacked_space or host.has_had_hardware_fault or host.damage_count
+        return (
+            len(host.ledger.roster.members) >= MIN_SYMBOL_FLEET_SIZE
+            and not (is_faulty or host.disk.free_bytes < DEFAULT_FREE_BYTES)
+            and host.disk.files.find_inode(store.get_record_paths(round_number)[0]) is not None
+        )
 
     def _iterate_hosts(self, round_number: int) -> Iterator[Host]:
         known = self._known_holders.get(round_number, [])

@@ -2,27 +2,37 @@
 
 from simulator import store
 from simulator.faults.context import FaultContext, Steps
+from simulator.filesystem import FileSystem
 from simulator.fleet import Fleet
 from simulator.host import Host
 
 
-def can_destroy_disk(fleet: Fleet, host: Host) -> bool:
-    """Return whether a quorum of intact stores, and an archive copy of each archived round, survive host.
+def list_intact_survivors(fleet: Fleet, targets: list[Host]) -> list[list[FileSystem]] | None:
+    """Return the intact stores of each possible roster without targets, or None if those of one are no quorum.
 
     A host that is still fenced, or that has a flipped bit on its disk, is not intact, and one that has not
-    joined is part of no quorum. The condition must also hold in each roster that a pending change would
-    install, and in one that few peers know to be over.
+    joined is part of no quorum. The rosters are the current one, each that a pending change would
+    install, and one that few peers know to be over.
     """
-    membership, is_founded = fleet.membership, fleet.is_founded or bool(fleet.start_orders)
+    membership, is_founded, groups = fleet.membership, fleet.is_founded or bool(fleet.start_orders), []
     for roster in (membership.get_version(fleet.history.latest_round), *membership.list_possible_versions()):
         others = [
             item.disk.files
             for item in roster.hosts
-            if item is not host and item.is_intact and (item.has_joined or not is_founded)
+            if item not in targets and item.is_intact and (item.has_joined or not is_founded)
         ]
-        if len(others) < roster.quorum_size or not store.has_other_archive_copies(host.disk.files, others):
-            return False
-    return True
+        if len(others) < roster.quorum_size:
+            return None
+        groups.append(others)
+    return groups
+
+
+def can_destroy_disk(fleet: Fleet, host: Host) -> bool:
+    """Return whether a quorum of intact stores, and an archive copy of each archived round, survive host."""
+    groups = None if fleet.history.destroyed_rounds else list_intact_survivors(fleet, [host])
+    return groups is not None and all(
+        store.has_other_archive_copies(host.disk.files, item) for item in groups
+    )
 
 
 def fill_disks(context: FaultContext) -> Steps:

@@ -7,6 +7,7 @@ from simulator.faults import disks, failed_disks, founding, hardware, links, pro
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
 from simulator.faults.retention import RetentionFaults
+from simulator.faults.symbols import destroy_holders
 
 FAULT_WEIGHTS: dict[Fault, float] = {
     processes.stop_targets: 6,
@@ -68,7 +69,7 @@ def get_copy_weights(faults: ChangeFaults | None) -> dict[Fault, float]:
 
 def list_fault_names() -> list[str]:
     faults = *FAULT_WEIGHTS, *get_copy_weights(None), restores.erase_majority, founding.found_without_minority
-    names = [fault.__name__ for fault in faults]
+    names = [fault.__name__ for fault in (*faults, destroy_holders)]
     return sorted(
         names + [name for name in (*vars(ChangeFaults), *vars(RetentionFaults)) if not name.startswith("_")]
     )

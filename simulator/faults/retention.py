@@ -97,8 +97,13 @@ class RetentionFaults:
             self._released_count = max(
                 self._released_count, self._get_prune_limit() - self._rng.randint(0, 1)
             )
-        if self._released_count > pruned_count and (
-            hosts := [host for host in hosts if host.ledger.round >= self._released_count]
+        is_restoring = bool(
+            fleet.history.destroyed_rounds
+        )  # A prune keeps some records, but not their symbols.
+        if (
+            self._released_count > pruned_count
+            and not is_restoring
+            and (hosts := [host for host in hosts if host.ledger.round >= self._released_count])
         ):
             via = self._rng.choice(hosts)
             signed = self._operator.sign_change(via, pruned_round_count=self._released_count)

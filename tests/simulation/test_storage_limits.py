@@ -7,7 +7,6 @@ import pytest
 from simulator import store
 from simulator.violation import Violation
 from tests.simulation import test_update_durability
-from tests.simulation.test_archive_repair import run_fleet
 from tests.simulation.test_failed_disks import find_copies
 
 
@@ -36,12 +35,3 @@ def test_acknowledged_update_survives_the_destruction_of_its_site():
                 host.wipe_disk()
 
         wait_for_inclusion(simulation, update_id)
-
-
-@pytest.mark.xfail(reason="an old round has only 5 copies", raises=AssertionError)
-def test_old_round_survives_the_destruction_of_a_minority():
-    with run_fleet(*[1] * 11) as simulation:
-        for host in simulation.list_round_holders(1):
-            host.wipe_disk()
-
-        assert simulation.list_round_holders(1)

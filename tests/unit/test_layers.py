@@ -17,6 +17,7 @@ LAYERS = (
     ("__init__",),
     ("api", "audit", "provisioning", "training"),
     ("peer",),
+    ("archive",),
     ("overlay", "consensus", "aggregation", "distribution"),
     ("context",),
     ("integrity",),

@@ -5,7 +5,8 @@ import msgspec
 from hubfleet.api.client import REQUEST_TIMEOUT_SECONDS, ResultT
 from hubfleet.api.formats import FORMATS, FORMATS_HEADER, check_formats
 from hubfleet.api.probing_client import ProbingClient
-from hubfleet.api.schema import ExpiredUpdateList
+from hubfleet.api.schema import ExpiredUpdateList, Restoration
+from hubfleet.archive.symbol_survey import SymbolMargin
 from hubfleet.errors import HubfleetError, UnavailableError
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Genesis
@@ -26,6 +27,14 @@ class AdminClient(ProbingClient):
 
     def list_expired_updates(self) -> list[Expiry]:
         return self._get_json("/v1/expired-updates", ExpiredUpdateList).updates
+
+    def get_symbol_margin(self, round_number: int) -> SymbolMargin:
+        return self._get_json(f"/v1/rounds/{round_number}/symbols", SymbolMargin)
+
+    def restore_round(self, round_number: int) -> bool:
+        """Decode a round from its symbols. Return False if it has a holder. Raises UnavailableError."""
+        response = self._send_request("POST", f"/v1/rounds/{round_number}/restore", b"")
+        return self._decode_response(response, Restoration).is_restored
 
     def get_genesis(self) -> Genesis:
         """Return the fleet's genesis, with the peer's current ledger as its checkpoint."""

@@ -24,6 +24,7 @@ from hubfleet.api.schema import (
     BodyTooLargeError,
     HeldUpdateList,
     HolderList,
+    Restoration,
     Status,
 )
 from hubfleet.api.slots import RequestSlots, Slot, release_tracebacks
@@ -75,6 +76,8 @@ class Routes:
             web.get("/v1/rounds/{round}", self.get_round),
             web.get("/v1/rounds/{round}/model", self.get_model, allow_head=False),
             web.get("/v1/rounds/{round}/holders", self.get_holders),
+            web.get("/v1/rounds/{round}/symbols", self.get_symbols),
+            web.post("/v1/rounds/{round}/restore", self.restore_round),
             web.post("/v1/updates", self.submit_update),
             web.post("/v1/skips", self.skip_round),
             web.get("/v1/updates", self.list_held_updates),
@@ -106,6 +109,19 @@ class Routes:
     async def get_holders(self, request: web.Request) -> web.Response:
         async with self._verification_slots.acquire(request):
             return create_json_response(HolderList(await self._peer.get_holders(_parse_round(request))))
+
+    async def get_symbols(self, request: web.Request) -> web.Response:
+        async with self._verification_slots.acquire(request):
+            await self._peer.check_committed(round_number := _parse_round(request))
+            return create_json_response(
+                await self._peer.components.symbols.survey.measure_margin(round_number)
+            )
+
+    async def restore_round(self, request: web.Request) -> web.Response:
+        async with self._fetch_slots.acquire(request):
+            await self._peer.check_committed(round_number := _parse_round(request))
+            is_restored = await self._peer.components.symbols.restorer.restore_round(round_number)
+            return create_json_response(Restoration(is_restored))
 
     async def get_model(self, request: web.Request) -> web.StreamResponse:
         round_number = _parse_round(request)

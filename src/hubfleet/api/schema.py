@@ -31,6 +31,11 @@ class HolderList(msgspec.Struct, frozen=True):
     holders: list[str]
 
 
+class Restoration(msgspec.Struct, frozen=True):
+    is_restored: bool
+    """False if the round had a holder."""
+
+
 class HeldUpdateList(msgspec.Struct, frozen=True):
     update_ids: list[str]
 

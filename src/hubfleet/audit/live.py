@@ -19,6 +19,7 @@ from hubfleet.audit.checks import (
 )
 from hubfleet.errors import ApiConnectionError, HubfleetError, NotFoundError, PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.change import RoundRange
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.peer.views import ForkView, RoundView
 
@@ -38,6 +39,9 @@ class AuditReport(msgspec.Struct):
     """Why each peer that could not be compared reported no round."""
     violations: list[Violation]
     omitted_violation_count: int = 0
+    symbol_margin: int | None = None
+    """The lowest SymbolMargin.margin of all rounds, if it was measured."""
+    rounds_without_margin: list[RoundRange] = []
 
     def add_violations(self, violations: Iterable[Violation]) -> None:
         self.violations += violations

@@ -12,8 +12,10 @@ from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.client import REQUEST_TIMEOUT_SECONDS
 from hubfleet.api.probing_client import SILENCE_TIMEOUT_SECONDS
 from hubfleet.audit.live import AuditReport, run_audit
+from hubfleet.audit.symbol_margins import audit_symbols
 from hubfleet.cli.common import PEER_DIRECTORY_VARIABLE
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.round_ranges import format_ranges
 from hubfleet.provisioning.peer_directory import PeerDirectory
 
 _MAX_LISTED_PEERS = 10
@@ -30,7 +32,9 @@ def audit_fleet(
     model_count: Annotated[
         int, typer.Option(min=0, help="For how many of these to download the model and count its holders.")
     ] = 3,
-    check_all: Annotated[bool, typer.Option("--all", help="Check every record and every model.")] = False,
+    check_all: Annotated[
+        bool, typer.Option("--all", help="Check every record and model, and the margin of the symbols.")
+    ] = False,
     timeout: Annotated[
         float, typer.Option(min=0.1, max=86400, help="Seconds that a peer may be silent.")
     ] = SILENCE_TIMEOUT_SECONDS,
@@ -51,6 +55,8 @@ def audit_fleet(
         None if check_all else model_count,
         {label: directory.config.name for label, directory in directories.items()},
     )
+    if check_all and report.source_peer:
+        audit_symbols(report, clients[report.source_peer])
     typer.echo(msgspec.json.encode(report).decode() if as_json else _format_report(report))
     if report.violations:
         raise typer.Exit(1)
@@ -102,6 +108,10 @@ def _format_report(report: AuditReport) -> str:
     ]
     skipped_peers = sorted(report.skipped_peers.items())[:_MAX_LISTED_PEERS]
     lines += [f"Skipped {name}: {reason}" for name, reason in skipped_peers]
+    if report.symbol_margin is not None:
+        lines.append(f"Symbol margin: {report.symbol_margin} peers beyond a minority.")
+    if ranges := format_ranges(report.rounds_without_margin):
+        lines.append(f"Until the peers refresh their symbols, a minority can destroy rounds {ranges}.")
     lines += [f"{v.promise} {v.check}: {v.message}" for v in report.violations]
     violation_count = len(report.violations) + report.omitted_violation_count
     lines.append(f"Violations: {violation_count}." if violation_count else "No violation.")

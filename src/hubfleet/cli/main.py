@@ -38,6 +38,7 @@ COMMANDS = {
     "members": Command("members", "group", "Show or change the roster and the round settings."),
     "certificates": Command("certificates", "group", "Renew the members' keys."),
     "prune": Command("prune", "prune_rounds", "Remove old rounds from every peer."),
+    "restore-round": Command("restore", "restore_rounds", "Rebuild lost rounds from erasure-code symbols."),
     "recover": Command("recover", "recover_fleet", "Continue after a majority is lost."),
     "prepare-move": Command("peer", "prepare_move", "Let a stopped peer's directory be moved."),
 }

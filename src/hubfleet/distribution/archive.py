@@ -62,18 +62,22 @@ class Archive:
         get_quorum_time: Callable[[], float],
         get_space_error_count: Callable[[], int],
         is_coordinator_idle: Callable[[], bool],
+        are_symbols_pending: Callable[[int], bool],
+        get_symbol_share: Callable[[], float],
     ) -> None:
         self.confirmed_rounds: dict[int, None] = {}
         """Rounds that all holders have confirmed to this peer, and that no record counts as archived yet."""
         self.confirmed_changed = Signal()
-        self.space = ArchiveSpace(context, store, placement, vector_size)
+        self.space = ArchiveSpace(context, store, placement, vector_size, get_symbol_share)
         self.pruner = Pruner(context, links, store, disseminator, self.space, get_space_error_count)
         self._context = context
         self._store = store
         self._disseminator = disseminator
         self._history = history
         self._placement = placement
+        self._are_symbols_pending = are_symbols_pending
         self._holders = holders = ArchiveHolders(context, history, get_quorum_time)
+        self.has_quorum_contact = holders.has_quorum_contact
         self._copies = ArchiveCopies(
             context,
             store,
@@ -285,9 +289,10 @@ class Archive:
             and round_number not in self._store.archived_rounds
             and round_number < self._store.get_published_round()
             and not self._disseminator.server.is_being_served(round_number)
+            and not self._are_symbols_pending(round_number)
         )
 
-    def _get_repair_interval(self) -> float:
+    def get_repair_interval(self) -> float:
         context = self._context
         return max(REPAIR_HEARTBEATS * context.heartbeat_interval, context.settings.round_period / 2)
 
@@ -307,7 +312,7 @@ class Archive:
         context = self._context
         while True:
             # Once a roster has removed a holder, its rounds have fewer copies until they are repaired.
-            await context.roster_changed.wait(self._get_repair_interval() * context.rng.uniform(0.5, 1))
+            await context.roster_changed.wait(self.get_repair_interval() * context.rng.uniform(0.5, 1))
             if self._holders.has_quorum_contact():
                 await self._holders.probe_failing_peers()
                 if underreplicated_rounds := await self._check_holders():
@@ -413,7 +418,7 @@ class Archive:
         """Verify every copy in turn. The first one is random, so that frequent restarts starve no round."""
         last_round: int | None = None
         while True:
-            interval = self._get_repair_interval()
+            interval = self.get_repair_interval()
             await asyncio.sleep(interval)
             rounds = sorted(self._store.archived_rounds)
             for _ in range(math.ceil(len(rounds) * min(1.0, interval / MAX_SCRUB_CYCLE_SECONDS))):

@@ -9,6 +9,7 @@ Space is counted in saved rounds, and the scarcer of bytes and inodes decides.
 import errno
 import logging
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 from hubfleet.context import PeerContext
@@ -140,8 +141,14 @@ def compute_space_state(
 
 class ArchiveSpace:
     def __init__(
-        self, context: PeerContext, store: RoundStore, placement: Placement, vector_size: int
+        self,
+        context: PeerContext,
+        store: RoundStore,
+        placement: Placement,
+        vector_size: int,
+        get_symbol_share: Callable[[], float],
     ) -> None:
+        """get_symbol_share returns the size of this peer's symbols of a round, as a fraction of the round."""
         self.free_bytes: int | None = None
         self._usable_bytes: int | None = None
         self.state = SpaceState()
@@ -151,6 +158,8 @@ class ArchiveSpace:
         self._store = store
         self._placement = placement
         self._vector_size = vector_size
+        self._get_symbol_share = get_symbol_share
+        self._inode_count: int | None = None
         self._first_commit: tuple[float, int] | None = None  # Its time and round.
 
     @property
@@ -166,9 +175,16 @@ class ArchiveSpace:
         context, share = self._context, self._placement.get_share(self._context.peer_id)
         if self.free_bytes is None or self._usable_bytes is None or not share:
             return DiskForecast()
+        symbol_share = self._get_symbol_share()
         round_count = count_rounds_until_full(
-            context.roster, self._usable_bytes, self._get_round_bytes(), self._vector_size, share
+            context.roster,
+            self._usable_bytes,
+            self._get_round_bytes(),
+            self._vector_size,
+            share + symbol_share,
         )
+        if symbol_share and self._inode_count is not None:  # The symbols of a round take one more inode.
+            round_count = min(round_count, int(self._inode_count / (FILES_PER_ROUND * share + 1)))
         round_seconds = context.settings.round_period
         if not round_seconds and (first := self._first_commit) and context.ledger.round > first[1]:
             round_seconds = (get_time() - first[0]) / (context.ledger.round - first[1])
@@ -194,6 +210,7 @@ class ArchiveSpace:
             logger.debug("cannot measure the free disk space: %s", error)
             return
         self.free_bytes = None if free_bytes == UNKNOWN_FREE_BYTES else free_bytes
+        self._inode_count = inode_count
         self._usable_bytes = usable_bytes = compute_usable_bytes(free_bytes, inode_count, round_bytes)
         free = f"{free_bytes >> 20} MiB" if usable_bytes == free_bytes else f"{inode_count} inodes"
         was_low, was_full = self.state.is_low, self.is_full

@@ -11,6 +11,7 @@ from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.site_wait import SiteWait
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import VectorStore
+from hubfleet.archive.symbols import Symbols
 from hubfleet.consensus.catch_up import StartupCatchUp
 from hubfleet.consensus.follower import Follower
 from hubfleet.consensus.state import DurableState
@@ -106,7 +107,10 @@ class PeerComponents:
             lambda: self.follower.quorum_time,
             lambda: state.space_error_count,
             self.is_coordinator_idle,
+            lambda round_number: self.symbols.keeper.is_pending(round_number),
+            lambda: self.symbols.keeper.get_share(),
         )
+        self.symbols: Symbols = Symbols(context, store, disseminator, self.history, placement, archive)
 
         follower = Follower(context, links, records)
         self.follower: Follower = follower

@@ -100,6 +100,7 @@ class MemberDrain:
         self._rounds = components.archive.start_drain(self._skipped)
         self._drained: set[int] = set()
         self._round_loss = Loss()
+        self._has_symbol_margin = False
         self._states: dict[int, PreparationState] = {}
         """The latest answer of each peer that has answered every step since the latest query."""
         self._finish_time = -math.inf
@@ -129,6 +130,10 @@ class MemberDrain:
         await self._request_step(sorted(drained | self._rounds.get_drained_peers()), Step.CANCEL)
 
     async def _copy_rounds(self, roster: Roster) -> str | None:
+        if not self._has_symbol_margin:
+            if round_count := await self._components.symbols.survey.prepare_removal(roster, self._skipped):
+                return f"{DRAIN_STEP} of erasure-code symbols: {round_count} rounds left"
+            self._has_symbol_margin = True
         report = await self._rounds.advance(roster)
         if (loss := Loss(report.unavailable_rounds, report.unplaced_rounds)) != self._round_loss:
             self._round_loss, self._finish_time = loss, -math.inf  # The absent peers may have returned.

@@ -117,6 +117,7 @@ class Peer:
             components.elevator,
             components.records,
             components.archive,
+            components.symbols.keeper,
             components.follower,
             components.catch_up.quorum_read,
             components.voter,
@@ -280,12 +281,12 @@ class Peer:
         return reported.round
 
     async def _fetch_commit(self, round_number: int) -> Commit:
-        await self._check_committed(round_number)
+        await self.check_committed(round_number)
         commit = await self.components.history.fetch_commit(round_number)
         await self._recovery_copies.check_saved(commit)
         return commit
 
-    async def _check_committed(self, round_number: int) -> None:
+    async def check_committed(self, round_number: int) -> None:
         await self.wait_for_start()
         if self.components.state.is_unused:
             await self._wait_for_ledger()
@@ -341,7 +342,7 @@ class Peer:
 
     async def get_holders(self, round_number: int) -> list[str]:
         """Raises NotFoundError or UnavailableError."""
-        await self._check_committed(round_number)
+        await self.check_committed(round_number)
         holders = await self.components.history.find_holders(round_number)
         return self._context.roster.list_names(holders)
 

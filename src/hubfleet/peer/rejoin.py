@@ -5,6 +5,7 @@ import re
 from functools import partial
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
+from hubfleet.archive.symbol_store import SYMBOL_DIRECTORY
 from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
 from hubfleet.peer.components import PeerComponents
 from hubfleet.storage.disk import Disk
@@ -14,6 +15,7 @@ ABANDONED_DIRECTORY = "abandoned"
 _ROUND_PATTERNS = {
     RECENT_DIRECTORY: re.compile(r"(\d+)[.-]"),
     ARCHIVE_DIRECTORY: re.compile(r"(\d+)[.-]"),
+    SYMBOL_DIRECTORY: re.compile(r"(\d+)-"),
     UPDATE_DIRECTORY: re.compile(r"\d+-(\d+)-"),  # Captures the update's base_round.
 }
 
@@ -32,7 +34,7 @@ async def finish_abandonment(components: PeerComponents) -> None:
 
 
 def _move_files(disk: Disk, first_round: int, timeline_id: bytes) -> None:
-    """Move the records, models and updates of first_round and later. Blocks, and can be repeated after a crash."""
+    """Move the files of first_round and later. Blocks, and can be repeated after a crash."""
     target = f"{ABANDONED_DIRECTORY}/{timeline_id.hex()}"
     for directory, parent in ((ABANDONED_DIRECTORY, "."), (target, ABANDONED_DIRECTORY)):
         disk.make_directory(directory)

@@ -1,0 +1,95 @@
+"""The destruction of all holders of an old round, and the operator who restores it from its symbols."""
+
+from contextlib import suppress
+
+from hubfleet.errors import PrunedError, UnavailableError
+from simulator import store
+from simulator.checkers.p2_durability import MIN_SYMBOL_FLEET_SIZE, REQUIRED_SYMBOL_COUNT
+from simulator.faults.context import FaultContext, Steps
+from simulator.faults.disks import list_intact_survivors, restart_damaged_hosts
+from simulator.faults.processes import wait_until
+from simulator.fleet import Fleet
+from simulator.host import Host
+
+RETRY_HEARTBEATS = 5
+
+
+def _list_destructible_holders(fleet: Fleet) -> list[list[Host]]:
+    """Return the holders of each retained round for which they are a minority."""
+    rounds = [number for number in fleet.history.reports if not fleet.membership.is_pruned(number)]
+    groups = map(fleet.list_round_holders, rounds)
+    return [hosts for hosts in groups if 0 < len(hosts) <= len(fleet.hosts) - fleet.quorum_size]
+
+
+def _list_lost_rounds(fleet: Fleet, targets: list[Host]) -> set[int] | None:
+    """Return the rounds that lose every copy with targets, or None if earlier faults make that more than a minority."""
+    if (survivor_groups := list_intact_survivors(fleet, targets)) is None:
+        return None
+    lost_rounds = set()
+    for number, view in fleet.history.views.items():
+        for survivors in () if fleet.membership.is_pruned(number) else survivor_groups:
+            if not any(
+                store.has_durable_model(files, number, view.model_hash)
+                and store.has_durable_record(files, number)
+                for files in survivors
+            ):
+                lost_rounds.add(number)
+                if (
+                    sum(store.count_symbols(files).get(number, 0) for files in survivors)
+                    < REQUIRED_SYMBOL_COUNT
+                ):
+                    return None
+    # A prune keeps some records, and has deleted their symbols.
+    kept_paths = {path for host in targets for path in store.list_archive_paths(host.disk.files)}
+    kept_paths = {path for path in kept_paths if store.parse_round(path) not in lost_rounds}
+    is_kept = all(
+        any(files.read_durable(path) for files in group) for group in survivor_groups for path in kept_paths
+    )
+    return lost_rounds if is_kept else None
+
+
+def destroy_holders(context: FaultContext) -> Steps:
+    """Wipe a minority with all holders of a round. The operator then runs `hubfleet restore-round`."""
+    fleet, rng = context.fleet, context.rng
+    if len(fleet.hosts) < MIN_SYMBOL_FLEET_SIZE:
+        return
+    yield from wait_until(context, lambda: _list_destructible_holders(fleet))
+    if fleet.history.destroyed_rounds or not (groups := _list_destructible_holders(fleet)):
+        return
+    holders = rng.choice(groups)
+    others = sorted(fleet.list_other_hosts(holders), key=lambda host: (host.is_intact, rng.random()))
+    max_count = len(fleet.hosts) - fleet.quorum_size - len(holders)
+    targets = holders + others[: rng.choice((max_count, rng.randint(0, max_count)))]
+    pruned_count = max(version.pruned_round_count for version in fleet.membership.list_possible_versions())
+    if (lost_rounds := _list_lost_rounds(fleet, targets)) and min(lost_rounds) >= pruned_count:
+        fleet.record_event("fault", f"destroys every copy of rounds {sorted(lost_rounds)}")
+        fleet.history.destroyed_rounds |= lost_rounds
+        for host in targets:
+            host.wipe_disk()
+        fleet.scheduler.call_later(
+            rng.uniform(0, RETRY_HEARTBEATS) * context.heartbeat, _restore_rounds, context
+        )
+        yield from restart_damaged_hosts(context, targets)
+
+
+def _restore_rounds(context: FaultContext) -> None:
+    """Repeat the command through random peers until every round is back, also after the faults have ended."""
+    fleet = context.fleet
+
+    async def restore_round(host: Host, round_number: int) -> None:
+        with suppress(UnavailableError):
+            with suppress(PrunedError):
+                await host.peer.components.symbols.restorer.restore_round(round_number)
+                if not fleet.list_round_holders(round_number) and round_number:
+                    return
+            fleet.record_event("operator", f"has restored round {round_number} through {host}")
+            fleet.history.destroyed_rounds.discard(round_number)
+
+    for number in sorted(fleet.history.destroyed_rounds):
+        if hosts := [
+            host for host in fleet.hosts if host.is_responsive and (host.get_status().round or 0) > number
+        ]:
+            host = context.rng.choice(hosts)
+            host.loop.spawn_task(restore_round(host, number), "restore-round")
+    if fleet.history.destroyed_rounds:
+        fleet.scheduler.call_later(RETRY_HEARTBEATS * context.heartbeat, _restore_rounds, context)

@@ -1,0 +1,121 @@
+"""Decodes a round from the symbols of the fleet, and makes it an archive copy, which the repair then spreads."""
+
+import asyncio
+import logging
+from collections.abc import Collection
+from functools import partial
+
+from hubfleet.archive.erasure_code import BLOCK_COUNT, REQUIRED_SYMBOL_COUNT, decode_symbols
+from hubfleet.archive.symbol_store import SymbolFile, build_seed, decode_file
+from hubfleet.archive.symbol_survey import SymbolSurvey
+from hubfleet.archive.symbol_transfer import SymbolTransfer
+from hubfleet.context import PeerContext
+from hubfleet.distribution.archive import Archive
+from hubfleet.distribution.history import History
+from hubfleet.distribution.round_store import RoundStore
+from hubfleet.errors import UnavailableError
+from hubfleet.ledger.bitmap import list_bits
+from hubfleet.ledger.record import Commit
+from hubfleet.ledger.snapshot import StoredCommit
+from hubfleet.runtime.tasks import collect_responses
+
+logger = logging.getLogger(__name__)
+
+MAX_CONCURRENT_FETCHES = 16
+MAX_ATTEMPT_COUNT = 16
+"""A faulty machine can store wrong symbols with a valid checksum, so each attempt asks other peers."""
+
+
+def decode_round(files: Collection[SymbolFile]) -> tuple[Commit, bytearray]:
+    """Return the verified commit and model. Raises ValueError. Blocks."""
+    first = next(iter(files))
+    symbols = {build_seed(file.record_hash, file.owner): file.symbols for file in files}
+    record, model = decode_symbols(symbols, first.payload_sizes)
+    commit = StoredCommit(bytes(record), first.voters).to_commit()
+    if commit.record.hash != first.record_hash or not commit.record.body.model.matches(model):
+        raise ValueError("the decoded record or model does not match its hash")
+    return commit, model
+
+
+class RoundRestorer:
+    def __init__(
+        self,
+        context: PeerContext,
+        survey: SymbolSurvey,
+        transfer: SymbolTransfer,
+        store: RoundStore,
+        history: History,
+        archive: Archive,
+    ) -> None:
+        self._context = context
+        self._survey = survey
+        self._transfer = transfer
+        self._store = store
+        self._history = history
+        self._archive = archive
+        self._lock = asyncio.Lock()  # Bounds the memory to one round.
+
+    async def restore_round(self, round_number: int) -> bool:
+        """Return False, and do nothing, if a peer has an intact copy. Raises PrunedError or UnavailableError."""
+        history, store, pruner = self._history, self._store, self._archive.pruner
+        async with self._lock:
+            if await history.find_holders(round_number):
+                return False
+            commit, model = await self._decode_round(round_number)
+            await self._archive.space.measure_space()
+            if not self._archive.space.has_room(may_use_working_space=True):
+                raise UnavailableError(
+                    f"this peer has no disk space for round {round_number}; ask another peer"
+                )
+            try:
+                async with pruner.lock:  # A prune that commits from here on finds the files.
+                    history.check_retained(round_number)
+                    await store.save_commit(commit)
+                    await store.save_model(round_number, commit.record.body.model.sha256, model)
+                    await store.move_to_archive(commit)
+            except OSError as error:
+                raise UnavailableError(f"cannot write round {round_number}: {error}") from error
+            if not await history.verify_round(round_number):
+                raise UnavailableError(f"the new copy of round {round_number} fails its verification")
+            logger.info("restored round %d from its symbols", round_number)
+            return True
+
+    async def _decode_round(self, round_number: int) -> tuple[Commit, bytearray]:
+        context = self._context
+        counts = await self._survey.count_symbols(round_number, list_bits(context.ledger.expected_peers))
+        if sum(counts.values()) < REQUIRED_SYMBOL_COUNT:
+            counts = await self._survey.count_symbols(round_number, context.roster.by_id)
+        for _ in range(MAX_ATTEMPT_COUNT):
+            files = await self._fetch_files(round_number, counts)
+            try:
+                return await context.disk.run(partial(decode_round, files.values()))
+            except ValueError as error:
+                logger.warning("cannot decode round %d: %s", round_number, cause := str(error))
+            if len(files) == sum(map(bool, counts.values())):
+                break
+            del files
+        raise UnavailableError(f"round {round_number} cannot be decoded: {cause}")
+
+    async def _fetch_files(self, round_number: int, counts: dict[int, int]) -> dict[int, SymbolFile]:
+        """Return the files of random peers, with REQUIRED_SYMBOL_COUNT symbols if they have as many."""
+        context, files, symbol_count = self._context, dict[int, SymbolFile](), 0
+        owners = [peer_id for peer_id, count in counts.items() if count]
+        context.rng.shuffle(owners)
+
+        async def fetch_file(owner: int) -> SymbolFile:
+            content = await self._transfer.fetch_file(owner, round_number)
+            return await context.disk.run(lambda: decode_file(context, content, round_number, owner))
+
+        while owners and symbol_count < REQUIRED_SYMBOL_COUNT:
+            batch = []
+            while owners and symbol_count < REQUIRED_SYMBOL_COUNT:
+                batch.append(owners.pop())
+                symbol_count += counts[batch[-1]]
+            files |= await collect_responses(batch, fetch_file, MAX_CONCURRENT_FETCHES)
+            symbol_count = sum(counts[owner] for owner in files)
+        if symbol_count < BLOCK_COUNT:
+            raise UnavailableError(
+                f"round {round_number} has no holder, and the {len(counts)} peers that answer have {symbol_count} "
+                f"of the {REQUIRED_SYMBOL_COUNT} symbols that it needs; start the other members"
+            )
+        return files

@@ -1,0 +1,138 @@
+"""Transfers symbol files: a peer's own for a restoration, or one that a holder encodes for the requester."""
+
+import asyncio
+from contextlib import suppress
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from hubfleet.archive.erasure_code import REQUIRED_SYMBOL_COUNT
+from hubfleet.archive.symbol_store import SymbolStore, encode_file
+from hubfleet.context import PeerContext
+from hubfleet.distribution.archive_queue import PAUSE_FACTOR
+from hubfleet.distribution.dissemination import ModelDisseminator
+from hubfleet.distribution.download import MAX_CHUNK_SECONDS
+from hubfleet.distribution.history import Branch, History
+from hubfleet.distribution.placement import Placement
+from hubfleet.distribution.round_store import RoundStore
+from hubfleet.ledger.bitmap import has_bit
+from hubfleet.ledger.record import MAX_CHUNK_BYTES, Commit
+from hubfleet.runtime.buffers import Buffer
+from hubfleet.runtime.lru_cache import LruCache
+from hubfleet.runtime.tasks import get_time
+from hubfleet.transport.channel import Message, RefusedError
+from hubfleet.transport.messenger import Reply
+
+SERVING_SLOT_COUNT = 4
+
+SymbolCount: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=REQUIRED_SYMBOL_COUNT)]
+
+
+class FindEncoder(Message, frozen=True):
+    """Answered with the receiver's id if it has the record and the model of branch.round."""
+
+    branch: Branch
+
+
+class ReadSymbols(Message, frozen=True):
+    """Answered with a range of a symbol file of branch.round as the payload, which is short at the end."""
+
+    has_bulk_response = True
+
+    branch: Branch
+    symbol_count: SymbolCount
+    """0 selects the receiver's own file. Otherwise it encodes this many symbols of the sender."""
+    offset: Annotated[int, msgspec.Meta(ge=0, le=2**48)]
+    size: Annotated[int, msgspec.Meta(ge=1, le=MAX_CHUNK_BYTES)]
+
+
+class SymbolTransfer:
+    def __init__(
+        self,
+        context: PeerContext,
+        symbols: SymbolStore,
+        store: RoundStore,
+        disseminator: ModelDisseminator,
+        history: History,
+        placement: Placement,
+    ) -> None:
+        self._context = context
+        self._symbols = symbols
+        self._store = store
+        self._disseminator = disseminator
+        self._history = history
+        self._placement = placement
+        self._encoding_lock = asyncio.Lock()  # Bounds the memory to one model.
+        self.discard_encoded_files()
+        context.messenger.serve(FindEncoder, self._serve_search)
+        context.messenger.serve(ReadSymbols, self._serve_range, SERVING_SLOT_COUNT, sheds_load=True)
+
+    def discard_encoded_files(self) -> None:
+        """The files that other peers read are cached, so that each is encoded once and not for each range."""
+        self._files = LruCache[tuple[Branch, int, int], bytes](
+            self._context.ledger.record.body.model.size, len
+        )
+
+    async def find_commit(self, round_number: int) -> Commit | None:
+        """Return the commit if this peer has it with its model."""
+        commit = (
+            await self._store.read_commit(round_number) if self._store.list_models(round_number) else None
+        )
+        is_usable = commit and self._store.has_round(commit) and not self._history.is_undecided(commit)
+        return commit if is_usable else None
+
+    async def encode_copy(self, commit: Commit, owner: int, symbol_count: int) -> bytes:
+        """Return a symbol file from this peer's copy of commit. Raises OSError."""
+        async with self._encoding_lock:
+            if (model := await self._disseminator.read_model(commit.round, commit.record.body.model)) is None:
+                raise RefusedError(f"the model of round {commit.round} cannot be read")
+            return await self._context.disk.run(lambda: encode_file(commit, model, owner, symbol_count))
+
+    async def _get_served_commit(self, branch: Branch) -> Commit:
+        self._history.check_branch(branch)
+        self._store.check_responsive()
+        if (commit := await self.find_commit(branch.round)) is None:
+            raise RefusedError(f"round {branch.round} is not here")
+        return commit
+
+    async def _serve_search(self, sender: int, request: FindEncoder, payload: Buffer) -> Reply:
+        await self._get_served_commit(request.branch)
+        return self._context.peer_id, b""
+
+    async def _serve_range(self, sender: int, request: ReadSymbols, payload: Buffer) -> Reply:
+        if not request.symbol_count:
+            return True, await self._symbols.read_range(request.branch.round, request.offset, request.size)
+        if (content := self._files.get(key := (request.branch, sender, request.symbol_count))) is None:
+            commit = await self._get_served_commit(request.branch)
+            self._files.put(key, content := await self.encode_copy(commit, sender, request.symbol_count))
+        return True, content[request.offset : request.offset + request.size]
+
+    async def find_encoder(self, round_number: int) -> int:
+        """Return a peer with round_number, if possible a random holder with a fast link. Raises UnavailableError."""
+        context, request = self._context, FindEncoder(self._history.get_branch(round_number))
+        live_peers = context.ledger.expected_peers
+        holders = self._placement.select_holders(round_number, lambda item: has_bit(live_peers, item))
+        context.rng.shuffle(holders)
+        holders.sort(key=lambda item: (not context.is_in_site(item), context.roster.is_slow_source(item)))
+        for peer_id in holders:
+            with suppress(OSError):
+                return (await self._history.call(peer_id, request, int))[0]
+        return await self._history.query_record_holder(round_number, request, int)
+
+    async def fetch_file(self, source: int, round_number: int, symbol_count: int = 0) -> bytes:
+        """Return a file that the caller must verify. Raises OSError.
+
+        With symbol_count it is a refresh, which every peer of this site may run at once, and which is paced.
+        """
+        context, history, parts = self._context, self._history, list[Buffer]()
+        size, branch = context.ledger.record.body.model.chunk_size, history.get_branch(round_number)
+        while not parts or len(parts[-1]) == size:
+            await self._disseminator.wait_for_download()
+            request, start_time = ReadSymbols(branch, symbol_count, len(parts) * size, size), get_time()
+            parts.append((await history.call(source, request, bool, MAX_CHUNK_SECONDS))[1])
+            if symbol_count:
+                link_seconds = len(context.site_peer_ids) * len(parts[-1]) / history.get_link_rate(source)
+                await asyncio.sleep(
+                    PAUSE_FACTOR * max(link_seconds, min(get_time() - start_time, MAX_CHUNK_SECONDS))
+                )
+        return b"".join(parts)

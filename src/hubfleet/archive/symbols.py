@@ -1,0 +1,30 @@
+"""Constructs the components of one peer that store, count and decode symbols."""
+
+from hubfleet.archive.restoration import RoundRestorer
+from hubfleet.archive.symbol_keeper import SymbolKeeper
+from hubfleet.archive.symbol_store import SymbolStore
+from hubfleet.archive.symbol_survey import SymbolSurvey
+from hubfleet.archive.symbol_transfer import SymbolTransfer
+from hubfleet.context import PeerContext
+from hubfleet.distribution.archive import Archive
+from hubfleet.distribution.dissemination import ModelDisseminator
+from hubfleet.distribution.history import History
+from hubfleet.distribution.placement import Placement
+from hubfleet.distribution.round_store import RoundStore
+
+
+class Symbols:
+    def __init__(
+        self,
+        context: PeerContext,
+        store: RoundStore,
+        disseminator: ModelDisseminator,
+        history: History,
+        placement: Placement,
+        archive: Archive,
+    ) -> None:
+        files = SymbolStore(context)
+        transfer = SymbolTransfer(context, files, store, disseminator, history, placement)
+        self.keeper = SymbolKeeper(context, files, transfer, store, disseminator, archive)
+        self.survey = SymbolSurvey(context, files, self.keeper, history)
+        self.restorer = RoundRestorer(context, self.survey, transfer, store, history, archive)

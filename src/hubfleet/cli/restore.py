@@ -1,0 +1,54 @@
+"""The restore-round command: rebuild rounds without a holder from the erasure-code symbols of the fleet."""
+
+import itertools
+import math
+import time
+from typing import Annotated
+
+import typer
+
+from hubfleet.api.admin_client import AdminClient
+from hubfleet.cli.common import JsonOption, PeerDirectoryOption, print_diagnostic, print_json
+from hubfleet.distribution.placement import MIN_COPY_COUNT
+from hubfleet.errors import ApiConnectionError, ConfigurationError, UnavailableError
+from hubfleet.ledger.round_ranges import build_ranges, format_ranges, parse_ranges
+
+POLL_SECONDS = 1.0
+
+
+def restore_rounds(
+    rounds: Annotated[str, typer.Argument(metavar="ROUND", help="A round, or ranges such as 1-3,7.")],
+    peer_directory: PeerDirectoryOption,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for a round's 3 holders.")] = 600.0,
+    as_json: JsonOption = False,
+) -> None:
+    """Decode and verify each round that has no holder, and wait until 3 peers hold it again."""
+    try:
+        ranges = parse_ranges(rounds)
+    except ValueError as error:
+        raise ConfigurationError(f"ROUND: {error}") from None
+    client = AdminClient.from_peer_directory(peer_directory, math.inf)
+    restored_rounds, failed_rounds = {}, []
+    for number in itertools.chain.from_iterable(range(first, last + 1) for first, last in ranges):
+        try:
+            restored_rounds[number] = client.restore_round(number)
+        except ApiConnectionError:
+            raise
+        except UnavailableError as error:
+            print_diagnostic(f"Round {number} is not restored: {error}")
+            failed_rounds.append(number)
+    for number, is_restored in restored_rounds.items():
+        deadline = time.monotonic() + timeout
+        while len(holders := client.get_holders(number)) < MIN_COPY_COUNT and time.monotonic() < deadline:
+            time.sleep(POLL_SECONDS)
+        failed_rounds += [number] * (len(holders) < MIN_COPY_COUNT)
+        if as_json:
+            print_json({"round": number, "is_restored": is_restored, "holders": holders})
+        else:
+            print(
+                f"Round {number} {'is restored' if is_restored else 'was not lost'}. Holders: {len(holders)}."
+            )
+    if failed_rounds:
+        raise UnavailableError(
+            f"these rounds have fewer than {MIN_COPY_COUNT} holders: {format_ranges(build_ranges(failed_rounds))}"
+        )
