@@ -72,15 +72,15 @@ def test_model_may_store_a_tied_tensor_under_one_name(torch, adapter, stored_nam
     assert {name: array.item() for name, array in result.weights.items()} == {stored_name: 7}
 
 
-def test_documented_file_of_a_module_with_tied_tensors_loads_strictly(torch, tmp_path):
+def test_documented_file_of_a_module_with_tied_tensors_loads_strictly(torch, adapter, tmp_path):
     safetensors_torch = pytest.importorskip("safetensors.torch")
     module = torch.nn.Sequential(*(torch.nn.Linear(1, 1, bias=False) for _ in range(2)))
     module[1].weight = module[0].weight
     manual = (Path(__file__).parents[3] / "docs" / "training.md").read_text()
-    (statement,) = re.findall(r"`safetensors\.torch\.(save_file\(.*?)`", manual)
+    (statement,) = re.findall(r"`(save_initial_model\(.*?)`", manual)
     path = tmp_path / "initial.safetensors"
 
-    exec(statement, {"save_file": safetensors_torch.save_file, "module": module, "path": path})
+    exec(statement, {"save_initial_model": adapter.save_initial_model, "module": module, "path": path})
 
     assert not module.load_state_dict(safetensors_torch.load_file(path), strict=True).missing_keys
 
