@@ -61,10 +61,11 @@ def _discard_unwritable_stderr() -> None:
 
 def _open_closed_streams() -> None:
     """Otherwise a socket or a file of the store would get a standard descriptor, and receive its output."""
-    for descriptor, name in enumerate(("stdin", "stdout", "stderr")):
-        if getattr(sys, name) is None:  # Each open takes the lowest free descriptor.
-            setattr(sys, name, open(os.devnull, "r+", errors="backslashreplace"))  # noqa: SIM115
+    for name in ("stdin", "stdout", "stderr"):
+        if getattr(sys, name) is None:
+            descriptor = os.open(os.devnull, os.O_RDWR)  # The lowest free one, which is that of the stream.
             os.set_inheritable(descriptor, True)
+            setattr(sys, name, os.fdopen(descriptor, "r+", errors="backslashreplace", closefd=False))
 
 
 def main() -> None:
@@ -85,9 +86,7 @@ def main() -> None:
 
 def create_application(loaded_names: Container[str] = COMMANDS) -> typer.Typer:
     """Import only the commands in loaded_names, to save start-up time. The others are only listed in --help."""
-    typer.core.HAS_RICH = (
-        False  # Otherwise typer 0.20 escapes the brackets in plain help, as for rich markup.
-    )
+    typer.core.HAS_RICH = False  # Otherwise typer 0.20 escapes the brackets in plain help.
     application = typer.Typer(
         help="Peer-to-peer federated training through rotating hubs.",
         callback=_declare_options,
