@@ -90,9 +90,10 @@ def _preserve_module(module: torch.nn.Module) -> Iterator[None]:
     containers = [(item, item.copy()) for item in (*attributes, *registries) if isinstance(item, dict | set)]
     tensors = [(tensor, tensor.data) for tensor in (*module.parameters(), *module.buffers())]
     gradients = [(parameter, parameter.requires_grad, parameter.grad) for parameter in module.parameters()]
-    buffers = [
-        (buffer, buffer.detach().clone()) for buffer in module.buffers() if buffer.layout == torch.strided
-    ]
+    # The registry of a TorchScript module is no dict.
+    buffers = [(item._buffers, *entry) for item in module.modules() for entry in item._buffers.items()]
+    for buffer in module.buffers():
+        buffer.data = buffer.data.clone()  # A non-persistent one is not loaded again.
     module.zero_grad(set_to_none=True)
     try:
         yield
@@ -106,9 +107,8 @@ def _preserve_module(module: torch.nn.Module) -> Iterator[None]:
             tensor.data = data
         for parameter, requires_grad, gradient in gradients:
             parameter.requires_grad, parameter.grad = requires_grad, gradient
-        for buffer, values in buffers:
-            if not torch.equal(buffer, values):  # An expanded or mapped buffer cannot be written.
-                buffer.data.copy_(values)
+        for registry, name, original_buffer in buffers:
+            registry[name] = original_buffer
 
 
 class TorchTrainer:

@@ -119,7 +119,7 @@ def test_flower_client_with_a_nan_loss_still_trains():
 def test_file_from_torch_save_is_named(torch, tmp_path, is_zip_archive):
     path = tmp_path / "model.pt"
     torch.save(torch.nn.Linear(1, 1).state_dict(), path, _use_new_zipfile_serialization=is_zip_archive)
-    with pytest.raises(ConfigurationError, match=r"as from torch\.save; use safetensors"):
+    with pytest.raises(ConfigurationError, match=r"as from torch\.save; use save_initial_model"):
         validate_model(path.read_bytes())
 
 

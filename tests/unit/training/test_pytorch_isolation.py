@@ -26,6 +26,7 @@ class Network(nn.Module):
         self.register_buffer("scale", torch.tensor(0.1234567), persistent=False)
         self.register_buffer("offset", torch.tensor(0.7654321).expand(8, 3), persistent=False)
         self.register_buffer("adjacency", torch.eye(8).to_sparse(), persistent=False)
+        self.register_buffer("placeholder", torch.empty(1, device="meta"), persistent=False)
 
     def forward(self, inputs):
         return self.decoder(self.normalization(self.encoder(inputs * self.scale + self.offset)))
@@ -122,7 +123,9 @@ MODULE_FACTORIES = {
 @pytest.mark.parametrize("kind", MODULE_FACTORIES)
 def test_module_with_special_attributes_is_restored_after_evaluate(kind):
     def evaluate(module, context):
-        return {"loss": module.half().float()(INPUTS).sum()}
+        loss = module(INPUTS).sum()
+        module.half()
+        return {"loss": loss}
 
     initial_module = MODULE_FACTORIES[kind]()
     initial_module(INPUTS)
