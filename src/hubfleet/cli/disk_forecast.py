@@ -5,6 +5,7 @@ from hubfleet.distribution.archive_space import BLOCK_OVERHEAD_BYTES, count_roun
 from hubfleet.distribution.placement import Placement
 from hubfleet.ledger.roster import Roster
 from hubfleet.peer.views import StatusView
+from hubfleet.storage.disk import UNKNOWN_FREE_BYTES
 
 RECORD_BYTES_PER_UPDATE = 26
 TIME_UNITS = (("years", 365 * 86400), ("days", 86400), ("hours", 3600), ("minutes", 60))
@@ -22,6 +23,8 @@ def describe_archive_growth(roster: Roster, model_size: int, vector_size: int, f
     rate = f"{_format_bytes(share * round_bytes)} per round"
     if period:
         rate += f", {_format_bytes(share * round_bytes * 86400 / period)} per day"
+    if free_bytes == UNKNOWN_FREE_BYTES:
+        return f"Archive: a box stores up to {rate}."
     return (
         f"Archive: a box stores up to {rate}. A disk with {_format_bytes(free_bytes)} free, as here, is full "
         f"in {_format_forecast(round_count, round_count * period or None)}. Run `hubfleet prune` before then."

@@ -1,6 +1,5 @@
 """The init command: provision a fleet from an inventory."""
 
-import shutil
 from pathlib import Path
 from typing import Annotated
 
@@ -21,6 +20,7 @@ from hubfleet.provisioning.link_bound import (
     compute_link_bound,
 )
 from hubfleet.runtime.text import format_list
+from hubfleet.storage.local_disk import measure_free_bytes
 
 _DEFAULTS = Settings()
 
@@ -77,7 +77,7 @@ def init_fleet(
     kinds = create_fleet(rows, model_data, settings, output_directory, sync_file_system, statistics or ())
     typer.echo(f"Created a fleet in {output_directory} (peers: {len(rows)}, sites: {len(roster.by_site)}).")
     _print_kinds(kinds, is_declared=read_declaration(model_data).statistics is not None)
-    layout, free_bytes = Layout(extract_header(model_data)), shutil.disk_usage(output_directory).free
+    layout, free_bytes = Layout(extract_header(model_data)), measure_free_bytes(output_directory)
     typer.echo(
         f"Link bound: {compute_link_bound(roster, max(layout.model_size, layout.vector_size)):.2f} s per round "
         f"({len(model_data) / 1e6:.1f} MB model, {roster.hub_count} hubs)."
