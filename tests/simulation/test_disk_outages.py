@@ -6,8 +6,11 @@ import pytest
 
 from hubfleet.api.metrics import PeerMetrics
 from hubfleet.ledger.roster import Settings
+from simulator import Simulation
+from simulator.config import create_sites
 from simulator.filesystem import make_os_error
 from simulator.store import get_model_paths
+from tests.simulation.fleets import create_config, run_to_round
 from tests.simulation.test_archive_repair import run_fleet
 from tests.simulation.test_failed_disks import hang_disk
 from tests.simulation.test_membership import commit_change
@@ -158,7 +161,6 @@ def test_peer_that_can_read_no_copy_of_its_voted_model_reports_its_disk(monkeypa
         assert simulation.call_peer(hosts[0], get_metric) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start takes EIO for damage, and fences")
 def test_fleet_continues_after_a_transient_read_error_during_the_start_of_all_peers():
     with run_fleet(*[1] * 5) as simulation:
         for host in simulation.hosts:
@@ -173,3 +175,49 @@ def test_fleet_continues_after_a_transient_read_error_during_the_start_of_all_pe
         simulation.run_for(600.0)
 
         assert simulation.history.latest_round > last_round
+
+
+def restart_with_read_errors(host, prefixes):
+    host.kill()
+    host.corrupt_reads(errno.EIO, prefixes)
+    host.start()
+
+
+def test_votes_that_are_unreadable_at_the_start_are_reported_once_the_reads_succeed():
+    with run_fleet(*[1] * 5) as simulation:
+        hosts = simulation.hosts
+        for host in hosts:  # No peer learns of a commit, so the next ballot must report the votes.
+            host.peer.components.records.commit = lambda record_hash, voters: None
+        simulation.run_until(
+            lambda: all(host.peer.components.state.saved.acceptor.vote for host in hosts), 60, "the votes"
+        )
+        record = hosts[0].peer.components.state.acceptor.decode_voted_record()
+        for host in hosts:
+            restart_with_read_errors(host, ("rounds/", "archive/"))
+        simulation.run_for(100.0)
+        assert [host.get_status().fence_reason for host in hosts] == [None] * len(hosts)
+        assert max(host.ledger.round for host in hosts) < record.round
+        for host in hosts:
+            host.repair_reads()
+
+        simulation.wait_for_round(record.round + 1, hosts)
+
+        assert simulation.history.views[record.round].record_hash == record.hash.hex()
+
+
+def test_isolated_peer_does_not_report_the_round_before_an_unreadable_one():
+    """Each round has updates, so no earlier round has the same model."""
+    with Simulation(create_config(create_sites(*[1] * 5)), 0) as simulation:
+        run_to_round(simulation, 4)
+        host, *others = simulation.hosts
+        for other in others:
+            other.kill()
+        simulation.run_for(10.0)
+        held_round = host.get_status().round
+        restart_with_read_errors(host, tuple(f"{name}/{held_round:010}-" for name in ("rounds", "archive")))
+        simulation.run_for(100.0)
+        assert (host.get_status().round, host.get_status().fence_reason) == (None, None)
+
+        host.repair_reads()
+
+        simulation.run_until(lambda: host.get_status().round == held_round, 120, "the held round")

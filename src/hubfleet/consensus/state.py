@@ -304,6 +304,8 @@ class DurableState:
 
     def set_held(self, commit: Commit) -> None:
         """Request a save for each new round, or a hard-link backup from before it has the current state file."""
+        if commit.round < self.held_round and self.fence is None:
+            return  # The later round is unreadable, and may have been reported (promise P4).
         self._held = commit
         if commit.round > self.held_round:
             self.held_round = commit.round

@@ -327,7 +327,8 @@ class RoundStore:
                 if not _is_transient(error):
                     logger.warning("the record of round %d is damaged: %s", round_number, error)
                     self._records.discard(round_number)
-                    self._damaged_files[round_number, None] = _Damage()
+                    is_device_error = isinstance(error, OSError) and error.errno == errno.EIO
+                    self._damaged_files[round_number, None] = _Damage(is_device_error)
             return None
         return commit
 
@@ -343,6 +344,11 @@ class RoundStore:
         """Return whether the model has left the index only because the device has failed to read it."""
         damage = self._damaged_files.get((round_number, sha256))
         return damage is not None and damage.is_device_error
+
+    def has_only_device_errors(self, round_number: int) -> bool:
+        """Return whether a read of round_number has failed with EIO, and no file of any round has wrong content."""
+        has_error = any(number == round_number for number, _ in self._damaged_files)
+        return has_error and all(damage.is_device_error for damage in self._damaged_files.values())
 
     def list_damaged_files(self) -> list[tuple[int, bytes | None]]:
         """Return the arguments for each reindex_file that is due, the newest round first."""

@@ -120,11 +120,14 @@ async def _find_damage(components: PeerComponents) -> str | None:
                 damaged_round = max(damaged_round, round_number)
     # No vote and no reported round depends on an older copy, so its loss needs no fence.
     latest_round = max(state.held_round, damaged_round, archived_round)
-    damage = f"round {latest_round} is missing or damaged" if disseminator.held_round < latest_round else None
+    # EIO may end. Until then the peer reports no round, and Voter gives no promise that reports an unreadable model.
+    is_lost = disseminator.held_round < latest_round and not store.has_only_device_errors(latest_round)
+    damage = f"round {latest_round} is missing or damaged" if is_lost else None
     if record := state.acceptor.decode_voted_record():
         # Once a commit of that or a later round is stored, the vote is obsolete and its model may be gone.
         is_obsolete = disseminator.held_round >= record.round or await store.read_commit(record.round)
-        if not is_obsolete and not store.has_model(record.round, record.body.model.sha256):
+        model = record.round, record.body.model.sha256
+        if not (is_obsolete or store.has_model(*model) or store.has_unreadable_model(*model)):
             damage = damage or f"the model voted for in round {record.round} is missing"
     return damage
 
