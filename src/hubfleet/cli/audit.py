@@ -111,8 +111,12 @@ def _format_report(report: AuditReport) -> str:
     if report.symbol_margin is not None:
         lines.append(f"Symbol margin: {report.symbol_margin} peers beyond a minority.")
     if ranges := format_ranges(report.rounds_without_margin):
-        lines.append(f"Until the peers refresh their symbols, a minority can destroy rounds {ranges}.")
+        lines.append(
+            f"Some peers are off or lack symbols, so a further minority can destroy rounds {ranges}."
+        )
     lines += [f"{v.promise} {v.check}: {v.message}" for v in report.violations]
+    if report.symbol_margin is not None and any(item.check == "fetch" for item in report.violations):
+        lines.append("`hubfleet restore-round` rebuilds a round whose holders are lost.")
     violation_count = len(report.violations) + report.omitted_violation_count
     lines.append(f"Violations: {violation_count}." if violation_count else "No violation.")
     return "\n".join(lines)

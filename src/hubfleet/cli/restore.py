@@ -28,6 +28,7 @@ def restore_rounds(
     except ValueError as error:
         raise ConfigurationError(f"ROUND: {error}") from None
     client = AdminClient.from_peer_directory(peer_directory, math.inf)
+    client.get_holders(max(last for _, last in ranges))  # Refuses a future round before any work.
     restored_rounds, failed_rounds = {}, []
     for number in itertools.chain.from_iterable(range(first, last + 1) for first, last in ranges):
         try:

@@ -59,7 +59,7 @@ def _describe_loss(ledger: Ledger, loss: Loss, unavailable_rounds: Collection[in
     if unavailable_rounds:
         clauses.append(
             f"no peer that can be reached has an intact copy of {_format_rounds(unavailable_rounds)}, "
-            "so start the peers that are off"
+            "so start the peers that are off, or run `hubfleet restore-round`"
         )
     if loss.unplaced_rounds:
         clauses.append(
