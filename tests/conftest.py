@@ -1,5 +1,6 @@
-"""The order of the tests, and the settings of every test process."""
+"""The order of the tests, and the settings of every test process (journal/test-suite-duration.md)."""
 
+import gc
 import os
 import re
 from pathlib import Path
@@ -25,3 +26,9 @@ def pytest_collection_modifyitems(config, items):
     if config.getoption("maxschedchunk", None) == 1:
         durations = read_durations()
         items.sort(key=lambda item: -durations.get(item.nodeid, 0.0))
+
+
+def pytest_collection_finish():
+    """Exclude the modules and test items from garbage collection, which every Simulation starts with."""
+    gc.collect()
+    gc.freeze()
