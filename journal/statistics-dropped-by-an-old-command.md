@@ -6,3 +6,4 @@
 - **Cause.** That command omits the unknown field `Genesis.statistics`, without which a peer classifies by names and shapes only. No record covers the list.
 - **Not fixed.** Computing the list again from `initial.safetensors` would change it in every fleet that 0.2.4 founded, and would differ from that of an `init` with store version 3. A list in the record is a new format.
 - **Test.** `test_directory_from_an_earlier_command_has_the_statistics_of_its_fleet`, expected to fail.
+- **Later.** Peers [compare a digest](declared-kinds.md#contradictions) on each link, and `status` names the box and `members replace`. The test passes.
