@@ -557,7 +557,8 @@ class ModelDisseminator:
         return True
 
     def _on_store_changed(self) -> None:
-        for round_number in sorted(self._store.recent_rounds, reverse=True):
+        # The ledger's round can be in archive/ without being held, if it was unreadable at the start.
+        for round_number in sorted({*self._store.recent_rounds, self._context.ledger.round}, reverse=True):
             if round_number <= self.held_round:
                 break
             commit = self._store.find_cached_commit(round_number)
