@@ -19,36 +19,31 @@
 #define NO_MUTATION 0
 #define SHARED_CLAIM_ID 1
 #define HIGHEST_CLAIM_ID_WINS 2
-#define MOVE_DROPS_CLAIM_ID 3
-#define NO_DISPLACED_ENTRY 4
-#define INACTIVE_STORE_IS_PREPARED 5
-#define FENCE_IGNORES_SIBLING 6
+#define COPY_IS_NOT_FENCED 3
+#define COPY_KEEPS_INCARNATION 4
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
 
-/* 1: a vote by incarnation 0. 2: a vote after a move, without a fence. */
+/* 1: a vote by incarnation 0. 2: a vote by a copy. */
 #ifndef WITNESS
 #define WITNESS 0
 #endif
 
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
-#define MIN(left, right) ((left) < (right) -> (left) : (right))
 
 /* The index of a store stands for its random bits. RANDOM_ORDER permutes them. */
 #ifndef RANDOM_ORDER
 #define RANDOM_ORDER 0
 #endif
 #define NUMBER(incarnation) ((incarnation) >> 2)
-#define ARE_SIBLINGS(left, right) ((left) != (right) && NUMBER(left) == NUMBER(right))
 #define CLAIM_ID(store) (MUTATION == SHARED_CLAIM_ID -> 1 : (store) + 1)
 #define CONFLICT 7
 
 #define ABSENT 0
 #define UNUSED 1
-#define MOVED 2
-#define CLAIMED 3
-#define SUPERSEDED 4 /* has no incarnation */
+#define CLAIMED 2
+#define SUPERSEDED 3 /* has no incarnation */
 
 #define NO_FENCE 0
 #define OPEN_FENCE 1
@@ -58,8 +53,7 @@ typedef Registry {
     bit is_started;
     bit is_activated;
     unsigned claim_id : 3;
-    unsigned incarnation : 4;
-    unsigned displaced : 4
+    unsigned incarnation : 4
 };
 
 typedef Store {
@@ -74,7 +68,7 @@ typedef Store {
 Registry registries[WITNESS_COUNT];
 Store stores[3];
 byte store_count;
-bit has_voted, has_fenced;
+bit has_voted, has_copy;
 
 hidden Registry known, entry;
 hidden byte no_forgotten_vote, single_store_is_not_fenced, witness_is_unreached;
@@ -85,19 +79,12 @@ inline clear_registry(target) {
     target.is_started = false;
     target.is_activated = false;
     target.claim_id = 0;
-    target.incarnation = 0;
-    target.displaced = 0
+    target.incarnation = 0
 }
 
 inline merge_registry(target, source) {
     target.is_started = target.is_started | source.is_started;
     target.is_activated = target.is_activated | source.is_activated;
-    target.displaced = MAX(target.displaced, source.displaced);
-    if
-    :: ARE_SIBLINGS(target.incarnation, source.incarnation) && MUTATION != NO_DISPLACED_ENTRY ->
-        target.displaced = MAX(target.displaced, MIN(target.incarnation, source.incarnation))
-    :: else
-    fi;
     target.incarnation = MAX(target.incarnation, source.incarnation);
     if
     :: target.is_activated || target.incarnation -> target.claim_id = 0
@@ -118,13 +105,11 @@ inline announce_entry(witness) {
     merge_registry(registries[witness], entry)
 }
 
-#define HAS_SIBLING (ARE_SIBLINGS(known.incarnation, SELF.incarnation) || ARE_SIBLINGS(known.displaced, SELF.incarnation))
-#define CHECKS_SIBLING (MUTATION != FENCE_IGNORES_SIBLING || SELF.fence == NO_FENCE)
 #define HAS_RIVAL_CLAIM (SELF.claim_id && (known.is_activated || known.claim_id && known.claim_id != SELF.claim_id))
 #define IS_SUPERSEDED \
     (SELF.kind == UNUSED -> known.is_started : \
      SELF.kind != SUPERSEDED \
-     && (known.incarnation > SELF.incarnation || !SELF.is_activated && (HAS_RIVAL_CLAIM || CHECKS_SIBLING && HAS_SIBLING)))
+     && (known.incarnation > SELF.incarnation || !SELF.is_activated && HAS_RIVAL_CLAIM))
 #define HAS_ENTRY(registry) \
     (registry.incarnation == SELF.incarnation \
      && (SELF.incarnation || (SELF.is_activated -> registry.is_activated : registry.claim_id == SELF.claim_id)))
@@ -132,7 +117,7 @@ inline announce_entry(witness) {
 inline send_vote() {
     no_forgotten_vote = !SELF.is_stale;
     assert(no_forgotten_vote);
-    witness_is_unreached = !(WITNESS == 1 && SELF.incarnation == 0 || WITNESS == 2 && SELF.incarnation && !has_fenced);
+    witness_is_unreached = !(WITNESS == 1 && SELF.incarnation == 0 || WITNESS == 2 && SELF.incarnation);
     assert(witness_is_unreached);
     has_voted = true;
     stores[0].is_stale = self != 0;
@@ -147,9 +132,8 @@ inline read_quorum(first, second) {
     merge_registry(known, registries[second]);
     if
     :: IS_SUPERSEDED ->
-        single_store_is_not_fenced = store_count > 1;
+        single_store_is_not_fenced = store_count > 1 || has_copy;
         assert(single_store_is_not_fenced);
-        has_fenced = WITNESS == 2;
         SELF.kind = SUPERSEDED;
         SELF.fence = OPEN_FENCE;
         SELF.claim_id = 0;
@@ -158,14 +142,9 @@ inline read_quorum(first, second) {
     :: else ->
         if
         :: SELF.kind == UNUSED -> SELF.kind = CLAIMED; SELF.claim_id = CLAIM_ID(self)
-        :: (SELF.kind == MOVED || SELF.kind == SUPERSEDED) && NUMBER(known.incarnation) < MAX_NUMBER ->
-            if
-            :: SELF.is_activated || SELF.incarnation == 0 ->
-                SELF.incarnation = (NUMBER(known.incarnation) + 1) << 2 | (self ^ RANDOM_ORDER)
-            :: else
-            fi;
-            SELF.claim_id = (MUTATION == MOVE_DROPS_CLAIM_ID -> 0 : SELF.claim_id);
-            SELF.is_activated = false;
+        :: SELF.kind == SUPERSEDED && NUMBER(known.incarnation) < MAX_NUMBER ->
+            SELF.incarnation = (MUTATION == COPY_KEEPS_INCARNATION -> known.incarnation
+                                : (NUMBER(known.incarnation) + 1) << 2 | (self ^ RANDOM_ORDER));
             SELF.kind = CLAIMED
         :: SELF.kind == CLAIMED && HAS_ENTRY(registries[first]) && HAS_ENTRY(registries[second]) ->
             if
@@ -178,16 +157,15 @@ inline read_quorum(first, second) {
     fi
 }
 
-#define CAN_PREPARE (SELF.kind == CLAIMED && (SELF.is_activated || SELF.incarnation == 0 || MUTATION == INACTIVE_STORE_IS_PREPARED))
-
-inline copy_store() {
-    stores[store_count].kind = SELF.kind;
-    stores[store_count].fence = SELF.fence;
-    stores[store_count].claim_id = SELF.claim_id;
-    stores[store_count].incarnation = SELF.incarnation;
-    stores[store_count].is_activated = SELF.is_activated;
-    stores[store_count].is_stale = SELF.is_stale;
-    store_count++
+/* A copy has no incarnation, and is fenced. */
+inline copy_store(target) {
+    has_copy = true;
+    stores[target].kind = SUPERSEDED;
+    stores[target].fence = (MUTATION == COPY_IS_NOT_FENCED -> NO_FENCE : OPEN_FENCE);
+    stores[target].claim_id = 0;
+    stores[target].incarnation = 0;
+    stores[target].is_activated = false;
+    stores[target].is_stale = SELF.is_stale
 }
 
 proctype StoreProcess(byte self) {
@@ -199,8 +177,8 @@ end:
     :: d_step { SELF.kind == CLAIMED -> announce_entry(0) }
     :: d_step { SELF.kind == CLAIMED -> announce_entry(1) }
     :: d_step { SELF.kind == CLAIMED -> announce_entry(2) }
-    :: d_step { CAN_PREPARE -> SELF.kind = MOVED }
-    :: d_step { (SELF.kind == MOVED || SELF.kind == SUPERSEDED) && store_count < STORE_COUNT -> copy_store() }
+    :: d_step { SELF.kind == CLAIMED -> copy_store(self) }
+    :: d_step { SELF.kind >= CLAIMED && store_count < STORE_COUNT -> copy_store(store_count); store_count++ }
     :: d_step { self == store_count -> SELF.kind = UNUSED; SELF.is_stale = has_voted; store_count++ }
     od
 }

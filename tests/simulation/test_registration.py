@@ -9,6 +9,7 @@ from hubfleet.storage.durable import encode_with_checksum
 from simulator import Simulation
 from tests.simulation.test_founding import read_state, run_until_durable, start_hosts
 from tests.simulation.test_membership import run_rounds
+from tests.simulation.test_recovery import recover_fleet
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 
@@ -50,7 +51,7 @@ def test_destination_of_an_interrupted_move_is_fenced_after_its_source_has_voted
         run_rounds(simulation, 3)
         assert host.get_status().is_voter
 
-        assert_store_is_fenced(simulation, host, destination)
+        assert_store_is_fenced_until_a_commit(simulation, host, destination)
         simulation.finish()
 
 
@@ -127,15 +128,45 @@ def test_store_that_was_swapped_twice_during_its_registration_does_not_vote(is_a
         assert "old copy" in (late.get_status().fence_reason or "")
 
 
-def assert_store_is_fenced(simulation, host, backup):
+def assert_store_is_fenced_until_a_commit(simulation, host, backup):
+    host.kill()
+    latest_round = simulation.history.latest_round
     host.restore_backup(backup, "move")
     host.start()
-    simulation.run_until(
-        lambda: host.get_status().is_voter or "old copy" in (host.get_status().fence_reason or ""),
-        10,
-        "the quorum read",
-    )
-    assert not host.get_status().is_voter
+    simulation.run_until(lambda: host.get_status().is_voter or host.get_status().fence_reason, 10, "the read")
+    assert host.get_status().fence_reason
+    simulation.run_until(lambda: host.get_status().is_voter, 120, "the end of the fence")
+    assert host.ledger.round > latest_round
+
+
+@pytest.mark.parametrize("has_incarnation", [False, True])
+def test_copy_that_was_set_aside_between_a_recovery_and_its_registration_is_fenced(has_incarnation):
+    """The recovery has ended its fence. Its replacement votes, but the latest record lists no promise of it."""
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        start_fleet(simulation)
+        host, *others = simulation.hosts
+        simulation.monitor.checkers.clear()  # A recovery's round has no votes.
+        for item in simulation.hosts:
+            item.move_store()
+        start_hosts(simulation, simulation.hosts)
+        recover_fleet(simulation, others[0])
+        run_until_saved(
+            simulation, host, lambda state: not state.fence and bool(state.incarnation) == has_incarnation
+        )
+        host.kill()
+        if has_incarnation:  # That of the replacement has the same number, and must not supersede it.
+            state = msgspec.structs.replace(
+                read_state(host), incarnation=read_state(host).incarnation | 2**32 - 1
+            )
+            host.disk.files.overwrite_file(STATE_PATH, encode_with_checksum(state))
+        backup = host.create_backup(uses_hard_links=True)
+        host.wipe_disk()
+        start_hosts(simulation, [host])
+        simulation.run_until(lambda: read_state(host).acceptor.promised, 120, "a promise of the replacement")
+        host.kill()
+        simulation.wait_for_round(others[0].ledger.round + 3, others)
+
+        assert_store_is_fenced_until_a_commit(simulation, host, backup)
 
 
 def test_interrupted_move_is_fenced_although_its_incarnation_has_replaced_that_of_its_source():
@@ -162,7 +193,7 @@ def test_interrupted_move_is_fenced_although_its_incarnation_has_replaced_that_o
         host.kill()
         start_hosts(simulation, [witness])
 
-        assert_store_is_fenced(simulation, host, destination)
+        assert_store_is_fenced_until_a_commit(simulation, host, destination)
 
 
 def test_registry_keeps_no_claim_id_of_an_activated_store():

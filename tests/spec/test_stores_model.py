@@ -32,10 +32,8 @@ def test_no_store_votes_without_the_votes_of_another(defines: Defines, tmp_path:
     [
         "SHARED_CLAIM_ID",
         "HIGHEST_CLAIM_ID_WINS",
-        "MOVE_DROPS_CLAIM_ID",
-        "NO_DISPLACED_ENTRY",
-        "INACTIVE_STORE_IS_PREPARED",
-        "FENCE_IGNORES_SIBLING",
+        "COPY_IS_NOT_FENCED",
+        "COPY_KEEPS_INCARNATION",
     ],
 )
 def test_mutation_forgets_a_vote(mutation: str, tmp_path: Path) -> None:

@@ -27,7 +27,7 @@ COMMANDS = {
     "cluster": Command("cluster", "group", "Run many peers on this machine."),
     "init": Command("init", "init_fleet", "Provision a fleet from an inventory."),
     "run": Command("peer", "run_in_foreground", "Run one peer."),
-    "start": Command("start", "start_fleet", "Found a fleet without waiting for its absent peers."),
+    "start": Command("start", "start_fleet", "Found a fleet, or activate the new peers of a recovery."),
     "status": Command("status", "show_status", "Show what a peer and its fleet are doing."),
     "dashboard": Command("status", "print_dashboard_link", "Print the link to a peer's dashboard."),
     "rounds": Command("history", "list_rounds", "List committed rounds."),
@@ -40,7 +40,6 @@ COMMANDS = {
     "prune": Command("prune", "prune_rounds", "Remove old rounds from every peer."),
     "restore-round": Command("restore", "restore_rounds", "Rebuild lost rounds from erasure-code symbols."),
     "recover": Command("recover", "recover_fleet", "Continue after a majority is lost."),
-    "prepare-move": Command("peer", "prepare_move", "Let a stopped peer's directory be moved."),
 }
 
 

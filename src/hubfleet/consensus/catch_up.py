@@ -233,11 +233,7 @@ class StartupCatchUp:
             return False
         if registry.get_incarnation(peer_id) > state.incarnation:
             return True
-        if state.is_activated:
-            return False
-        if state.claim_id is not None and registry.has_other_claim(peer_id, state.claim_id):
-            return True
-        return registry.has_sibling(peer_id, state.incarnation)
+        return state.claim_id is not None and registry.has_other_claim(peer_id, state.claim_id)
 
     def _may_claim_store(self, result: QuorumReadResult) -> bool:
         ledger = self._context.ledger
@@ -316,6 +312,12 @@ class StartupCatchUp:
                 state.incarnation = None
                 self.set_fence("a clone of this store is running as another copy of this peer")
                 return
+            if state.fence is None and result.highest_round > state.unregistered_round:
+                self.set_fence(
+                    "the store was stopped before its registration, and a copy may have voted since"
+                )
+                return
+            state.unregistered_round = math.inf
             if context.is_enrolled and not state.is_activated:
                 state.is_activated, state.claim_id = True, None
                 state.request_save()

@@ -2,8 +2,8 @@
 
 A store gives no promise or vote until a quorum has durably registered it. Any later quorum can therefore tell a
 directory that never started from a re-imaged one, and the current store of a peer from an earlier one.
-A store then saves its activation, which exposes any copy from before that. Of the stores whose incarnations have
-the same number, at most one is activated. journal/founding.md and journal/swapped-stores.md have the argument.
+A store then saves its activation, which exposes any copy from before that. Of the stores of incarnation 0, at most
+one is activated. journal/founding.md and journal/swapped-stores.md have the argument.
 """
 
 import random
@@ -30,10 +30,6 @@ def derive_claim_id(nonce: int) -> int:
     return 1 + nonce % ((1 << _RANDOM_BIT_COUNT) - 1)
 
 
-def _are_siblings(first: int, second: int) -> bool:
-    return first != second and first >> _RANDOM_BIT_COUNT == second >> _RANDOM_BIT_COUNT
-
-
 class Registry(msgspec.Struct, frozen=True, array_like=True):
     """Grows only, a claim id into an activation, so merges commute."""
 
@@ -47,8 +43,6 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
     """Unused. It keeps the indexes of the following fields in store version 4."""
     claim_ids: dict[PeerId, ClaimId] = {}
     """Only of the peers with neither an activation nor an incarnation, so it is empty in a running fleet."""
-    displaced: dict[PeerId, Incarnation] = {}
-    """For each peer, the highest incarnation that a merge has replaced by a sibling."""
 
     @classmethod
     def from_incarnations(cls, incarnations: dict[int, int]) -> Self:
@@ -92,7 +86,6 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
                 for key, value in claim_ids.items()
                 if key not in incarnations and not has_bit(activated, key)
             },
-            self.displaced | self._select_new_displaced(other),
         )
 
     def remove_unstarted_claim_ids(self) -> Self:
@@ -114,32 +107,18 @@ class Registry(msgspec.Struct, frozen=True, array_like=True):
             and not has_bit(activated, key)
         }
 
-    def _select_new_displaced(self, other: "Registry") -> dict[int, int]:
-        displaced = dict(other.displaced)
-        for key, value in other.incarnations.items():
-            if _are_siblings(value, known := self.get_incarnation(key)):
-                displaced[key] = max(displaced.get(key, 0), min(value, known))
-        return {key: value for key, value in displaced.items() if value > self.displaced.get(key, 0)}
-
     def select_newer(self, other: "Registry") -> dict[int, int]:
         """Return the incarnations in other that exceed those in this registry."""
         return {key: value for key, value in other.incarnations.items() if value > self.get_incarnation(key)}
 
     def select_superseded(self, other: "Registry") -> int:
         """Return the bitmap of the peers for which other has a new incarnation, claim id or activation."""
-        entries = (
-            self.select_newer(other) | self.select_new_claim_ids(other) | self._select_new_displaced(other)
-        )
+        entries = self.select_newer(other) | self.select_new_claim_ids(other)
         return make_bitmap(entries) | other.activated_bitmap & ~self.activated_bitmap
 
     def includes(self, other: "Registry", ledger: Ledger) -> bool:
         """Return whether other has no entry that both this registry and the record of ledger lack."""
         return not (other.bitmap & ~self.bitmap & ~get_listed_peers(ledger) or self.select_superseded(other))
-
-    def has_sibling(self, peer_id: int, incarnation: int) -> bool:
-        """Return whether another store of peer_id has drawn its incarnation from the same predecessor."""
-        known = self.get_incarnation(peer_id), self.displaced.get(peer_id, 0)
-        return any(_are_siblings(other, incarnation) for other in known)
 
     def has_other_claim(self, peer_id: int, claim_id: int) -> bool:
         """Return whether peer_id has a store of incarnation 0 besides the inactive one with claim_id."""

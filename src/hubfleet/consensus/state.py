@@ -6,6 +6,7 @@ and so have the full blocks of the ancestry.
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 
@@ -125,6 +126,8 @@ class DurableState:
         """This process has started from a copy, whose files in archive/ may not be durable yet."""
         self.incarnation: int | None = 0
         self.is_activated = False
+        self.unregistered_round = math.inf
+        """The round of a loaded store whose fence a recovery has ended before its registration, until that."""
         self.claim_id: int | None = None
         """load keeps the value that the process has set, unless the store has one or needs none."""
         self.registry = Registry()
@@ -212,6 +215,10 @@ class DurableState:
         if not state.is_unused and (state.claim_id or state.is_activated or state.incarnation != 0):
             self.claim_id = state.claim_id
         self.halt_proof = state.halt_proof
+        if state.fence is None and (
+            state.incarnation is None or (state.incarnation and not state.is_activated)
+        ):
+            self.unregistered_round = ledger.round
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
         self.held_round, context.awaited_timeline_id = state.held_round, state.awaited_timeline_id
