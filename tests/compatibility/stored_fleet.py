@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -105,15 +105,16 @@ def open_fleet(directory: Path) -> Iterator[StoredFleet]:
             fleet.stop()
 
 
-def copy_fixture(fixture_directory: Path, output_directory: Path, is_moved: bool = False) -> None:
+def copy_fixture(fixture_directory: Path, output_directory: Path, copied_names: Collection[str] = ()) -> None:
     """Copy a fixture, and add what git does not hold: private keys, tokens, file modes and file identities.
 
-    With is_moved, the state files keep their bytes, so the stores are copies.
+    The state files of the peers in copied_names keep their bytes, so those stores are copies.
     """
     shutil.copytree(fixture_directory, output_directory)
     install_test_keys(output_directory)
-    for path in () if is_moved else output_directory.glob("peers/*/data/state"):
-        _write_identity(path)
+    for path in output_directory.glob("peers/*/data/state"):
+        if path.parents[1].name not in copied_names:
+            _write_identity(path)
 
 
 def _write_identity(state_path: Path) -> None:

@@ -40,6 +40,8 @@ FIXTURE_NAMES = [
     "store-v4",
 ]
 RECOVERED_FIXTURE_NAMES = ["store-v4-recovered"]
+MOVE_FIXTURE_NAMES = ["store-v4-moved", "store-v4-unused"]
+"""Those of test_moved_fleets."""
 VALUE_TYPE_BY_PATTERN = {
     "state": State,
     "changes": tuple[CommittedChange, ...],
@@ -92,7 +94,7 @@ def run_audit(directory: Path) -> None:
 
 def test_every_fixture_is_tested() -> None:
     names = {path.name for path in FIXTURE_DIRECTORY.glob("store-*")}
-    assert names == {*FIXTURE_NAMES, *RECOVERED_FIXTURE_NAMES}
+    assert names == {*FIXTURE_NAMES, *RECOVERED_FIXTURE_NAMES, *MOVE_FIXTURE_NAMES}
 
 
 @pytest.mark.parametrize("pattern", VALUE_TYPE_BY_PATTERN)
