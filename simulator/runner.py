@@ -12,7 +12,12 @@ from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
 from simulator.config import add_spares, generate_config
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
-from simulator.faults.founding import found_without_minority
+from simulator.faults.founding import (
+    found_after_window,
+    found_without_minority,
+    reimage_first_roster,
+    shift_wall_clocks,
+)
 from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_weights, get_copy_weights
 from simulator.faults.links import drop_large_frames
 from simulator.faults.restores import erase_majority
@@ -25,6 +30,8 @@ from simulator.violation import Violation
 CHANGE_PROBABILITY = 0.5
 MAINTENANCE_PROBABILITY = 0.5
 ABSENT_FOUNDER_PROBABILITY = 0.15
+LATE_FOUNDING_PROBABILITY = 0.15
+REIMAGED_ROSTER_PROBABILITY = 0.05
 ERASED_MAJORITY_PROBABILITY = 0.15
 SMALL_DISK_PROBABILITY = 0.2
 MAX_DEFERRED_ROUNDS = 2
@@ -32,6 +39,8 @@ FIRST_COPY_FAULT_SEED = 700_000_000
 """Lower seeds lack the faults of get_copy_weights, so that fixed seeds keep their schedules."""
 FIRST_SYMBOL_FAULT_SEED = 800_000_000
 """Lower seeds lack destroy_holders."""
+FIRST_CLOCK_FAULT_SEED = 800_000_000
+"""Lower seeds lack wrong wall clocks, and the faults that depend on them."""
 
 
 @dataclass(frozen=True)
@@ -102,6 +111,11 @@ def run_seed(
             injectors.append(
                 FaultInjector(FaultContext(simulation, "symbols"), {destroy_holders: 1}, fault_names)
             )
+        if fault_names or seed >= FIRST_CLOCK_FAULT_SEED:
+            injector = FaultInjector(FaultContext(simulation, "clocks"), {shift_wall_clocks: 1}, fault_names)
+            injector.start_once(found_after_window, LATE_FOUNDING_PROBABILITY, 0.0)
+            injector.start_once(reimage_first_roster, REIMAGED_ROSTER_PROBABILITY, 15 * context.round_time)
+            injectors.append(injector)
         if has_black_holes:
             simulation.network.has_large_handshakes = simulation.create_rng("handshakes").random() < 0.5
             injectors.append(FaultInjector(FaultContext(simulation, "black holes"), {drop_large_frames: 1}))

@@ -1,5 +1,5 @@
 /*
- * Rule S10: founding a fleet, and directories that may be old copies.
+ * Rule S10: founding a fleet, and directories that may be re-imaged.
  *
  * One round is enough, and its Paxos instance is reduced to what a forgotten vote breaks: a store votes for one
  * of two values, once. A fenced store never votes in that round. README.md lists the rules and the abstractions.
@@ -7,7 +7,7 @@
 #ifndef PEER_COUNT
 #define PEER_COUNT 3
 #endif
-/* Fault budgets of one execution, shared by the bit mask FAULTY_PEERS. Only peer 0 is moved. */
+/* Fault budgets of one execution, shared by the bit mask FAULTY_PEERS. */
 #ifndef FAULTY_PEERS
 #define FAULTY_PEERS 3
 #endif
@@ -17,16 +17,21 @@
 #ifndef MAX_REBOOTS
 #define MAX_REBOOTS 0
 #endif
-#ifndef HAS_MOVE
-#define HAS_MOVE 0
+#ifndef MAX_STARTS
+#define MAX_STARTS 0
 #endif
-#ifndef HAS_START
-#define HAS_START 0
+/* A re-image leaves an empty data directory instead of an unused one. */
+#ifndef IS_WIPED
+#define IS_WIPED 0
+#endif
+/* The founding window can end. */
+#ifndef HAS_CLOCK
+#define HAS_CLOCK 0
 #endif
 
 /* The survivors of a recovery, as a bit mask. The other peers are new. 0 is a fleet from init. */
-#ifndef SPONSORS
-#define SPONSORS 0
+#ifndef SURVIVORS
+#define SURVIVORS 0
 #endif
 
 /* The peers that a record lists as started, as a bit mask. They have no faults. 0 is a fleet from init. */
@@ -41,15 +46,13 @@
 #define ALL_ANSWERS_SUFFICE 4
 #define REPLAYABLE_ORDER 5
 #define START_IGNORES_STARTED 6
-#define MOVED_STORE_IS_INTACT 7
+#define START_IGNORES_RECORD 7
 #define EARLY_REGISTRATION 8
 #define NEW_PROCESS_COUNTS 9
-#define REGISTRATION_WITHOUT_SPONSOR 10
+#define NO_WINDOW 10
 #define NO_CONFIRMATION 11
-#define NO_ACTIVATION 12
-#define ONE_SPONSOR_SUFFICES 13
-#define ENTRY_COUNTS_AS_ACTIVATION 14
-#define ONE_SPONSOR_REGISTERS 15
+#define NEW_PEERS_FOUND 12
+#define EMPTY_QUORUM_FOUNDS 13
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -59,10 +62,10 @@
 #define AGREEMENT 1
 #define FOUNDERS_ARE_DURABLE 2
 #define NO_COMMIT_WITH_ABSENT_PEER 3
-#define NO_VOTE_AFTER_MOVE 4
+#define NO_COMMIT_AFTER_WINDOW 4
 #define ONE_VOTE_PER_PEER 5
 #define NO_REGISTRATION_BY_NEW_PEERS 6
-#define NO_CLAIM_WITHOUT_A_SPONSOR 7
+#define NO_CLAIM_OF_EMPTY_STORE 7
 #ifndef PROPERTY
 #define PROPERTY ALL_SAFETY
 #endif
@@ -73,26 +76,18 @@
 #define CONTAINS(set, peer) (((set) >> (peer)) & 1)
 #define COUNT(set) (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3) + CONTAINS(set, 4))
 #define IS_QUORUM(set) (2 * COUNT(set) > PEER_COUNT)
-/* The lowest sponsor breaks a tie. */
-#define IS_SPONSOR_MAJORITY(set) (2 * COUNT((set) & SPONSORS) + (((set) & SPONSORS & ~(SPONSORS - 1)) != 0) > COUNT(SPONSORS))
 #define SELECT_PEERS(test) ((test(0) | test(1) << 1 | test(2) << 2 | test(3) << 3 | test(4) << 4) & ALL_PEERS)
-#define MAX(left, right) ((left) > (right) -> (left) : (right))
 
 #define UNUSED 0
-#define MOVED 1
+#define EMPTY 1
 #define CLAIMED 2
 #define FENCED 3
-
-/* Values of incarnation. The activation of the provisioned store is ordered like an incarnation. */
-#define ACTIVATED 1
-#define DRAWN 2
 
 typedef Peer {
     /* Durable state. */
     unsigned kind : 2;
     unsigned vote : 2;
     unsigned started : 5;           /* the registry's bitmap */
-    unsigned known_incarnation : 2; /* the registry's entry for peer 0 */
 
     /* Volatile state. */
     bit is_registered;
@@ -101,29 +96,27 @@ typedef Peer {
     unsigned intact_answers : 5;
     unsigned other_answers : 5;
     unsigned new_processes : 5;     /* began after this quorum read, and have not answered it */
-    bit has_unused_answer;
     bit has_started_answer
 };
 
 Peer peers[5];
-byte incarnation;                   /* of the store of peer 0 */
-bit has_copy;                       /* a copy of peer 0, taken after prepare-move */
-byte copy_vote, copy_started, copy_incarnation;
-bit is_prepared;
-bit has_activated_new_peer;         /* every origin is assumed to know it */
+bit is_expired;                     /* the clocks have left the founding window */
+bit has_seen_commit;                /* the admin directory's record */
 
 /* The generation that writes a registry. */
-byte origin_peer, members, askers, writers, written_incarnation;
+byte origin_peer, members, askers, writers;
 byte confirming_writers;            /* the writers that have answered the following generation */
 
 byte voters[3];                     /* by value: every vote that was ever sent */
-byte ordered_peers, reimage_count, reboot_count;
+byte ordered_peers, start_count, reimage_count, reboot_count;
 
 hidden byte agreement, one_vote_per_peer, founders_are_durable, witness_is_unreached, peer_index;
 
 #define SELF peers[self]
 #define IS_CLAIMED(peer) (peers[peer].kind == CLAIMED)
 #define KNOWS_STARTED(peer) (peers[peer].started != 0)
+#define IS_UNUSED(peer) (peers[peer].kind == UNUSED)
+#define IS_EMPTY(peer) (peers[peer].kind == EMPTY)
 #define CLAIMED_PEERS SELECT_PEERS(IS_CLAIMED)
 #define INFORMED_PEERS SELECT_PEERS(KNOWS_STARTED)
 #define CHECK_WITNESS(property, is_reached) \
@@ -133,50 +126,46 @@ inline reset_quorum_read(peer) {
     peers[peer].intact_answers = 0;
     peers[peer].other_answers = 0;
     peers[peer].new_processes = 0;
-    peers[peer].has_unused_answer = false;
     peers[peer].has_started_answer = false
 }
 
-/* ---- The quorum read of an unused or moved store ---- */
+/* ---- The quorum read of an unused store ---- */
 
-#define SUPERSEDES(peer) \
-    (SELF.kind == UNUSED -> CONTAINS(peers[peer].started, self) : peers[peer].known_incarnation > incarnation)
+#define IS_FOUNDING_ANSWER(peer) \
+    (IS_UNUSED(peer) && !LISTED_PEERS && (!SURVIVORS || MUTATION == NEW_PEERS_FOUND) \
+     && (!is_expired || MUTATION == NO_WINDOW))
 #define CAN_RECEIVE_ANSWER(peer) \
-    (SELF.kind <= MOVED && peer < PEER_COUNT && peers[peer].kind != FENCED && (IS_CLAIMED(peer) || !LISTED_PEERS) \
+    (IS_UNUSED(self) && peer < PEER_COUNT && (IS_CLAIMED(peer) || IS_FOUNDING_ANSWER(peer)) \
      && !CONTAINS(SELF.intact_answers | SELF.other_answers, peer))
 
 inline receive_answer(peer) {
     if
-    :: SUPERSEDES(peer) -> SELF.kind = FENCED; reset_quorum_read(self)
+    :: CONTAINS(peers[peer].started, self) -> SELF.kind = FENCED; reset_quorum_read(self)
     :: else ->
         if
         :: IS_CLAIMED(peer) || MUTATION == OWN_ANSWER_COUNTS && peer == self ->
             SELF.intact_answers = SELF.intact_answers | BIT(peer)
         :: else -> SELF.other_answers = SELF.other_answers | BIT(peer)
         fi;
-        SELF.has_unused_answer = SELF.has_unused_answer || peers[peer].kind == UNUSED;
         SELF.has_started_answer = SELF.has_started_answer || KNOWS_STARTED(peer)
     fi
 }
 
 #define ANSWERS_OF(peer) (peers[peer].intact_answers | peers[peer].other_answers)
 #define ANSWERS ANSWERS_OF(self)
-#define HAS_SPONSOR_ANSWERS \
-    (MUTATION == ONE_SPONSOR_SUFFICES -> (SPONSORS & SELF.intact_answers) != 0 : IS_SPONSOR_MAJORITY(SELF.intact_answers))
-#define HAS_ALL_ANSWERS (SPONSORS -> HAS_SPONSOR_ANSWERS : ANSWERS == ALL_PEERS)
 #define CAN_CLAIM \
-    (SELF.kind <= MOVED \
+    (IS_UNUSED(self) \
      && (IS_QUORUM(SELF.intact_answers) && SELF.has_started_answer \
-         || (HAS_ALL_ANSWERS || MUTATION == UNUSED_QUORUM_FOUNDS && IS_QUORUM(ANSWERS)) \
+         || (ANSWERS == ALL_PEERS || MUTATION == UNUSED_QUORUM_FOUNDS && IS_QUORUM(ANSWERS)) \
+            && (!SURVIVORS || MUTATION == NEW_PEERS_FOUND) \
             && ((SELF.new_processes & SELF.other_answers) == 0 || MUTATION == NEW_PROCESS_COUNTS) \
-            && (!SELF.has_unused_answer && !SPONSORS || !SELF.has_started_answer || MUTATION == ALL_ANSWERS_SUFFICE) \
-         || SELF.kind == UNUSED && SELF.has_order && SELF.started == 0 \
-         || SELF.kind == MOVED && MUTATION == MOVED_STORE_IS_INTACT))
+            && (!SELF.has_started_answer || MUTATION == ALL_ANSWERS_SUFFICE)) \
+     || SELF.kind <= EMPTY && SELF.has_order && SELF.started == 0)
 
 inline claim_store() {
-    CHECK_WITNESS(NO_CLAIM_WITHOUT_A_SPONSOR, INFORMED_PEERS == 0 && (SPONSORS & ~SELF.intact_answers) != 0);
-    incarnation = (SELF.kind == MOVED && MUTATION != MOVED_STORE_IS_INTACT -> DRAWN : incarnation);
+    CHECK_WITNESS(NO_CLAIM_OF_EMPTY_STORE, IS_EMPTY(self));
     SELF.kind = CLAIMED;
+    SELF.has_order = SELF.has_order && MUTATION == REPLAYABLE_ORDER;
     reset_quorum_read(self)
 }
 
@@ -185,26 +174,23 @@ inline claim_store() {
 /* The first entries need every founder's claim. */
 #define CAN_BEGIN_GENERATION(origin) \
     (members == 0 && (set & ~CLAIMED_PEERS) == 0 && (set & ~LISTED_PEERS) != 0 && CONTAINS(set, origin) \
-     && ((set & INFORMED_PEERS) != 0 || set == ALL_PEERS || set == ordered_peers || SPONSORS \
+     && ((set & INFORMED_PEERS) != 0 || set == ALL_PEERS || set == ordered_peers || SURVIVORS \
          || MUTATION == EARLY_REGISTRATION || MUTATION == UNUSED_QUORUM_FOUNDS))
 
 inline save_registry(peer) {
-    peers[peer].started = peers[peer].started | members;
-    peers[peer].known_incarnation = MAX(peers[peer].known_incarnation, written_incarnation)
+    peers[peer].started = peers[peer].started | members
 }
 
 inline begin_generation(origin) {
     origin_peer = origin;
     members = set;
     askers = set;
-    written_incarnation = (CONTAINS(set, 0) -> incarnation : 0);
     save_registry(origin)
 }
 
 #define CAN_WRITE (CONTAINS(members & ~writers, self) && IS_CLAIMED(self) && confirming_writers == 0)
 
 inline write_registry() {
-    askers = (SELF.known_incarnation > written_incarnation -> askers & ~BIT(0) : askers);
     save_registry(self);
     writers = writers | BIT(self);
     SELF.has_written = !CONTAINS(LISTED_PEERS, self)
@@ -216,13 +202,6 @@ inline write_registry() {
      && MUTATION != NO_CONFIRMATION)
 #define COUNTED_WRITERS (MUTATION == NO_CONFIRMATION -> writers : confirming_writers | writers & LISTED_PEERS)
 
-#define HAS_VOTED(peer) (peers[peer].vote != 0)
-#define HAS_SPONSOR \
-    (!SPONSORS || has_activated_new_peer \
-     || IS_SPONSOR_MAJORITY(COUNTED_WRITERS) || MUTATION == ONE_SPONSOR_REGISTERS && (COUNTED_WRITERS & SPONSORS) != 0 \
-     || (COUNTED_WRITERS & SELECT_PEERS(HAS_VOTED)) != 0 || MUTATION == REGISTRATION_WITHOUT_SPONSOR \
-     || MUTATION == ENTRY_COUNTS_AS_ACTIVATION && (peers[origin_peer].started & ~SPONSORS) != 0)
-
 inline clear_generation() {
     origin_peer = 0;
     members = 0;
@@ -232,20 +211,15 @@ inline clear_generation() {
     for (peer_index : 0 .. PEER_COUNT - 1) {
         peers[peer_index].has_written = false
     }
-    written_incarnation = 0
+    peer_index = 0 /* A d_step must not end with a loop. */
 }
 
 inline end_generation() {
-    CHECK_WITNESS(NO_REGISTRATION_BY_NEW_PEERS, IS_QUORUM(COUNTED_WRITERS) && HAS_SPONSOR
-                  && (COUNTED_WRITERS & SPONSORS) == 0 && (voters[1] | voters[2]) == 0);
+    CHECK_WITNESS(NO_REGISTRATION_BY_NEW_PEERS, IS_QUORUM(COUNTED_WRITERS) && (INFORMED_PEERS & SURVIVORS) == 0);
     for (peer_index : 0 .. PEER_COUNT - 1) {
         if
-        :: IS_QUORUM(COUNTED_WRITERS) && HAS_SPONSOR && CONTAINS(askers, peer_index) ->
-            if
-            :: peer_index == 0 && HAS_MOVE && incarnation == 0 && MUTATION != NO_ACTIVATION -> incarnation = ACTIVATED
-            :: else -> peers[peer_index].is_registered = true
-            fi;
-            has_activated_new_peer = has_activated_new_peer || SPONSORS && !CONTAINS(SPONSORS, peer_index);
+        :: IS_QUORUM(COUNTED_WRITERS) && CONTAINS(askers, peer_index) ->
+            peers[peer_index].is_registered = true;
             save_registry(peer_index)
         :: else
         fi
@@ -268,20 +242,34 @@ inline send_vote(value) {
     /* Without registration, only a voter itself knows that it has started. */
     SELF.started = SELF.started | (MUTATION == VOTE_BEFORE_REGISTRATION -> BIT(self) : 0);
     CHECK_WITNESS(NO_COMMIT_WITH_ABSENT_PEER, IS_QUORUM(voters[value]) && CLAIMED_PEERS != ALL_PEERS);
-    CHECK_WITNESS(NO_VOTE_AFTER_MOVE, self == 0 && incarnation == DRAWN);
+    CHECK_WITNESS(NO_COMMIT_AFTER_WINDOW, IS_QUORUM(voters[value]) && is_expired && start_count == 2);
     agreement = !IS_CHECKED(AGREEMENT) || !IS_QUORUM(voters[1]) || !IS_QUORUM(voters[2]);
     assert(agreement)
 }
 
 /* ---- The operator, and faults ---- */
 
-/* If any store knows of a started peer, the survey is assumed to reach one, and then the command refuses. */
-#define CAN_START (HAS_START && ordered_peers == 0 && (INFORMED_PEERS == 0 || MUTATION == START_IGNORES_STARTED))
+/* The peers in set answer the survey. With an unused one among them, it is assumed to reach any informed store. */
+#define IS_REFUSED_BY_SURVEY \
+    ((set & INFORMED_PEERS) != 0 || INFORMED_PEERS != 0 && (set & SELECT_PEERS(IS_UNUSED)) != 0)
+#define CAN_START \
+    (start_count < MAX_STARTS && (!IS_REFUSED_BY_SURVEY || MUTATION == START_IGNORES_STARTED) \
+     && (!has_seen_commit || MUTATION == START_IGNORES_RECORD) \
+     && ((set & SELECT_PEERS(IS_EMPTY)) == 0 || set == ALL_PEERS || MUTATION == EMPTY_QUORUM_FOUNDS))
+
+/* If neither a store nor the admin directory knows of the votes, the operator's command begins a new history. */
+#define DISCARD_VOTES(condition) \
+    if \
+    :: INFORMED_PEERS == 0 && (condition) -> voters[1] = 0; voters[2] = 0 \
+    :: else \
+    fi
 
 inline sign_orders(set) {
+    DISCARD_VOTES(!has_seen_commit);
+    start_count++;
     ordered_peers = set;
     for (peer_index : 0 .. PEER_COUNT - 1) {
-        peers[peer_index].has_order = CONTAINS(set, peer_index)
+        peers[peer_index].has_order = peers[peer_index].has_order || CONTAINS(set & ~CLAIMED_PEERS, peer_index)
     }
     peer_index = 0 /* A d_step must not end with a loop. */
 }
@@ -297,7 +285,7 @@ inline restart_process() {
     fi;
     for (peer_index : 0 .. PEER_COUNT - 1) {
         if
-        :: !LISTED_PEERS && ANSWERS_OF(peer_index) != 0 && !CONTAINS(ANSWERS_OF(peer_index), self) && SELF.kind <= MOVED ->
+        :: !LISTED_PEERS && ANSWERS_OF(peer_index) != 0 && !CONTAINS(ANSWERS_OF(peer_index), self) && IS_UNUSED(self) ->
             peers[peer_index].new_processes = peers[peer_index].new_processes | BIT(self)
         :: else
         fi
@@ -305,47 +293,14 @@ inline restart_process() {
     reset_quorum_read(self)
 }
 
-/* Once no store knows of any started peer, the history is lost as a whole, and the next founding is a new fleet. */
-inline discard_lost_history() {
-    if
-    :: INFORMED_PEERS == 0 -> voters[1] = 0; voters[2] = 0
-    :: else
-    fi
-}
-
+/* Within the window, the unused directories of a lost history are those of a new fleet. */
 inline reimage_peer() {
     reimage_count++;
-    SELF.kind = UNUSED;
+    SELF.kind = (IS_WIPED -> EMPTY : UNUSED);
     SELF.vote = 0;
     SELF.started = 0;
-    SELF.known_incarnation = 0;
-    incarnation = (self == 0 -> 0 : incarnation);
     restart_process();
-    discard_lost_history()
-}
-
-inline prepare_move() {
-    is_prepared = true;
-    has_copy = true;
-    copy_vote = SELF.vote;
-    copy_started = SELF.started;
-    copy_incarnation = incarnation;
-    SELF.kind = (SELF.started != 0 -> MOVED : UNUSED);
-    restart_process()
-}
-
-inline restore_copy() {
-    has_copy = false;
-    SELF.kind = (copy_started != 0 -> MOVED : UNUSED);
-    SELF.vote = copy_vote;
-    SELF.started = copy_started;
-    SELF.known_incarnation = 0;
-    incarnation = copy_incarnation;
-    copy_vote = 0;
-    copy_started = 0;
-    copy_incarnation = 0;
-    restart_process();
-    discard_lost_history()
+    DISCARD_VOTES(!is_expired && !SURVIVORS && !IS_WIPED)
 }
 
 #define IS_FAULTY CONTAINS(FAULTY_PEERS, self)
@@ -366,8 +321,6 @@ end:
     :: d_step { CAN_VOTE && !LISTED_PEERS -> send_vote(2) }
     :: d_step { IS_FAULTY && reboot_count < MAX_REBOOTS -> reboot_count++; restart_process() }
     :: d_step { IS_FAULTY && reimage_count < MAX_REIMAGES && SELF.kind != UNUSED -> reimage_peer() }
-    :: d_step { HAS_MOVE && self == 0 && !is_prepared && IS_CLAIMED(self) -> prepare_move() }
-    :: d_step { self == 0 && has_copy -> restore_copy() }
     od
 }
 
@@ -387,12 +340,14 @@ end:
 /* Without disk faults, a registry entry implies that all founders have claimed their stores: no fleet is stranded. */
 #define FOUNDERS (ordered_peers != 0 && (ordered_peers & ~CLAIMED_PEERS) == 0 -> ordered_peers : ALL_PEERS)
 #define HAS_UNCLAIMED_FOUNDER \
-    (!SPONSORS && !LISTED_PEERS && reimage_count == 0 && !is_prepared && INFORMED_PEERS != 0 && (FOUNDERS & ~CLAIMED_PEERS) != 0)
+    (!SURVIVORS && !LISTED_PEERS && reimage_count == 0 && start_count < 2 && INFORMED_PEERS != 0 && (FOUNDERS & ~CLAIMED_PEERS) != 0)
 
 proctype FleetProcess() {
 end:
     do
     :: d_step { members != 0 -> end_generation() }
+    :: d_step { HAS_CLOCK && !is_expired -> is_expired = true }
+    :: d_step { MAX_STARTS > 1 && (IS_QUORUM(voters[1]) || IS_QUORUM(voters[2])) -> has_seen_commit = true }
     :: d_step {
         (IS_CHECKED(FOUNDERS_ARE_DURABLE) && HAS_UNCLAIMED_FOUNDER) ->
         founders_are_durable = false;
@@ -406,7 +361,7 @@ init {
     atomic {
         run FleetProcess();
         for (index : 0 .. PEER_COUNT - 1) {
-            peers[index].kind = (CONTAINS(SPONSORS | LISTED_PEERS, index) -> CLAIMED : UNUSED);
+            peers[index].kind = (CONTAINS(SURVIVORS | LISTED_PEERS, index) -> CLAIMED : UNUSED);
             peers[index].started = (CONTAINS(LISTED_PEERS, index) -> LISTED_PEERS : 0);
             peers[index].is_registered = CONTAINS(LISTED_PEERS, index);
             run PeerProcess(index)

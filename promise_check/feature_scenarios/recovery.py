@@ -192,6 +192,12 @@ async def run_new_peers(fleet: Fleet) -> None:
     await asyncio.sleep(20)  # The last lost peer gives its update's second copy to a survivor.
     await faults.kill_peers(fleet, lost[:1])
     result = await recover_fleet(fleet, lost, ("added-p0", "added-p1", "added-p2"))
+    faults.heal_faults(fleet)
+
+    async def run_start_command() -> int:
+        return (await fleet.try_command(fleet.random.choice(fleet.members), "start"))["exit_code"]
+
+    await fleet.observe_value("exit code of start", 0, run_start_command, 60)
     await hold_and_heal(fleet, 0)
     await restore_rounds(fleet, lost, result["missing_rounds"])
     await return_lost_peers(fleet, lost)

@@ -67,9 +67,12 @@ def get_copy_weights(faults: ChangeFaults | None) -> dict[Fault, float]:
     return weights
 
 
+FOUNDING_FAULTS = founding.found_after_window, founding.shift_wall_clocks, founding.reimage_first_roster
+
+
 def list_fault_names() -> list[str]:
     faults = *FAULT_WEIGHTS, *get_copy_weights(None), restores.erase_majority, founding.found_without_minority
-    names = [fault.__name__ for fault in (*faults, destroy_holders)]
+    names = [fault.__name__ for fault in (*faults, *FOUNDING_FAULTS, destroy_holders)]
     return sorted(
         names + [name for name in (*vars(ChangeFaults), *vars(RetentionFaults)) if not name.startswith("_")]
     )

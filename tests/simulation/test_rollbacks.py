@@ -4,12 +4,15 @@ import pytest
 
 from simulator import Simulation
 from tests.simulation.test_forks import (
+    assert_sides,
     create_fork,
+    list_hashes,
     open_simulation,
     run_rounds,
     start_hosts,
     stop_hosts,
     take_snapshot,
+    wait_until_reported,
 )
 from tests.simulation.test_scenarios import create_config, start_fleet
 
@@ -39,14 +42,17 @@ def test_rolled_back_peer_is_fenced_by_a_record_of_its_later_promise(seed):
         assert not any(host.get_status().fork for host in hosts)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no reachable store has changed since the snapshot"
-)
-def test_rollback_that_no_reachable_peer_has_witnessed_does_not_fork():
+def test_fork_by_a_rollback_that_no_reachable_peer_has_witnessed_is_reported_at_the_first_contact():
     with open_simulation(2, 1, 2) as simulation:
         minority, majority = create_fork(simulation, (1, 1))
+        expected_hashes = list_hashes(minority[0])
+        assert majority[0].ledger.is_conflicting(minority[0].ledger.round, minority[0].ledger.record.hash)
 
-        assert not majority[0].ledger.is_conflicting(minority[0].ledger.round, minority[0].ledger.record.hash)
+        start_hosts(minority)
+
+        wait_until_reported(simulation, simulation.hosts)
+        assert_sides(minority, majority)
+        assert list_hashes(minority[0])[: len(expected_hashes)] == expected_hashes
 
 
 @pytest.mark.parametrize("seed", range(3))

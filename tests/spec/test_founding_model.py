@@ -14,10 +14,11 @@ from tests.spec.test_commit_model import (
 
 MODEL_NAME = "founding.pml"
 CONFIGURATIONS: dict[str, Defines] = {
-    "start": {"HAS_START": 1},
-    "move": {"HAS_MOVE": 1, "MAX_REIMAGES": 1},
-    "recovery": {"SPONSORS": make_peer_set(2), "MAX_REBOOTS": 1},
-    "two_survivors": {"PEER_COUNT": 4, "SPONSORS": make_peer_set(2, 3)},
+    "start": {"MAX_STARTS": 1},
+    "late_reimage": {"HAS_CLOCK": 1, "FAULTY_PEERS": make_peer_set(0, 1, 2), "MAX_REIMAGES": 3},
+    "repeated_start": {"HAS_CLOCK": 1, "MAX_STARTS": 2},
+    "empty_stores": {"IS_WIPED": 1, "MAX_STARTS": 2, "HAS_CLOCK": 1},
+    "recovery": {"SURVIVORS": make_peer_set(2), "MAX_STARTS": 2, "MAX_REBOOTS": 1},
     "five_peers": {"PEER_COUNT": 5, "LISTED_PEERS": make_peer_set(2, 3, 4)},
 }
 
@@ -36,13 +37,11 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
         ("NEW_PROCESS_COUNTS", {}, "AGREEMENT"),
         ("ALL_ANSWERS_SUFFICE", CONFIGURATIONS["start"], "AGREEMENT"),
         ("REPLAYABLE_ORDER", CONFIGURATIONS["start"], "AGREEMENT"),
-        ("START_IGNORES_STARTED", {"HAS_START": 1, "MAX_REIMAGES": 1}, "AGREEMENT"),
-        ("MOVED_STORE_IS_INTACT", {"HAS_MOVE": 1, "MAX_REIMAGES": 0}, "AGREEMENT"),
-        ("REGISTRATION_WITHOUT_SPONSOR", {"SPONSORS": make_peer_set(2), "MAX_REIMAGES": 1}, "AGREEMENT"),
-        ("ONE_SPONSOR_SUFFICES", CONFIGURATIONS["two_survivors"], "AGREEMENT"),
-        ("ONE_SPONSOR_REGISTERS", CONFIGURATIONS["two_survivors"], "AGREEMENT"),
-        ("ENTRY_COUNTS_AS_ACTIVATION", CONFIGURATIONS["recovery"], "AGREEMENT"),
-        ("NO_ACTIVATION", CONFIGURATIONS["move"], "AGREEMENT"),
+        ("START_IGNORES_STARTED", {"MAX_STARTS": 1, "MAX_REIMAGES": 1}, "AGREEMENT"),
+        ("START_IGNORES_RECORD", CONFIGURATIONS["repeated_start"], "AGREEMENT"),
+        ("NO_WINDOW", CONFIGURATIONS["late_reimage"], "AGREEMENT"),
+        ("EMPTY_QUORUM_FOUNDS", CONFIGURATIONS["empty_stores"], "AGREEMENT"),
+        ("NEW_PEERS_FOUND", CONFIGURATIONS["recovery"], "AGREEMENT"),
         ("NO_CONFIRMATION", CONFIGURATIONS["five_peers"], "ONE_VOTE_PER_PEER"),
         ("EARLY_REGISTRATION", {"MAX_REIMAGES": 0}, "FOUNDERS_ARE_DURABLE"),
     ],
@@ -63,7 +62,8 @@ def test_mutation_yields_counterexample(
         ("NO_COMMIT_WITH_ABSENT_PEER", "start"),
         ("NO_COMMIT_WITH_ABSENT_PEER", "recovery"),
         ("NO_REGISTRATION_BY_NEW_PEERS", "recovery"),
-        ("NO_VOTE_AFTER_MOVE", "move"),
+        ("NO_COMMIT_AFTER_WINDOW", "repeated_start"),
+        ("NO_CLAIM_OF_EMPTY_STORE", "empty_stores"),
     ],
 )
 def test_witness_is_reachable(negated_witness: str, configuration: str, tmp_path: Path) -> None:
@@ -72,9 +72,3 @@ def test_witness_is_reachable(negated_witness: str, configuration: str, tmp_path
     )
 
     assert result.failed_assertion == "witness_is_unreached"
-
-
-def test_new_peer_can_claim_without_the_second_survivor(tmp_path: Path) -> None:
-    defines = {**CONFIGURATIONS["two_survivors"], "MAX_REIMAGES": 0, "PROPERTY": "NO_CLAIM_WITHOUT_A_SPONSOR"}
-
-    assert search_model(defines, tmp_path, 0, MODEL_NAME).failed_assertion == "witness_is_unreached"
