@@ -88,6 +88,12 @@ class VirtualConnection:
         """The links have no queues that could overflow."""
         return SegmentStats(SMALL_SEGMENT_BYTES if self.has_small_packets else UNSHAPED_FRAME_BYTES)
 
+    def poll_frame_progress(self) -> bool:
+        return any(
+            end._busy_link_count and not end.is_closed and not end._stalled and end._can_send(end._unsent[0])
+            for end in (self, self.remote)
+        )
+
     def close(self) -> None:
         if not self.is_closed:
             self._release()

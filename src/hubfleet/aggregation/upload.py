@@ -131,7 +131,10 @@ class Upload:
             is_queued = (
                 context.transfer_engine.wan_uplink.has_queue and transfers.sent_bytes.total_bytes > sent_bytes
             )
-            if is_queued or len(self._unconfirmed) < unconfirmed_count:
+            # On a slow link, one request can outlast the senders' stall timeout.
+            receivers = context.messenger.list_receiving_peers(get_time() - context.heartbeat_interval)
+            is_sending = not all(map(context.is_in_site, receivers))
+            if is_queued or is_sending or len(self._unconfirmed) < unconfirmed_count:
                 transfers.progress.note_progress(manifest.base_round)
 
     async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:

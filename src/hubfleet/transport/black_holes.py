@@ -159,7 +159,8 @@ class BlackHoleDetector:
 
     def check_progress(self, channel: Channel) -> None:
         """Start a diagnosis if channel has stalled. Keepalives do not count: one direction may still work."""
-        if get_time() - channel.unanswered_time > STALL_TIMEOUT_SHARE * self._get_timeout():
+        stall_time = max(channel.unanswered_time, channel.progress_time)
+        if get_time() - stall_time > STALL_TIMEOUT_SHARE * self._get_timeout():
             self._start_diagnosis(channel.peer_id, channel)
 
     def _start_diagnosis(self, peer_id: int, stalled: Channel | None) -> None:

@@ -16,7 +16,7 @@ from hubfleet.transport.network import Connection
 
 ResponseT = TypeVar("ResponseT")
 
-# A request fails after this multiple of its timeout even if keepalives continue to arrive.
+# Without progress of a large frame, a request fails after this multiple of its timeout even if keepalives arrive.
 HARD_TIMEOUT_FACTOR = 12
 
 
@@ -76,6 +76,8 @@ class Channel:
         self.is_link = False
         """An overlay link carries control traffic only, so that it never queues behind bulk traffic."""
         self.sent_time = self.received_time = get_time()
+        self.progress_time = -math.inf
+        """When a large frame last advanced, in either direction. Requests and replies wait behind such a frame."""
         self.pending_payload_bytes = 0
         """The total payload size of this end's pending requests."""
         self.pending_bulk_count = 0
@@ -123,7 +125,7 @@ class Channel:
     async def call(
         self, request: Message, response_type: type[ResponseT], timeout: float, payload: Buffer = b""
     ) -> tuple[ResponseT, Buffer]:
-        """Return the response and its payload. Raises OSError; timeout counts from the last frame received."""
+        """Return the response and its payload. Raises OSError; timeout counts from the latest progress."""
         if not self.is_open:
             raise ConnectionError(f"the connection to peer {self.peer_id} is closed")
         loop = asyncio.get_running_loop()
@@ -134,13 +136,16 @@ class Channel:
         self.unanswered_time = min(self.unanswered_time, loop.time())
         self.pending_payload_bytes += len(payload)
         self.pending_bulk_count += request.has_bulk_response
-        hard_deadline = loop.time() + HARD_TIMEOUT_FACTOR * timeout
+        start_time = loop.time()
 
         timer: asyncio.TimerHandle
 
         def check_timeout() -> None:
             nonlocal timer
-            remaining = min(self.received_time + timeout, hard_deadline) - loop.time()
+            hard_deadline = max(start_time, self.progress_time) + HARD_TIMEOUT_FACTOR * timeout
+            remaining = (
+                min(max(self.received_time, self.progress_time) + timeout, hard_deadline) - loop.time()
+            )
             if remaining > 0.001:
                 timer = loop.call_later(remaining, check_timeout)
             elif not (future := self._pending[request_id]).done():

@@ -61,6 +61,10 @@ class FrameDecoder:
         self._header: Buffer = b""
         self._payload_size = 0
 
+    @property
+    def is_in_frame(self) -> bool:
+        return self._field is not None or self._finish_field is FrameDecoder._finish_payload
+
     def feed(self, data: memoryview) -> None:
         """Decode data, which the caller may overwrite afterwards. Raises FramingError."""
         offset, end = 0, len(data)

@@ -155,14 +155,16 @@ class Messenger:
     async def _close_idle_channels(self) -> None:
         while True:
             await asyncio.sleep(self.request_timeout / 4)
-            now = get_time()
+            now, idle_timeout = get_time(), IDLE_TIMEOUT_FACTOR * self.request_timeout
             for channel in list(self._channels.values()):
+                if channel.connection.poll_frame_progress():
+                    channel.progress_time = now
                 self.black_holes.check_progress(channel)
                 # The requester sends keepalives too: the reply may still be queued at an otherwise idle sender.
                 if channel.is_busy:
                     if now - channel.sent_time > self.request_timeout / 4:
                         channel.send_keepalive()
-                elif now - channel.received_time > IDLE_TIMEOUT_FACTOR * self.request_timeout:
+                elif now - max(channel.received_time, channel.progress_time) > idle_timeout:
                     channel.close()
 
     # Receiving
@@ -328,6 +330,13 @@ class Messenger:
         """Return whether a request to peer_id would share its connection with the payload of another."""
         channel = self._find_pooled(peer_id)
         return channel is not None and channel.pending_payload_bytes > 0
+
+    def list_receiving_peers(self, since: float) -> list[int]:
+        """Return the peers to which the payload of a pending request has advanced after the time since."""
+        channels = self._channels.values()
+        return [
+            item.peer_id for item in channels if item.pending_payload_bytes and item.progress_time > since
+        ]
 
     async def call(
         self,

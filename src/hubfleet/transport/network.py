@@ -51,6 +51,9 @@ class Connection(Protocol):
 
     def read_segment_stats(self) -> SegmentStats: ...
 
+    def poll_frame_progress(self) -> bool:
+        """Return whether a frame of several packets is in transit, either way, and has advanced since the last call."""
+
     def close(self) -> None:
         """Abort the connection. Idempotent. on_close follows from the event loop, never from this call."""
 

@@ -30,6 +30,8 @@ _ZERO_LINGER = struct.pack("ii", 1, 0)
 """With this struct linger, close discards the send buffer and sends a TCP reset."""
 _SEGMENT_FIELDS = struct.Struct("=16xI80xI112xI")
 """tcpi_snd_mss, tcpi_total_retrans and tcpi_dsack_dups of struct tcp_info."""
+_PROGRESS_FIELDS = struct.Struct("=24xI92xQQ8xI")
+"""tcpi_unacked, tcpi_bytes_acked, tcpi_bytes_received and tcpi_notsent_bytes of struct tcp_info."""
 
 _logger = logging.getLogger(__name__)
 
@@ -56,7 +58,7 @@ class TlsConnection:
         self._loop = asyncio.get_running_loop()
         self._decoder: FrameDecoder | None = FrameDecoder(self._deliver_frame)
         self._send_queue: deque[Buffer] = deque()
-        self._queued_bytes = 0
+        self._queued_bytes = self._acknowledged_bytes = self._received_bytes = 0
         self._drain_waiters: list[asyncio.Future[None]] = []
         self._is_closed = False
         self._has_writer = False
@@ -111,6 +113,21 @@ class TlsConnection:
             max_bytes, retransmission_count, duplicate_count = _SEGMENT_FIELDS.unpack(tcp_info)
             return SegmentStats(max_bytes, max(0, retransmission_count - duplicate_count))
         return SegmentStats()
+
+    def poll_frame_progress(self) -> bool:
+        """The kernel of a paused peer still acknowledges keepalives, but those are single segments."""
+        with suppress(OSError, struct.error):
+            tcp_info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _PROGRESS_FIELDS.size)
+            segment_count, acknowledged_bytes, received_bytes, unsent_bytes = _PROGRESS_FIELDS.unpack(
+                tcp_info
+            )
+            is_sending = (segment_count > 1 or unsent_bytes) and acknowledged_bytes > self._acknowledged_bytes
+            is_receiving = (
+                self._decoder and self._decoder.is_in_frame and received_bytes > self._received_bytes
+            )
+            self._acknowledged_bytes, self._received_bytes = acknowledged_bytes, received_bytes
+            return bool(is_sending or is_receiving)
+        return False
 
     def close(self) -> None:
         if self._is_closed:
