@@ -9,6 +9,7 @@ import numpy as np
 
 from hubfleet.errors import ConflictError, InvalidUpdateError, NotFoundError, PrunedError, UnavailableError
 from simulator.checkers.p3_exactly_once import ExactlyOnceChecker
+from simulator.checkers.remote_copies import RemoteCopyChecker
 from simulator.fleet import Fleet
 from simulator.history import Submission
 from simulator.host import Host
@@ -33,6 +34,7 @@ class Workload:
         """Added once, after the current or next training of a host."""
         self._fleet = fleet
         self._checker = checker
+        self._remote_copies = RemoteCopyChecker(fleet)
         self._rng = fleet.create_rng("workload")
         self._coordinates = itertools.cycle(range(fleet.config.coordinate_count))
         self._training_times = [
@@ -131,6 +133,7 @@ class Workload:
         except (ConflictError, InvalidUpdateError, PrunedError) as error:
             self._checker.check_refusal(host, submission, error, await self._find_decided_round(host))
         else:
+            self._remote_copies.check_acknowledgement(host, submission.base_round, update_id)
             self._checker.check_acknowledgement(submission, update_id, await self._find_decided_round(host))
         return True
 

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from hubfleet.ledger.change import Change, SignedChange
+from hubfleet.ledger.roster import Acknowledgement
 from hubfleet.peer.update_drain import MARKER_PATH
 from simulator import store
 from simulator.faults import disks, links, processes
@@ -165,6 +166,11 @@ class ChangeFaults:
             settings=msgspec.structs.replace(context.fleet.settings, **{name: values[name] for name in names})
         )
 
+    def change_acknowledgement(self, context: FaultContext) -> Steps:
+        settings = context.fleet.settings
+        value = Acknowledgement.SITE if settings.has_remote_acknowledgement else Acknowledgement.REMOTE
+        yield from self._submit(settings=msgspec.structs.replace(settings, acknowledgement=value))
+
     def renew_keys(self, context: FaultContext) -> Steps:
         """The change that revokes the old keys follows at once, or when the old connections have closed."""
         targets = context.rng.choice((context.fleet.hosts, context.select_targets()))
@@ -204,6 +210,15 @@ class ChangeFaults:
         added = self._operator.list_spares()[: fields.get("added_count", 0)]
         if via is None or not self._can_change(fields.get("removed", []), added):
             return False
+        if (fields.get("settings") or via.ledger.roster.settings).has_remote_acknowledgement:
+            members = (
+                *via.ledger.roster.members,
+                *fields.get("updated", ()),
+                *(host.member for host in added),
+            )
+            removed_ids = {host.id for host in fields.get("removed", ())}
+            if len(set({item.id: item.site for item in members if item.id not in removed_ids}.values())) < 2:
+                return False  # The command refuses a fleet of one site.
         signed = self._operator.sign_change(via, **fields)
         self._fields[signed] = fields
         self._operator.submit(via, signed, skips_drain=context.rng.random() < 0.1)

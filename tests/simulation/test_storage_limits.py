@@ -2,10 +2,7 @@
 
 import errno
 
-import pytest
-
 from simulator import store
-from simulator.violation import Violation
 from tests.simulation import test_update_durability
 from tests.simulation.test_failed_disks import find_copies
 
@@ -22,16 +19,5 @@ def test_last_copy_of_an_update_survives_one_failed_read():
         fault = owner.corrupt_reads(errno.EIO, (store.get_update_path(update_id),))
         simulation.run_until(lambda: fault.error_count, 60, "the failed read")
         owner.repair_reads()
-
-        wait_for_inclusion(simulation, update_id)
-
-
-@pytest.mark.xfail(reason="both copies of an update are in one site", raises=Violation)
-def test_acknowledged_update_survives_the_destruction_of_its_site():
-    with test_update_durability.run_fleet() as simulation:
-        update_id, owner, _ = find_copies(simulation)
-        for host in simulation.hosts:
-            if host.site == owner.site:
-                host.wipe_disk()
 
         wait_for_inclusion(simulation, update_id)

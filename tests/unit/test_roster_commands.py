@@ -14,7 +14,7 @@ from hubfleet.cli import members
 from hubfleet.cli.changes import commit_change
 from hubfleet.errors import ConfigurationError, UnavailableError
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.roster import Settings
+from hubfleet.ledger.roster import Acknowledgement, Settings
 from hubfleet.peer.views import ChangeView
 from hubfleet.provisioning.admin import AdminDirectory
 from hubfleet.provisioning.enrolment import Enrolment
@@ -151,3 +151,18 @@ def test_committed_change_reports_the_directories_that_cannot_be_renamed(
     paths = json.loads(output.out)["directories"]
     assert [PeerDirectory(Path(path)).config.peer_id for path in paths] == [5, 6]
     assert "No space left" in output.err
+
+
+def test_remote_acknowledgement_is_refused_for_a_fleet_of_one_site():
+    rows = [InventoryRow(f"p{index}", site, f"host{index}:7000") for index, site in enumerate("aaab")]
+    settings = Settings(acknowledgement=Acknowledgement.REMOTE)
+    with pytest.raises(ConfigurationError, match="needs a second site"):
+        build_roster(rows[:3], settings)
+    (update := RosterEdit(ROSTER)).update_settings(acknowledgement=Acknowledgement.REMOTE)
+    (removal := RosterEdit(build_roster(rows, settings))).remove_member("p3")
+    for edit in (update, removal):
+        with pytest.raises(ConfigurationError, match="needs a second site"):
+            edit.build_roster()
+
+    removal.update_settings(acknowledgement=Acknowledgement.SITE)
+    assert len(removal.build_roster().members) == 3

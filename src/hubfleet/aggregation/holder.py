@@ -6,9 +6,10 @@ from collections.abc import Callable, Sequence
 from typing import NoReturn
 
 from hubfleet.aggregation.progress import StallMonitor
+from hubfleet.aggregation.replica_locator import GetReplicaState, ReplicaState
 from hubfleet.aggregation.routes import Routes
 from hubfleet.aggregation.transfer import Transfers
-from hubfleet.aggregation.vector_store import Vector, VectorKind
+from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind
 from hubfleet.context import PeerContext
 from hubfleet.ledger.record import UpdateKey
 from hubfleet.overlay.plan import CurrentPlan
@@ -132,6 +133,32 @@ class HolderClient:
         if result is None or result[0] != holder:
             self._routes.suspect(holder, TimeoutError(), start_time)
         return result or await self.copy_vector(vector, kind, others)
+
+    async def probe_peer(self, entry: Entry, peer_id: int) -> bool:
+        """Return whether peer_id answers a query about the update in entry, and suspect it if not."""
+        request, start_time = GetReplicaState(entry.manifest.updates[0].id), get_time()
+        try:
+            await self._context.messenger.call(peer_id, request, ReplicaState)
+        except OSError as error:
+            self._routes.suspect(peer_id, error, start_time)
+            return False
+        return True
+
+    async def prefer_partial_holder(self, entry: Entry, holders: list[int]) -> list[int]:
+        """Return holders behind the peer that has most of an interrupted copy, or [] while this peer's link is down.
+
+        A copy that restarts elsewhere after each outage may never finish. The peer must take a block to be kept.
+        """
+        if not (holders and (partial_copies := self._transfers.partial_copies.get(entry))):
+            return holders
+        holder = max(partial_copies, key=partial_copies.__getitem__)
+        has_link = await self.probe_peer(entry, holders[0])
+        if await self.probe_peer(entry, holder):
+            holders = [holder, *holders]
+        elif not has_link:
+            return []
+        partial_copies.pop(holder, None)
+        return holders
 
     async def forward_update(self, vector: Vector, holder: int) -> None:
         """Copy an update to holder, through other peers if no direct connection opens. Raises OSError."""

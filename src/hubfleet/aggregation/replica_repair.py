@@ -66,8 +66,15 @@ class ReplicaRepair:
         """
         context, update = self._context, entry.manifest.updates[0]
         known_holders = [update.peer] if entry.other_holder is None else [entry.other_holder, update.peer]
+
+        def is_usable(peer_id: int) -> bool:
+            """A removal takes any staying peer, and an owner places its second copy itself."""
+            if peer_id == context.peer_id or peer_id in excluded:
+                return False
+            return bool(excluded) or peer_id == update.peer or self._routes.may_hold_other_copy(peer_id)
+
         groups = [
-            [item for item in group if item != context.peer_id and item not in excluded]
+            list(filter(is_usable, group))
             for group in (known_holders, *self._routes.list_standby_groups(*update.key, excluded))
         ]
         copy_to_first = partial(self._copy_to_first, entry, is_for_removal=bool(excluded))
@@ -137,9 +144,12 @@ class ReplicaRepair:
                 if may_forward:
                     await self._holder_client.forward_update(vector, holder := peer_id)
                 else:
-                    holder, _ = await self._holder_client.copy_vector(
-                        vector, VectorKind.UPDATE, peer_ids[index:]
-                    )
+                    holders = peer_ids[index:]
+                    if not is_for_removal:  # The partial holder may be leaving.
+                        holders = await self._holder_client.prefer_partial_holder(entry, holders)
+                    if not holders:
+                        continue
+                    holder, _ = await self._holder_client.copy_vector(vector, VectorKind.UPDATE, holders)
             except OSError as error:
                 logger.debug("peer %d does not take a copy of update %s: %s", peer_id, update_id, error)
             else:

@@ -3,12 +3,13 @@
 import asyncio
 import itertools
 import math
+from functools import partial
 
 import msgspec
 
 from hubfleet.aggregation.authorship import sign_update
 from hubfleet.aggregation.holder import HolderClient
-from hubfleet.aggregation.replica_locator import FAN_OUT_HEARTBEATS, GetReplicaState, ReplicaState
+from hubfleet.aggregation.replica_locator import FAN_OUT_HEARTBEATS
 from hubfleet.aggregation.routes import STANDBY_COUNT, Routes
 from hubfleet.aggregation.transfer import Transfers
 from hubfleet.aggregation.vector_store import Entry, Vector, VectorKind, VectorStore
@@ -30,7 +31,7 @@ class UpdateReplicator:
         self.replicas: dict[Entry, int] = {}
         """For each own update, the peer that last confirmed a durable copy."""
         self._confirmed_times: dict[Entry, float] = {}
-        self.changed = Signal(vector_store.changed)
+        self.changed = Signal(vector_store.changed, context.roster_changed)
         self._context = context
         self._current_plan = current_plan
         self._routes = routes
@@ -47,8 +48,8 @@ class UpdateReplicator:
         ]
 
     def has_second_copy(self, entry: Entry) -> bool:
-        """Return whether a holder has confirmed entry, and no repeated offer has failed since."""
-        return entry in self._confirmed_times
+        """Return whether a permitted holder has confirmed entry, and no repeated offer has failed since."""
+        return entry in self._confirmed_times and self._routes.may_hold_other_copy(self.replicas[entry])
 
     def is_in_transit(self, entry: Entry) -> bool:
         """Return whether an own update may still be on its way through the site's tree.
@@ -81,7 +82,7 @@ class UpdateReplicator:
         context = self._context
         signature = sign_update(context.keyring, entry.manifest.updates[0])
         entry.manifest = msgspec.structs.replace(entry.manifest, signatures=(signature,))
-        if len(context.site_peer_ids) == 1:
+        if len(context.site_peer_ids) == 1 or context.settings.has_remote_acknowledgement:
             # The copy leaves the site, and a hub can take it without a further hop.
             await self._current_plan.changed.wait_until(
                 lambda: self._current_plan.plan, context.heartbeat_interval
@@ -93,6 +94,7 @@ class UpdateReplicator:
             have_all_failed = self._routes.get_skipped().issuperset(holders)
             if attempt and holders:
                 holders = await self._prefer_responsive_holders(entry, holders)
+                holders = await self._holder_client.prefer_partial_holder(entry, holders)
             is_kept = bool(holders) and await self._keep_copy_on(entry, holders)
             if not is_kept and have_all_failed and (hubs := self._list_other_hubs()):
                 # A neighbour that cannot store the copy can still forward it.
@@ -106,28 +108,20 @@ class UpdateReplicator:
 
     def _list_other_hubs(self) -> list[int]:
         plan = self._current_plan.plan
-        return [hub for hub in (plan.hubs if plan else ()) if hub != self._context.peer_id]
+        hubs = filter(self._routes.may_hold_other_copy, plan.hubs if plan else ())
+        return [hub for hub in hubs if hub != self._context.peer_id]
 
     async def _prefer_responsive_holders(self, entry: Entry, holders: list[int]) -> list[int]:
         """Return holders, or the peers that answer if the first is silent. Its whole site may have lost power."""
-        context, start_time = self._context, get_time()
-
-        async def probe_peer(peer_id: int) -> bool:
-            try:
-                await context.messenger.call(
-                    peer_id, GetReplicaState(entry.manifest.updates[0].id), ReplicaState
-                )
-            except OSError as error:
-                self._routes.suspect(peer_id, error, start_time)
-                return False
-            return True
-
+        context, probe_peer = self._context, partial(self._holder_client.probe_peer, entry)
         first_probe = context.tasks.spawn(probe_peer(holders[0]))
         await asyncio.wait([first_probe], timeout=FAN_OUT_HEARTBEATS * context.heartbeat_interval)
         if first_probe.done():
             return holders
         skipped = {context.peer_id, *self._routes.get_skipped()}
-        order = self._routes.get_tree(entry.manifest.base_round).order
+        order = filter(
+            self._routes.may_hold_other_copy, self._routes.get_tree(entry.manifest.base_round).order
+        )
         site = [item for item in order if item not in skipped and item not in holders][:STANDBY_COUNT]
         probes = {
             item: first_probe if item == holders[0] else context.tasks.spawn(probe_peer(item))
@@ -150,11 +144,10 @@ class UpdateReplicator:
                 Vector.from_entries([entry]), VectorKind.UPDATE, holders, on_delivered, may_forward
             )
 
-        async def wait_until_unreadable() -> None:
+        def must_stop() -> bool:
             """An offer tells the holder that this peer has the other copy, so that it makes no further one."""
-            await self._vector_store.changed.wait_until(
-                lambda: entry.is_unreadable or (entry.pending_rewrite and entry in self._confirmed_times)
-            )
+            is_insufficient = bool(entry.pending_rewrite) or not self.has_second_copy(entry)
+            return entry.is_unreadable or (is_insufficient and entry in self._confirmed_times)
 
-        await run_until_first(repeat_offer(), wait_until_unreadable())
+        await run_until_first(repeat_offer(), self.changed.wait_until(must_stop))
         return self._confirmed_times.pop(entry, None) is not None

@@ -73,6 +73,10 @@ class Routes:
         start = (peer_id + 1) % max(1, len(hubs))
         return [hub for hub in hubs[start:] + hubs[:start] if by_id[hub].site != site]
 
+    def may_hold_other_copy(self, peer_id: int) -> bool:
+        """Return whether Settings.acknowledgement lets an update on this peer have its other copy on peer_id."""
+        return not (self._context.settings.has_remote_acknowledgement and self._context.is_in_site(peer_id))
+
     def list_holders(self, base_round: int, is_replacement: bool) -> list[int]:
         """Return whom to copy this peer's update to: its relays, else a hub, else any neighbour.
 
@@ -82,7 +86,7 @@ class Routes:
         remote_holders = self.list_remote_holders(base_round, context.peer_id)[:REMOTE_HOLDER_COUNT]
         ineligible = self.get_ineligible_neighbours()
         neighbours = sorted(
-            self._links.get_peer_ids(),
+            filter(self.may_hold_other_copy, self._links.get_peer_ids()),
             key=lambda item: (item in ineligible, item not in context.roster.well_connected),
         )
         if is_replacement:
@@ -98,6 +102,9 @@ class Routes:
                 + remote_holders
             )
         holders = self.get_tree(base_round).list_holders(skipped) + remote_holders + neighbours
+        if context.settings.has_remote_acknowledgement:  # The hubs and all neighbours may be in this site.
+            neighbours += self.list_standby_groups(context.peer_id, base_round)[2]
+            holders = remote_holders + neighbours
         # A neighbour is known to be reachable now, so an old failure does not rule it out for long.
         return [peer_id for peer_id in holders if peer_id not in skipped] or neighbours
 

@@ -96,6 +96,8 @@ class Transfers:
         self.progress = RelayProgress(context, vector_store)
         self.copy_progress_times: WeakKeyDictionary[Entry, float] = WeakKeyDictionary()
         """When another peer last confirmed blocks of a copy of each update."""
+        self.partial_copies: WeakKeyDictionary[Entry, dict[int, int]] = WeakKeyDictionary()
+        """For each update whose copy to another site is unfinished, the block that each target has reached."""
         self.sent_bytes = RateMeter(lambda: context.settings.progress_window)
         """The payload that other sites have confirmed."""
         self.uplink_probe = UplinkProbe(context, self.sent_bytes)
@@ -182,28 +184,19 @@ class Transfers:
             missing.difference_update(chunks)
             progress.set_remaining_count(len(missing), get_time())
 
-        while True:
-            reply = await self._send_offer(vector, target, kind, may_forward)
-            if reply.is_complete or reply.conflicts:
-                break
-            missing_count, start_time, start_bytes = len(missing), get_time(), self.sent_bytes.total_bytes
-            try:
-                if await self._send_chunks(
-                    vector, target, kind, [*self.geometry.chunks], confirm_chunks, reply, pacer, may_forward
-                ):
-                    is_whole = self.sent_bytes.total_bytes - start_bytes >= self.geometry.vector_size
-                    if is_whole and not self._context.is_in_site(
-                        target
-                    ):  # The uplink has at least this rate.
-                        seconds = self._measure_vector_seconds(start_time, start_bytes)
-                        self.measured_uplink_seconds = min(self.measured_uplink_seconds, seconds)
-                    break
+        reply = await self._send_offer(vector, target, kind, may_forward)
+        if not (reply.is_complete or reply.conflicts):
+            start_time, start_bytes = get_time(), self.sent_bytes.total_bytes
+            if not await self._send_chunks(
+                vector, target, kind, [*self.geometry.chunks], confirm_chunks, reply, pacer, may_forward
+            ):
                 raise RefusedError(f"peer {target} lost blocks that it had received")
-            except TimeoutError:
-                # On a saturated link, TCP's backoff can outlast a request, and target keeps its chunks.
-                is_long = get_time() - start_time > 3 * self._context.settings.request_timeout
-                if len(missing) == missing_count or not is_long:
-                    raise
+            is_whole = self.sent_bytes.total_bytes - start_bytes >= self.geometry.vector_size
+            if is_whole and not self._context.is_in_site(target):  # The uplink has at least this rate.
+                seconds = self._measure_vector_seconds(start_time, start_bytes)
+                self.measured_uplink_seconds = min(self.measured_uplink_seconds, seconds)
+        if kind == VectorKind.UPDATE:
+            self.partial_copies.pop(vector.terms[0][1], None)
         return list(reply.conflicts)
 
     async def push_chunks(
@@ -278,7 +271,9 @@ class Transfers:
                     self.sent_bytes.add_bytes(len(payload), get_time())
                     self._check_uplink(target, start_time, start_bytes)
                 if kind == VectorKind.UPDATE:
-                    self.copy_progress_times[vector.terms[0][1]] = get_time()
+                    self.copy_progress_times[entry := vector.terms[0][1]] = get_time()
+                    if not context.is_in_site(target):
+                        self.partial_copies.setdefault(entry, {})[target] = blocks.stop
                 else:
                     self.progress.note_progress(manifest.base_round)
             return is_stored

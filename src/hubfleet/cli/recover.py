@@ -153,6 +153,8 @@ def _describe_recovery(
         yield f"Lost, and locked out for good: {_format_list(names)}."
     if (max_staleness := edit.settings.max_staleness) != parent.roster.settings.max_staleness:
         yield f"--max-staleness falls to {max_staleness}, which is the limit with the new peers."
+    if edit.settings.acknowledgement != parent.roster.settings.acknowledgement:
+        yield "--acknowledgement becomes site, since only one site is left."
     quorum_size = compute_quorum_size(draft.member_count)
     roster = f"{draft.member_count} members ({len(edit.added)} new) and a quorum of {quorum_size}"
     if not is_recovered:

@@ -102,7 +102,9 @@ class Updates:
         if not self._vector_store.is_open(entry.manifest):
             return False
         if not replicator.has_second_copy(entry):
-            raise UnavailableError("no second peer has stored the update yet; a retry is safe")
+            is_remote = context.settings.has_remote_acknowledgement
+            holder = "peer of another site (--acknowledgement remote)" if is_remote else "second peer"
+            raise UnavailableError(f"no {holder} has stored the update yet; a retry is safe")
         return True
 
     async def get_state(self, update_id: str) -> UpdateView:

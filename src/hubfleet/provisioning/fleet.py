@@ -62,6 +62,11 @@ def build_roster(rows: Sequence[InventoryRow], settings: Settings) -> Roster:
     """Validate rows and settings. A link rate or batch_bits in any row of a site applies to the site."""
     validate_rows(rows)
     validate_settings(settings, len(rows))
+    if settings.has_remote_acknowledgement and len({row.site for row in rows}) == 1:
+        raise ConfigurationError(
+            f"--acknowledgement remote needs a second site, but every peer would be in site {rows[0].site!r}; "
+            "use --acknowledgement site"
+        )
     uplinks = {row.site: float(row.uplink_mbit) for row in rows if row.uplink_mbit}
     downlinks = {row.site: float(row.downlink_mbit) for row in rows if row.downlink_mbit}
     quantized_sites = {row.site for row in rows if row.batch_bits == 8}

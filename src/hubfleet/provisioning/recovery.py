@@ -9,7 +9,7 @@ from hubfleet.errors import ConfigurationError, ConflictError
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import sign_change
 from hubfleet.ledger.ledger import Ledger
-from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Timeline
+from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Acknowledgement, Timeline
 from hubfleet.peer.recovery_participant import InstallRecovery
 from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, FreezeOrder, create_timeline_id
 from hubfleet.peer.recovery_status import Installation, RecoveryStatus, describe_frozen_peers
@@ -79,6 +79,9 @@ class RecoveryDraft:
             )
         if (edit.settings.hub_count or 0) > self.member_count:
             edit.update_settings(hub_count=0)
+        sites = {member.site for member in parent.roster.members if member.id not in edit.removed}
+        if edit.settings.has_remote_acknowledgement and len(sites | {row.site for row in rows}) == 1:
+            edit.update_settings(acknowledgement=Acknowledgement.SITE)
         staleness_limit = compute_staleness_limit(parent.roster.id_count + len(edit.added))
         if edit.added and edit.settings.max_staleness > staleness_limit:
             edit.update_settings(max_staleness=staleness_limit)  # No other command can without a quorum.

@@ -107,6 +107,7 @@ class RosterEdit:
         settings = Settings(
             **{key: item for key, item in values if item != getattr(self.roster.settings, key)}
         )
+        settings = msgspec.structs.replace(settings, acknowledgement=self.settings.acknowledgement)
         max_staleness = (self.settings if self.added else settings).max_staleness
         validate_max_staleness(max_staleness, self.roster.id_count + len(self.added))
         members = [

@@ -1,0 +1,162 @@
+"""With --acknowledgement remote, the two copies of an update are in different sites."""
+
+import contextlib
+
+import msgspec
+import pytest
+
+from hubfleet.aggregation.routes import Routes
+from hubfleet.errors import UnavailableError
+from hubfleet.ledger.roster import Acknowledgement, Settings
+from simulator import Simulation, Site
+from simulator.large_fleet import scale_flow_control
+from simulator.violation import Violation
+from tests.simulation.fleets import create_config, run_to_round
+from tests.simulation.test_membership import commit_change
+from tests.simulation.test_recovery import recover_fleet
+from tests.simulation.test_storage_limits import wait_for_inclusion
+from tests.simulation.test_update_durability import find_update, list_holders
+
+REMOTE, SITE = Acknowledgement.REMOTE, Acknowledgement.SITE
+
+
+@contextlib.contextmanager
+def run_fleet(acknowledgement=REMOTE, site_sizes=(3, 3, 3), hub_count=None):
+    """Yield a fleet whose updates of base round 1 are acknowledged, minutes before round 2 opens."""
+    config = create_config(
+        (Site(site_sizes[0], 10.0, 100.0), *(Site(size, 1000.0, 1000.0) for size in site_sizes[1:])),
+        settings=Settings(acknowledgement=acknowledgement, hub_count=hub_count),
+        training_time=3.0,
+        chunk_count=20,
+        scaled_model_bytes=8e6,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config) as simulation:
+        run_to_round(simulation, 1)
+        simulation.run_for(45.0)
+        yield simulation
+
+
+def list_holder_sites(simulation, update_id):
+    return sorted(host.site for host in list_holders(simulation.hosts, update_id))
+
+
+def submit_update(simulation, host):
+    """Submit a delta of zeros in place of the trainer of host, which must not have submitted for its round."""
+    vector = bytes(4 * simulation.config.coordinate_count)
+    return simulation.call_peer(host, lambda peer: peer.submit_update(host.ledger.round, 1, vector, {}))
+
+
+def set_acknowledgement(simulation, value):
+    settings = msgspec.structs.replace(simulation.settings, acknowledgement=value)
+    return commit_change(simulation, simulation.hosts[-1], settings=settings)
+
+
+def test_acknowledged_update_survives_the_destruction_of_its_site():
+    with run_fleet() as simulation:
+        site = simulation.hosts[:3]
+        update_ids = [find_update(simulation, owner) for owner in site]
+        for host in site:
+            host.wipe_disk()
+
+        for update_id in update_ids:
+            wait_for_inclusion(simulation, update_id)
+
+
+def test_checker_reports_a_second_copy_in_the_same_site(monkeypatch):
+    monkeypatch.setattr(Routes, "may_hold_other_copy", lambda routes, peer_id: True)
+    monkeypatch.setattr(Routes, "list_holders", lambda routes, *_: [routes._context.peer_id ^ 1])
+    with pytest.raises(Violation, match="stored only in sites"), run_fleet(site_sizes=(2, 2, 2)):
+        pass
+
+
+@pytest.mark.parametrize(("site_sizes", "hub_count"), [((3, 3, 3), None), ((1, 12), 1), ((2, 1), None)])
+def test_each_update_has_two_copies_in_two_sites_and_joins_the_next_round(site_sizes, hub_count):
+    with run_fleet(site_sizes=site_sizes, hub_count=hub_count) as simulation:
+        for owner in simulation.hosts:
+            sites = list_holder_sites(simulation, find_update(simulation, owner))
+            assert len(sites) == len(set(sites)) == 2
+
+        assert len(run_to_round(simulation, 2).updates) == len(simulation.hosts)
+
+
+@pytest.mark.parametrize("site_sizes", [(3, 3, 3), (3, 4)])
+@pytest.mark.parametrize("is_owner_lost", [False, True], ids=["holder", "owner"])
+def test_replacement_is_outside_the_site_of_the_remaining_copy(site_sizes, is_owner_lost):
+    with run_fleet(site_sizes=site_sizes) as simulation:
+        update_id = find_update(simulation, simulation.hosts[0])
+        owner, holder = list_holders(simulation.hosts, update_id)
+        (owner if is_owner_lost else holder).wipe_disk()
+
+        simulation.run_until(
+            lambda: len(list_holder_sites(simulation, update_id)) > 1, 120, "the replacement"
+        )
+
+        assert len(set(list_holder_sites(simulation, update_id))) == 2
+
+
+def test_cut_off_site_acknowledges_only_after_its_link_returns():
+    with run_fleet() as simulation:
+        simulation.workload.is_submitting = False
+        run_to_round(simulation, 2)
+        simulation.monitor.checkers.remove(
+            simulation.monitor.exactly_once
+        )  # It knows only the trainers' updates.
+        site = simulation.hosts[:3]
+        cut_id = simulation.partition(site, simulation.hosts[3:])
+        for _ in range(3):
+            with pytest.raises(UnavailableError, match="another site"):
+                submit_update(simulation, site[0])
+
+        simulation.heal_partition(cut_id)
+
+        assert len(set(list_holder_sites(simulation, submit_update(simulation, site[0])))) == 2
+
+
+def test_pending_update_gets_a_remote_copy_when_the_setting_changes():
+    """The site misses the round of the change, and no further round opens for minutes."""
+    with run_fleet(SITE) as simulation:
+        simulation.workload.is_submitting = False
+        run_to_round(simulation, 2)
+        simulation.monitor.checkers.remove(simulation.monitor.exactly_once)
+        site = simulation.hosts[:3]
+        cut_id = simulation.partition(site, simulation.hosts[3:])
+        update_id = submit_update(simulation, site[0])
+        assert set(list_holder_sites(simulation, update_id)) == {site[0].site}
+        simulation.run_for(20.0)
+        round_number = set_acknowledgement(simulation, REMOTE)
+        simulation.heal_partition(cut_id)
+
+        simulation.run_until(lambda: len(set(list_holder_sites(simulation, update_id))) == 2, 120, "the copy")
+        for host in site:
+            host.wipe_disk()
+
+        simulation.wait_for_round(round_number + 1, simulation.hosts[3:])
+        outcome = simulation.call_peer(simulation.hosts[-1], lambda peer: peer.get_update(update_id))
+        assert (outcome.state, outcome.round) == ("committed", round_number + 1)
+
+
+def test_copies_stay_in_the_site_again_after_a_change_back():
+    with run_fleet() as simulation:
+        round_number = set_acknowledgement(simulation, SITE)
+        simulation.run_for(45.0)
+        acknowledgements = simulation.monitor.exactly_once.acknowledgements
+        update_ids = [
+            key for key, item in acknowledgements.items() if item.submission.base_round == round_number
+        ]
+
+        assert [len(set(list_holder_sites(simulation, item))) for item in update_ids] == [1] * len(
+            simulation.hosts
+        )
+        simulation.finish()
+
+
+def test_recovery_that_leaves_one_site_returns_to_copies_in_the_site():
+    with run_fleet() as simulation:
+        simulation.monitor.checkers.clear()
+        for host in simulation.hosts[:6]:
+            host.lose_power()
+        simulation.run_for(30.0)
+
+        recover_fleet(simulation, via := simulation.hosts[-1])
+
+        assert via.ledger.roster.settings.acknowledgement is SITE
