@@ -20,6 +20,12 @@ groups:
         annotations:
           summary: Two peers report different models for round {{ $labels.round }}.
 
+      - alert: HubfleetPeerSuspended
+        expr: hubfleet_suspended == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A recovery has suspended {{ $labels.instance }}. Its `hubfleet status` says whether it needs `hubfleet recover` or a new enrolment.
       - alert: HubfleetHistoryForked
         expr: max by (job) (hubfleet_forked) == 1
         labels: {severity: critical, promise: P1}

@@ -34,9 +34,13 @@ async def recover_fleet(fleet: Fleet, lost: list[str], added: tuple[str, ...] = 
         (fleet.directory / "added.csv").write_text("\n".join(rows))
         arguments.append(f"--inventory={fleet.directory / 'added.csv'}")
     fenced_peers = fleet.list_reporting_peers("fence_reason")
+    suspended_peers = fleet.list_reporting_peers("suspension_reason")
     plan = await fleet.try_command(peer, *arguments)
     fleet.record_value("is_recovered without --yes", False, plan.get("is_recovered", plan))
     fleet.record_value("fenced peers without --yes", fenced_peers, fleet.list_reporting_peers("fence_reason"))
+    fleet.record_value(
+        "suspended peers without --yes", suspended_peers, fleet.list_reporting_peers("suspension_reason")
+    )
     held_update_ids = sorted(faults.list_update_ids(fleet, survivors))
     held_rounds = {int(path.name[:10]) for path in faults.list_files(fleet, survivors, "*/0*.safetensors")}
     committed_round = fleet.clients.latest_round
@@ -65,21 +69,23 @@ async def recover_fleet(fleet: Fleet, lost: list[str], added: tuple[str, ...] = 
 
 
 async def return_lost_peers(fleet: Fleet, lost: list[str]) -> None:
-    """The lost peers reach the members, and stay halted across a restart of every peer."""
+    """The lost peers reach the members, and stay suspended across a restart of every peer."""
 
-    def list_halted_peers() -> list[str]:
+    def list_suspended_peers() -> list[str]:
         return [
-            peer for peer in fleet.list_reporting_peers("fence_reason") if fleet.clients.get_round(peer) < 0
+            peer
+            for peer in fleet.list_reporting_peers("suspension_reason")
+            if fleet.clients.get_round(peer) < 0
         ]
 
     faults.heal_faults(fleet)
     fleet.start_peers(fleet.stopped)
-    await fleet.observe_value("halted peers", sorted(lost), list_halted_peers, 60)
+    await fleet.observe_value("suspended peers", sorted(lost), list_suspended_peers, 60)
     await fleet.wait_for_progress()
     await faults.kill_peers(fleet, fleet.members + lost)
-    await wait_until(lambda: not list_halted_peers(), 30)
+    await wait_until(lambda: not list_suspended_peers(), 30)
     fleet.start_peers(lost)
-    await fleet.observe_value("halted peers after a restart", sorted(lost), list_halted_peers)
+    await fleet.observe_value("suspended peers after a restart", sorted(lost), list_suspended_peers)
     await hold_and_heal(fleet, 0)
 
     async def list_violations() -> object:
@@ -163,14 +169,16 @@ async def run_abandoned_majority(fleet: Fleet) -> None:
     await faults.partition_peers(fleet, survivors)
     fleet.recorder.append("freeze")
     command = await fleet.start_command(survivors[0], "recover", "--yes")
-    await fleet.observe_value("frozen peers", survivors, lambda: fleet.list_reporting_peers("fence_reason"))
+    await fleet.observe_value(
+        "frozen peers", survivors, lambda: fleet.list_reporting_peers("suspension_reason")
+    )
     command.kill()
     await command.wait()
     await faults.kill_peers(fleet, survivors[-1:])
     fleet.start_peers(survivors[-1:])
     await asyncio.sleep(1)
     await fleet.observe_value(
-        "frozen peers after a restart", survivors, lambda: fleet.list_reporting_peers("fence_reason")
+        "frozen peers after a restart", survivors, lambda: fleet.list_reporting_peers("suspension_reason")
     )
     result = await recover_fleet(fleet, lost)
     await fleet.wait_for_progress()

@@ -2,12 +2,13 @@
 
 import bisect
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import msgspec
 
 from hubfleet.integrity.faults import FaultTable
 from hubfleet.ledger.change import SIGNATURE_PURPOSE, Change, SignedChange
+from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.fork import Branches, may_vote
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
@@ -15,21 +16,11 @@ from hubfleet.ledger.roster import Member, Roster
 from hubfleet.runtime.tasks import Signal, TaskOwner
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.write_failures import WriteFailures
-from hubfleet.transport.admission import MAX_PROOF_BYTES, Access
+from hubfleet.transport.admission import Access
 from hubfleet.transport.keyring import Keyring, is_generation_accepted
 from hubfleet.transport.messenger import Messenger
 from hubfleet.transport.network import Network
 from hubfleet.transport.transfer_engine import TransferEngine
-
-NO_TIMELINE_ID = b"none"
-"""No timeline has this id, so a peer that awaits it never adopts another round."""
-
-
-def encode_proof(changes: Sequence[SignedChange]) -> bytes:
-    """Return a Denied.proof with the last of changes that fit in MAX_PROOF_BYTES, or b"" if there is none."""
-    while len(proof := msgspec.msgpack.encode(changes)) > MAX_PROOF_BYTES:
-        changes = changes[1:]
-    return proof if changes else b""
 
 
 class PeerContext:
@@ -54,8 +45,14 @@ class PeerContext:
         self._min_heartbeat_interval = 0.0
         self.branches: Branches = ()
         """The sides of a fork that no recovery has settled yet (rule S11)."""
-        self.awaited_timeline_id: bytes | None = None
-        """Set while the peer is frozen for a recovery: it adopts only a ledger of this timeline."""
+        self.installed_recovery = self.ledger.last_recovery
+        """The highest signed recovery that this peer has verified, whether or not its ledger has it."""
+        self.installed_epoch = self.ledger.epoch
+        """That of installed_recovery, and never below that of ledger."""
+        self.frozen_epoch = FIRST_EPOCH
+        """The highest freeze order that this peer has obeyed, until its ledger has reached that epoch."""
+        self.epoch_changed = Signal()
+        """Notified when installed_epoch, frozen_epoch or the epoch of ledger increases."""
         self.ledger_changed = Signal()
         self.roster_changed = Signal()
         """Notified after ledger_changed, if the ledger has a new roster version."""
@@ -76,6 +73,7 @@ class PeerContext:
             self.messenger, self.is_in_site, self.ledger.record.body.model.size
         )
         self.roster_changed.subscribe(self.messenger.admission.close_unauthorized)
+        self.epoch_changed.subscribe(self.messenger.admission.announce_epoch)
 
     @property
     def roster(self) -> Roster:
@@ -106,9 +104,22 @@ class PeerContext:
         return not self.is_enrolled and self.peer_id in self.ledger.roster.all_by_id
 
     @property
-    def is_halted(self) -> bool:
-        """Whether a recovery has removed this peer, whose rounds may then belong to an abandoned history."""
-        return self.awaited_timeline_id == NO_TIMELINE_ID
+    def ledger_epoch(self) -> Epoch:
+        return self.ledger.epoch
+
+    @property
+    def required_epoch(self) -> Epoch:
+        """The lowest epoch of a ledger that this peer may adopt."""
+        return max(self.installed_epoch, self.frozen_epoch)
+
+    @property
+    def is_suspended(self) -> bool:
+        return self.ledger.epoch < self.required_epoch
+
+    @property
+    def is_stopped(self) -> bool:
+        """Whether rule S11 forbids this peer to vote, and to acknowledge an update."""
+        return self.is_suspended or self.is_stopped_by_fork
 
     @property
     def is_stopped_by_fork(self) -> bool:
@@ -136,23 +147,38 @@ class PeerContext:
         self.verify_change(change)
         return change.decode()
 
-    def decode_proof(self, proof: bytes) -> list[Change]:
-        """Return the changes in a Denied.proof. Raises ValueError if it is malformed, or a signature is invalid."""
-        return list(map(self.decode_change, msgspec.msgpack.decode(proof, type=list[SignedChange])))
+    def install_recovery(self, signed: SignedChange) -> None:
+        """Raise installed_epoch to that of signed, whose signature the caller has verified."""
+        if (epoch := signed.decode().epoch) > self.installed_epoch:
+            self.installed_recovery, self.installed_epoch = signed, epoch
+            self.epoch_changed.notify()
+
+    def encode_recovery(self) -> bytes:
+        return msgspec.msgpack.encode(self.installed_recovery)
+
+    def receive_recovery(self, data: bytes) -> None:
+        self.verify_change(signed := msgspec.msgpack.decode(data, type=SignedChange))
+        self.install_recovery(signed)
 
     def adopt(self, ledger: Ledger) -> None:
         """Move to a later round of this branch. Any other ledger is ignored (promise P4 and rule S11)."""
         current = self.ledger
         is_descendant = ledger.round > current.round and ledger.may_descend_from(current)
-        if is_descendant and self.may_adopt(ledger):
+        if is_descendant and ledger.epoch >= self.required_epoch and self.may_adopt(ledger):
             is_roster_changed = ledger.roster.version != self.roster.version
-            if ledger.timeline_id != current.timeline_id:
-                self.branches = ()
+            if ledger.epoch != current.epoch:
+                self.branches, self.installed_recovery, self.installed_epoch = (
+                    (),
+                    ledger.last_recovery,
+                    ledger.epoch,
+                )
             self.ledger = ledger
             self._update_settings()
             self.ledger_changed.notify()
             if is_roster_changed:
                 self.roster_changed.notify()
+            if ledger.epoch != current.epoch:
+                self.epoch_changed.notify()
 
     def set_min_heartbeat_interval(self, seconds: float) -> None:
         self._min_heartbeat_interval = seconds
@@ -164,8 +190,6 @@ class PeerContext:
 
     def get_access(self, peer_id: int, key_generation: int, is_provisional: bool = False) -> Access:
         roster = self.ledger.roster
-        if self.is_halted:
-            return Access.UNKNOWN  # A wiped member could not tell this peer's ledger from the fleet's.
         if self._is_id_taken:
             return Access.UNKNOWN  # The other end would take this peer's answers for those of the member.
         if peer_id in roster.by_id:
@@ -188,18 +212,11 @@ class PeerContext:
     def get_name(self, peer_id: int) -> str:
         return self.roster.get_name(peer_id)
 
-    def get_removal_proof(self, peer_id: int, includes_removal: bool) -> bytes:
-        """Return the encoded list of the signed recoveries that may exclude peer_id, or b"" if there is none.
-
-        Besides removing peer_id, a recovery may have abandoned a history that enrolled a peer with that id.
-        With includes_removal, the list also has an ordinary change that has removed peer_id.
-        """
-        removal_round, entries = self.roster.find_removal_round(peer_id), self.ledger.recoveries.values()
-        changes = [entry.signed for entry in entries if removal_round is None or entry.round <= removal_round]
-        if includes_removal:
-            removals = [entry.signed for entry in self.ledger.changes if entry.round == removal_round]
-            changes = [signed for signed in removals if signed not in changes] + changes
-        return encode_proof(changes)
+    def get_removal_proof(self, peer_id: int) -> bytes:
+        """Return the encoded SignedChange that has removed peer_id, or b"" if there is none."""
+        if (removal_round := self.roster.find_removal_round(peer_id)) is None:
+            return b""
+        return msgspec.msgpack.encode(self.ledger.changes[self.roster.get_version(removal_round)].signed)
 
     def get_address(self, peer_id: int) -> str | None:
         member = self.roster.by_id.get(peer_id)

@@ -45,7 +45,7 @@ def destroy_peers(workload: Workload, *names: str) -> None:
         workload.fleet.stores[name].wipe()
 
 
-def test_survivors_continue_and_a_returning_majority_halts(create_workload: WorkloadFactory) -> None:
+def test_survivors_continue_and_a_returning_majority_is_suspended(create_workload: WorkloadFactory) -> None:
     workload = create_workload(peer_count=7, site_count=7, collect_timeout=NO_COLLECT_TIMEOUT)
     fleet = workload.fleet
     survivors, lost = fleet.names[:3], fleet.names[3:]
@@ -61,7 +61,7 @@ def test_survivors_continue_and_a_returning_majority_halts(create_workload: Work
     options = "--yes", "--admin-directory", copy_admin_with_other_key(fleet)
     result = run_through_peer(fleet, survivors[0], "recover", *options)
     assert result.returncode == 1 and "not signed with this fleet's admin key" in result.stderr
-    assert [workload.get_status(name).fence_reason for name in survivors] == [None] * 3
+    assert [workload.get_status(name).suspension_reason for name in survivors] == [None] * 3
 
     [report] = parse_lines(run_as_admin(fleet, survivors[0], "recover", "--yes", "--json"))
 
@@ -82,17 +82,17 @@ def test_survivors_continue_and_a_returning_majority_halts(create_workload: Work
     assert old_round > recovered_views[-1].round
     fleet.start(*survivors)
 
-    def is_halted(name: str) -> bool:
-        return "recovered without this peer" in (workload.get_status(name).fence_reason or "")
+    def is_suspended(name: str) -> bool:
+        return "lacks the recovery" in (workload.get_status(name).suspension_reason or "")
 
-    wait_until(lambda: all(map(is_halted, lost)), "the old side halts")
+    wait_until(lambda: all(map(is_suspended, lost)), "the old side is suspended")
     workload.wait_until_voting(*survivors)
     assert workload.wait_for_round(0, *survivors) == recovered_views[-1].round
     workload.run_rounds(2, survivors)
     fleet.kill(*fleet.names)
-    fleet.start(*lost)  # They stay halted, also out of the survivors' reach.
+    fleet.start(*lost)  # They stay suspended, also out of the survivors' reach.
     time.sleep(3 * fleet.settings.failure_timeout)
-    assert all(is_halted(name) and workload.get_status(name).round is None for name in lost)
+    assert all(is_suspended(name) and workload.get_status(name).round is None for name in lost)
     fleet.kill(*lost)
     fleet.start(*survivors)
     workload.wait_until_voting(*survivors)

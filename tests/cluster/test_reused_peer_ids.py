@@ -73,7 +73,7 @@ def stop_peers(fleet, *names):
         pytest.param(["west-1", "east-2"], "east-2", id="new-member-dials"),
     ],
 )
-def test_lost_majority_halts_through_a_new_member_with_a_reused_id(
+def test_lost_majority_is_suspended_through_a_new_member_with_a_reused_id(
     fleet, recovered_names, lost_bridge, is_recovered_first
 ):
     """Of the recovered fleet, only the first of recovered_names runs."""
@@ -83,15 +83,15 @@ def test_lost_majority_halts_through_a_new_member_with_a_reused_id(
     stop_peers(fleet, *SURVIVORS, *LOST)
     steps = [
         ("members add", LOST, ["east-1", "east-2"], "lost"),
-        ("recover --yes", SURVIVORS, recovered_names, "recovered"),
+        ("recover --yes --abandon-newer-history", SURVIVORS, recovered_names, "recovered"),
     ]
     for step in reversed(steps) if is_recovered_first else steps:
         run_enrolment(fleet, *step)
 
-    def wait_until_halted(names):
+    def wait_until_suspended(names):
         wait_until(
-            lambda: all("recover" in (fleet.clients[name].get_status().fence_reason or "") for name in names),
-            f"{names} have halted",
+            lambda: all(fleet.clients[name].get_status().suspension_reason for name in names),
+            f"{names} are suspended",
         )
 
     if lost_bridge:
@@ -102,15 +102,15 @@ def test_lost_majority_halts_through_a_new_member_with_a_reused_id(
 
     if lost_bridge:
         fleet.start(lost_bridge)
-        wait_until_halted([lost_bridge])
+        wait_until_suspended([lost_bridge])
     fleet.start(*LOST)
 
-    wait_until_halted(LOST)
-    assert fleet.clients[recovered_names[0]].get_status().fence_reason is None
+    wait_until_suspended(LOST)
+    assert fleet.clients[recovered_names[0]].get_status().suspension_reason is None
 
 
 def start_with_new_peer_of_rival_recovery(fleet, is_rival_first):
-    """Recover two disjoint sets of peers, and run one with east-1 of the other, whose recovery has the higher rank.
+    """Recover two disjoint sets of peers, and run one with east-1 of the other.
 
     Return the names of the running survivors, after they have had time to dial east-1.
     """
@@ -124,23 +124,26 @@ def start_with_new_peer_of_rival_recovery(fleet, is_rival_first):
         (SURVIVORS, ["east-1"], "rival", PROGRAM_WITH_CLOCK_AHEAD if is_rival_first else "hubfleet"),
     ]
     for step in reversed(steps) if is_rival_first else steps:
-        run_enrolment(fleet, "recover --yes", *step)
-    join_fleet(fleet, "rival", "east-1", SURVIVORS)
-    stop_peers(fleet, *SURVIVORS)
+        run_enrolment(fleet, "recover --yes --abandon-newer-history", *step)
+        if step is steps[1]:
+            join_fleet(fleet, "rival", "east-1", SURVIVORS)
+            stop_peers(fleet, *SURVIVORS, "east-1")
+    fleet.start("east-1")
     fleet.start(*survivors)
     wait_until(lambda: all(fleet.clients[name].get_status() for name in survivors), "the survivors run")
     time.sleep(10 * SETTINGS.failure_timeout)
     return survivors
 
 
-def test_new_peer_of_an_abandoned_recovery_with_a_higher_rank_does_not_halt_the_fleet(fleet):
+def test_abandoned_recovery_with_a_clock_ahead_does_not_suspend_a_later_one_of_its_admin_directory(fleet):
     survivors = start_with_new_peer_of_rival_recovery(fleet, is_rival_first=True)
 
-    assert not any(fleet.clients[name].get_status().fence_reason for name in survivors)
+    assert not any(fleet.clients[name].get_status().suspension_reason for name in survivors)
     fleet.wait_until_voting(*survivors)
+    assert fleet.clients["east-1"].get_status().suspension_reason
 
 
-def test_new_peer_of_a_recovery_by_removed_peers_does_not_halt_the_fleet(fleet):
+def test_new_peer_of_a_recovery_by_removed_peers_stops_the_fleet_until_one_more_command(fleet):
     fleet.provision([*SURVIVORS, *LOST], encode_weights(create_tensors(0)))
     fleet.start(*SURVIVORS, *LOST)
     fleet.wait_until_voting(*SURVIVORS, *LOST)
@@ -151,22 +154,31 @@ def test_new_peer_of_a_recovery_by_removed_peers_does_not_halt_the_fleet(fleet):
     )
     stop_peers(fleet, *LOST)
     run_enrolment(fleet, "members add", LOST, ["east-1"], "own")
-    run_enrolment(fleet, "recover --yes", SURVIVORS, ["east-1"], "rival")
+    run_enrolment(fleet, "recover --yes --abandon-newer-history", SURVIVORS, ["east-1"], "rival")
     join_fleet(fleet, "rival", "east-1", SURVIVORS)
     stop_peers(fleet, *SURVIVORS)
 
     fleet.start(*LOST)
-    time.sleep(10 * SETTINGS.failure_timeout)
+    wait_until(
+        lambda: all(fleet.clients[name].get_status().suspension_reason for name in LOST),
+        "the fleet is suspended",
+    )
+    history = [view.record_hash for view in map(fleet.clients[LOST[0]].get_round, range(3))]
 
-    assert not any(fleet.clients[name].get_status().fence_reason for name in LOST)
+    output = fleet.run_script(
+        "hubfleet recover --yes 2>&1 || hubfleet recover --yes --abandon-newer-history",
+        HUBFLEET_PEER_DIRECTORY=str(fleet.get_peer_directory(LOST[0])),
+    )
+
+    assert "a later recovery has taken effect" in output and "locked out for good" not in output
     fleet.wait_until_voting(*LOST)
+    assert [view.record_hash for view in map(fleet.clients[LOST[0]].get_round, range(3))] == history
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later recovery may be an abandoned one")
-def test_earlier_recovery_halts_through_a_new_peer_of_a_later_one(fleet):
+def test_earlier_recovery_is_suspended_through_a_new_peer_of_a_later_one(fleet):
     survivors = start_with_new_peer_of_rival_recovery(fleet, is_rival_first=False)
 
-    assert all(fleet.clients[name].get_status().fence_reason for name in survivors)
+    assert all(fleet.clients[name].get_status().suspension_reason for name in survivors)
 
 
 @pytest.mark.parametrize("bridge", ["east-1", "west-1"])

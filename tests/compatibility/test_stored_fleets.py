@@ -152,8 +152,8 @@ def test_recovered_fleet_keeps_its_expiry_window_and_halt(tmp_path: Path, fixtur
     with open_fleet(directory) as fleet:
         fleet.start(halted_peer)
         halted_client = fleet.clients.pop(halted_peer)
-        reason = wait_until(lambda: halted_client.get_status().fence_reason, "the halted store is open")
-        assert "recovered without this peer" in reason
+        reason = wait_until(lambda: halted_client.get_status().suspension_reason, "the halted store is open")
+        assert f"lacks the recovery of round {stored_round}" in reason
         fleet.stop(halted_peer)
 
         fleet.start(*fleet.clients)

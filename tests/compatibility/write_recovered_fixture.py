@@ -84,7 +84,7 @@ def record_history(fleet: StoredFleet) -> dict[str, object]:
     run_admin_command(fleet, "recover --yes")
     fleet.wait_for_round(last_round + 1, *SURVIVORS)
     fleet.start(HALTED_PEER)
-    wait_until(lambda: fleet.clients[HALTED_PEER].get_status().fence_reason, "the lost peer halts")
+    wait_until(lambda: fleet.clients[HALTED_PEER].get_status().suspension_reason, "the suspension")
     time.sleep(SETTLE_SECONDS)
     rounds = [fleet.clients["a"].get_round(number) for number in range(oldest_round, last_round + 2)]
     return {

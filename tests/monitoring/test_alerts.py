@@ -108,6 +108,8 @@ CASES = {
     "alternating disk error": ({"hubfleet_storage_failing": [1, 0] * MINUTE_COUNT}, {}, ["StorageFailing"]),
     "single disk error": ({"hubfleet_storage_failing": [0] * (MINUTE_COUNT - 2) + [1, 0, 0]}, {}, []),
     "absent site": ({"hubfleet_absent_sites": 1}, {}, ["SitesAbsent"]),
+    "suspended": ({"hubfleet_suspended": 1}, {}, ["PeerSuspended"]),
+    "suspended during a recovery": ({"hubfleet_suspended": change_at(38, 0, 1)}, {}, []),
     "fenced": ({"hubfleet_fenced": 1}, {}, ["PeerFenced"]),
     "fenced for two rounds": ({"hubfleet_fenced": change_at(30, 0, 1)}, {}, []),
     "locked out": ({"hubfleet_locked_out": 1}, {}, ["PeerLockedOut"]),

@@ -115,7 +115,7 @@ async def test_lock_out_closes_every_open_connection_and_refuses_new_ones(fleet,
 async def test_removed_peer_receives_a_large_proof_and_nothing_else(fleet):
     server, client, _ = await start_nodes(fleet)
     proof, received = bytes(admission.MAX_PROOF_BYTES), []
-    server.get_removal_proof = lambda peer_id, includes_removal: proof
+    server.get_removal_proof = lambda peer_id: proof
     client.admission.denial_callbacks.append(lambda denied: received.append(denied.proof))
     lock_out(server, 1, "removed")
     with pytest.raises(ConnectionError):

@@ -2,10 +2,11 @@
 
 import pytest
 
-from hubfleet.errors import ConflictError
+from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.peer.recovery_status import install_recovery
 from hubfleet.provisioning.recovery import RecoveryDraft
 from simulator.keyring import sign_as_admin
+from simulator.recovery import create_freeze_order
 from tests.simulation.test_forks import (
     assert_one_history,
     create_fork,
@@ -21,7 +22,7 @@ from tests.simulation.test_recovery import collect_status, freeze_survivors
 
 
 def create_order(simulation, via):
-    return RecoveryDraft(collect_status(simulation, via), []).create_freeze_order(sign_as_admin)
+    return create_freeze_order(simulation, RecoveryDraft(collect_status(simulation, via), []))
 
 
 def install_draft(simulation, via, draft, order):
@@ -49,11 +50,25 @@ def test_late_order_does_not_replace_the_freeze_of_the_repeated_command():
         run_rounds(simulation, survivors, 3)
 
 
-def test_command_can_be_repeated_after_a_late_order_has_preceded_its_freeze():
+def test_later_command_wins_whichever_order_arrives_first():
     with open_simulation(*[1] * 7) as simulation:
         via, *_ = survivors = lose_majority(simulation)
-        late_order, order = create_order(simulation, via), create_order(simulation, via)
-        collect_status(simulation, via, late_order)
+        earlier_order, order = create_order(simulation, via), create_order(simulation, via)
+        earlier_draft = RecoveryDraft(collect_status(simulation, via, earlier_order), [])
+        draft = RecoveryDraft(collect_status(simulation, via, order), [])
+
+        with pytest.raises(UnavailableError, match="not frozen for this recovery"):
+            install_draft(simulation, via, earlier_draft, earlier_order)
+
+        install_draft(simulation, via, draft, order)
+        run_rounds(simulation, survivors, 3)
+
+
+def test_command_can_be_repeated_after_a_later_one_has_preceded_its_freeze():
+    with open_simulation(*[1] * 7) as simulation:
+        via, *_ = survivors = lose_majority(simulation)
+        order, later_order = create_order(simulation, via), create_order(simulation, via)
+        collect_status(simulation, via, later_order)
         draft = RecoveryDraft(collect_status(simulation, via, order), [])
         with pytest.raises(ConflictError, match="another run"):
             install_draft(simulation, via, draft, order)
@@ -73,7 +88,7 @@ def test_late_order_for_the_longer_branch_does_not_freeze_the_recovered_fleet():
         assert_one_history(simulation, simulation.hosts, expected_hashes)
         assert minority[0].ledger.round < late_order.last_round
 
-        assert collect_status(simulation, majority[0], late_order).plan.frozen == ()
+        assert collect_status(simulation, majority[0], late_order).plan.suspended == ()
 
 
 @pytest.mark.parametrize("absent_index", [0, 4], ids=["abandoned branch", "continuing branch"])
@@ -107,5 +122,5 @@ def test_frozen_survivor_does_not_adopt_the_recovery_of_an_earlier_command():
         simulation.heal_partition(cut_id)
         simulation.run_for(60.0)
 
-        assert source.ledger.timeline_id == order.timeline_id
+        assert source.ledger.timeline_id == order.epoch.timeline_id
         assert not any(host.ledger.timeline_id for host in survivors)

@@ -18,6 +18,7 @@ from hubfleet.provisioning.recovery import RecoveryDraft
 from simulator import Host, Simulation, store
 from simulator.keyring import sign_as_admin
 from simulator.membership import RosterVersion
+from simulator.recovery import create_freeze_order
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 SEED_COUNT = int(os.environ.get("HUBFLEET_RECOVERY_SEED_COUNT", 8))
@@ -39,15 +40,14 @@ def collect_status(simulation, via, order=None):
     return simulation.call_peer(via, request_status)
 
 
-def freeze_survivors(simulation, via):
+def freeze_survivors(simulation, via, clock_offset=0.0):
     preview = RecoveryDraft(collect_status(simulation, via), [])
-    order = preview.create_freeze_order(sign_as_admin)
+    order = create_freeze_order(simulation, preview, clock_offset)
     return RecoveryDraft(collect_status(simulation, via, order), [], preview.recovery_status), order
 
 
-def install_draft(simulation, via, draft, order, clock_offset=0.0):
-    unix_time_ms = int(1000 * (simulation.now + clock_offset))
-    installation = draft.create_installation(order, sign_as_admin, {}, unix_time_ms)
+def install_draft(simulation, via, draft, order):
+    installation = draft.create_installation(order, sign_as_admin, {})
     hosts = tuple(simulation.all_hosts[peer_id] for peer_id in draft.recovery_status.plan.survivors)
     simulation.membership.pending[installation.request.change.data] = RosterVersion(
         hosts, simulation.settings
@@ -56,9 +56,19 @@ def install_draft(simulation, via, draft, order, clock_offset=0.0):
 
 
 def recover_fleet(simulation, via, clock_offset=0.0):
-    draft, order = freeze_survivors(simulation, via)
-    assert install_draft(simulation, via, draft, order, clock_offset) == draft.parent.round + 1
+    draft, order = freeze_survivors(simulation, via, clock_offset)
+    assert install_draft(simulation, via, draft, order) == draft.parent.round + 1
     return draft
+
+
+def is_suspended(host):
+    status = host.get_status()
+    assert not status.suspension_reason or (status.round, status.is_voter) == (None, False)
+    return status.suspension_reason is not None
+
+
+def wait_until_suspended(simulation, hosts, timeout=120):
+    simulation.run_until(lambda: all(map(is_suspended, hosts)), timeout, f"the suspension of {hosts}")
 
 
 def get_vote(host):
@@ -172,7 +182,7 @@ def test_frozen_survivor_ignores_a_returning_majority_across_a_restart():
         simulation.heal_all()
         views = verify_history(simulation, survivors, draft)
         simulation.run_until(lambda: straggler.get_status().is_voter, 60, "the straggler to vote")
-        simulation.run_until(lambda: all(host.get_status().fence_reason for host in lost), 120, "the halt")
+        wait_until_suspended(simulation, lost)
         assert views[draft.parent.round + 1].is_recovered
 
 
@@ -184,16 +194,16 @@ def test_freeze_order_is_refused_unsigned_and_ignored_when_replayed():
         for host in simulation.hosts[3:]:
             host.kill()
         simulation.run_for(20.0)
-        order = RecoveryDraft(collect_status(simulation, survivors[0]), []).create_freeze_order(sign_as_admin)
+        order = create_freeze_order(simulation, RecoveryDraft(collect_status(simulation, survivors[0]), []))
         with pytest.raises(ConflictError):
             collect_status(simulation, survivors[0], msgspec.structs.replace(order, last_round=2**40))
-        assert not any(host.get_status().fence_reason for host in survivors)
+        assert not any(is_suspended(host) or host.get_status().fence_reason for host in survivors)
         draft = recover_fleet(simulation, survivors[0])
         verify_history(simulation, survivors, draft)
 
         assert len(collect_status(simulation, survivors[1], order).plan.unfrozen) == 3
 
-        assert not any(host.get_status().fence_reason for host in survivors)
+        assert not any(is_suspended(host) or host.get_status().fence_reason for host in survivors)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
@@ -242,20 +252,18 @@ def test_recovery_at_a_random_instant_with_crashing_survivors(seed):
                 simulation.call_peer(survivors[0], lambda peer, item=update_id: peer.get_update(item)).state
                 == "committed"
             )
-        simulation.run_until(
-            lambda: all(host.get_status().fence_reason for host in returning), 120, "the halt"
-        )
+        wait_until_suspended(simulation, returning)
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_wiped_member_does_not_adopt_the_rounds_of_a_halted_majority(seed):
+def test_wiped_member_does_not_adopt_the_rounds_of_a_suspended_majority(seed):
     with open_simulation(*[1] * 9, seed=seed) as simulation:
         survivors, lost = simulation.hosts[:4], simulation.hosts[4:]
         simulation.partition(survivors, lost)
         wait_for_rounds(simulation, lost, simulation.history.latest_round + 8)
         draft = recover_fleet(simulation, survivors[0])
         simulation.heal_all()
-        simulation.run_until(lambda: all(host.get_status().fence_reason for host in lost), 120, "the halt")
+        wait_until_suspended(simulation, lost)
         wiped = survivors[-1]
 
         wiped.wipe_disk()
@@ -297,7 +305,7 @@ def test_survivor_that_misses_the_freeze_is_not_removed():
         survivors = lose_majority_of_nine(simulation)
         preview = RecoveryDraft(collect_status(simulation, survivors[0]), [])
         survivors[-1].pause()
-        recovery_status = collect_status(simulation, survivors[0], preview.create_freeze_order(sign_as_admin))
+        recovery_status = collect_status(simulation, survivors[0], create_freeze_order(simulation, preview))
         with pytest.raises(ConflictError, match=f"peer {survivors[-1].name} answered the survey"):
             RecoveryDraft(recovery_status, [], preview.recovery_status)
 

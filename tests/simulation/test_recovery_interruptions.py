@@ -1,5 +1,7 @@
 """Survivors that are blocked in their start, or that fail during the installation of a recovery."""
 
+import asyncio
+
 import pytest
 
 from hubfleet.errors import ConflictError
@@ -39,7 +41,8 @@ def test_survivor_that_cannot_open_its_store_is_not_taken_for_lost(is_hung):
         blocked.set_extra_disk_latency(0.0)
         simulation.run_for(300.0)
         draft = recover_fleet(simulation, stale[0])
-        assert draft.parent.round >= last_round and draft.edit.removed == [4, 5, 6]
+        assert draft.parent.round >= last_round and draft.recovery_status.plan.survivors == [0, 1, 2, 3]
+        assert not draft.edit.removed  # A quorum has answered.
         verify_history(simulation, survivors, draft)
 
 
@@ -65,20 +68,26 @@ def interrupt_installation(simulation):
 
 
 def crash_after_parent(simulation, source):
-    """Return the round of the proposal that source has saved."""
+    """Return the round of the proposal whose record source has stored, without that of the recovery."""
     assert get_vote(source)
     draft, order = freeze_survivors(simulation, source)
-    state, voted_round = source.peer.components.state, draft.parent.round
+    round_store, voted_round = source.peer.components.store, draft.parent.round
+    save_commits = round_store.save_commits
 
-    def cut_power_after_parent():
-        if state.saved.acceptor.round > voted_round:
+    async def cut_power_after_parent(commits):
+        await save_commits([commit for commit in commits if commit.round <= voted_round])
+        if round_store.has_record(voted_round):
             simulation.scheduler.call_later(0, source.lose_power)
+            await asyncio.Future()
 
-    state.changed.subscribe(cut_power_after_parent)
+    round_store.save_commits = cut_power_after_parent
     installation = draft.create_installation(order, sign_as_admin, {})
     simulation.operator._on_roster_changed = lambda host: None
+    cut_id = simulation.partition([source], simulation.list_other_hosts([source]))
     source.loop.spawn_task(install_recovery(source.peer.components, installation), "installation")
     simulation.run_for(10.0)
+    simulation.heal_partition(cut_id)
+    assert not source.is_running and store.has_durable_record(source.disk.files, voted_round)
     return voted_round
 
 
@@ -98,15 +107,18 @@ def test_returning_majority_does_not_adopt_the_voted_round_of_an_unfinished_reco
         restart_survivors(simulation, [source, returning])
         simulation.run_for(30.0)
 
-        assert source.ledger.round == voted_round
-        assert returning.ledger.round == voted_round - 1
+        assert source.ledger.round == returning.ledger.round == voted_round - 1
+        assert get_vote(source) and not source.peer.components.store.has_record(voted_round)
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_voted_round_of_an_unfinished_recovery_is_no_fork_after_the_state_file_is_deleted(seed):
+@pytest.mark.parametrize(
+    "remedy", ["recover through the source", "recover through the majority", "delete state"]
+)
+def test_voted_round_of_an_unfinished_recovery_is_no_fork(seed, remedy):
     with open_simulation(*[1] * 7, seed=seed) as simulation:
         source, others, voted_round = interrupt_installation(simulation)
-        voted_hash = source.ledger.record.hash
+        voted_hash = source.peer.components.state.saved.acceptor.vote.record_hash
         restart_survivors(simulation, others[2:])
         wait_for_rounds(simulation, others[2:], voted_round + 2)
         assert others[2].ledger.is_conflicting(voted_round, voted_hash)
@@ -115,11 +127,13 @@ def test_voted_round_of_an_unfinished_recovery_is_no_fork_after_the_state_file_i
             host.start()
         simulation.run_for(30.0)
 
-        with pytest.raises(ConflictError, match=f"{source.name}.* stay frozen .* delete only its data/state"):
-            recover_fleet(simulation, others[2])
-        for host in frozen:
-            delete_state_file(host)
-            host.start()
+        if remedy == "delete state":
+            for host in frozen:
+                delete_state_file(host)
+                host.start()
+        else:
+            draft = recover_fleet(simulation, source if "source" in remedy else others[2])
+            assert draft.parent.round >= voted_round + 2 and not draft.edit.removed
 
         simulation.run_until(
             lambda: all(host.get_status().is_voter for host in frozen), 300, "the end of the fences"

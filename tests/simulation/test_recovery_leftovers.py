@@ -3,18 +3,17 @@
 import pytest
 
 from hubfleet.api.recovery_client import RecoveryClient
-from hubfleet.errors import ConflictError
 from hubfleet.ledger.roster import Settings
 from hubfleet.peer.recovery_status import collect_recovery_status
 from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.provisioning.validation import InventoryRow, compute_staleness_limit
 from simulator import Simulation, store
+from simulator.recovery import create_freeze_order
 from tests.simulation.test_recovery import (
     collect_status,
     freeze_survivors,
     open_simulation,
     recover_fleet,
-    sign_as_admin,
     verify_history,
     wait_for_rounds,
 )
@@ -68,7 +67,7 @@ def test_update_state_does_not_depend_on_a_missing_round_that_did_not_include_it
         assert (view.state, view.round) == ("committed", round_number)
 
 
-def test_frozen_peers_keep_their_updates_through_the_remedy_that_the_refusal_names():
+def test_frozen_peers_keep_their_updates_through_the_repeated_command():
     with open_simulation(3, 2, 2) as simulation:
         frozen, others = simulation.hosts[:3], simulation.hosts[3:]
         for host in others:
@@ -80,16 +79,10 @@ def test_frozen_peers_keep_their_updates_through_the_remedy_that_the_refusal_nam
         simulation.wait_for_round(simulation.history.latest_round + 2, others)
         restart_survivors(simulation, simulation.hosts)
 
-        with pytest.raises(ConflictError, match=r"p0, p1, p2 .*delete only its data/state"):
-            RecoveryDraft(collect_status(simulation, others[0]), [])
-        for host in frozen:
-            host.kill()
-            files = host.disk.files
-            host.restore_disk(
-                {path: files.read_durable(path) for path in files.get_files() if path != store.STATE_PATH}
-            )
-            host.start()
+        assert all("run the command again" in host.get_status().suspension_reason for host in frozen)
+        draft = recover_fleet(simulation, frozen[0])
 
+        assert (draft.edit.removed, draft.is_history_complete) == ([], True)
         wait_for_rounds(simulation, simulation.hosts, simulation.history.latest_round + 4)
         views = [
             simulation.call_peer(others[0], lambda peer, key=key: peer.get_update(key)) for key in update_ids
@@ -139,7 +132,7 @@ def test_damaged_rounds_of_every_page_are_still_listed_after_the_freeze(monkeypa
         preview = client.get_verified_recovery_status(remaining_counts.append)
         restart_survivors(simulation, survivors)  # A start indexes the damaged files again.
         rows = [InventoryRow("new", "s0", "new:7000")]
-        order = RecoveryDraft(preview, rows).create_freeze_order(sign_as_admin)
+        order = create_freeze_order(simulation, RecoveryDraft(preview, rows))
         plan = RecoveryDraft(collect_status(simulation, via, order), rows, preview).recovery_status.plan
 
         assert len(remaining_counts) > 1

@@ -1,24 +1,48 @@
-"""Of two recoveries that do not know of each other, the later command counts, whatever their round numbers."""
+"""Of two recoveries that do not know of each other, the higher epoch counts, and one more command corrects that."""
 
 import pytest
 
-from hubfleet.context import encode_proof
-from hubfleet.ledger.change import CommittedChange, apply_changes, sign_change
-from hubfleet.ledger.roster import Timeline
-from simulator.keyring import sign_as_admin
-from tests.simulation.test_membership import commit_change, run_fleet, run_rounds
-from tests.simulation.test_recovery import open_simulation, recover_fleet, wait_for_rounds
-from tests.simulation.test_recovery_halts import wait_until_halted
+from hubfleet.errors import ConflictError
+from hubfleet.ledger.epoch import FIRST_EPOCH
+from hubfleet.provisioning.admin_record import AdminRecord
+from hubfleet.provisioning.recovery import RecoveryDraft
+from tests.simulation.test_membership import commit_change, run_rounds
+from tests.simulation.test_recovery import (
+    collect_status,
+    is_suspended,
+    open_simulation,
+    recover_fleet,
+    wait_for_rounds,
+    wait_until_suspended,
+)
 from tests.simulation.test_recovery_survivors import commit_without, restart_survivors
 
 
 def allow_several_histories(simulation):
     """This callback assumes a single history of roster changes."""
     simulation.start_callbacks.remove(simulation.operator._watch_roster)
+    simulation.operator._on_roster_changed = lambda host: None  # For the running processes.
 
 
-def is_halted(host):
-    return host.peer.components.context.is_halted
+def wait_until_voting(simulation, hosts):
+    simulation.run_until(
+        lambda: all(host.is_running and host.get_status().is_voter for host in hosts), 300, f"{hosts} to vote"
+    )
+    wait_for_rounds(simulation, hosts, hosts[0].ledger.round + 3)
+
+
+def correct_recovery(simulation, members):
+    """Continue the history of members, which a recovery by other peers has suspended, and require that it is whole."""
+    wait_until_suspended(simulation, members)
+    ledger = max((host.ledger for host in members), key=lambda item: item.round)
+    preview = RecoveryDraft(collect_status(simulation, members[0]), [])
+    with pytest.raises(ConflictError, match=r"a later recovery has taken effect.*--abandon-newer-history"):
+        preview.check_history_is_newest(AdminRecord())
+
+    draft = recover_fleet(simulation, members[0])
+
+    assert not draft.edit.removed and draft.parent.find_record_hash(ledger.round) == ledger.record.hash
+    wait_until_voting(simulation, members)
 
 
 def recover_two_sites(simulation, first_clock_offset=0.0):
@@ -46,49 +70,41 @@ def restart_wiped_member(simulation, wiped, reachable_hosts):
     simulation.heal_all()
 
 
-@pytest.mark.parametrize("first_clock_offset", [0.0, 3600.0])
-def test_abandoned_recovery_does_not_halt_the_members_of_a_later_one(first_clock_offset):
-    with open_simulation(3, 4, 2) as simulation:
-        abandoned, (*members, wiped) = recover_two_sites(simulation, first_clock_offset)
-
-        restart_wiped_member(simulation, wiped, abandoned[:1])
-        simulation.run_for(120.0)
-
-        assert not any(map(is_halted, members))
-        wait_for_rounds(simulation, members, members[0].ledger.round + 3)
-
-
-@pytest.mark.xfail(strict=True, reason="a wiped store cannot know that a later recovery has kept its peer")
 def test_wiped_member_rejoins_after_meeting_a_peer_of_an_abandoned_recovery():
     with open_simulation(3, 4, 2) as simulation:
-        abandoned, (*_, wiped) = recover_two_sites(simulation)
+        abandoned, (*members, wiped) = recover_two_sites(simulation)
+        epoch = members[0].ledger.epoch
+        suspensions = []
+        for host in members:
+            host.peer.components.context.epoch_changed.subscribe(lambda host=host: suspensions.append(host))
 
         restart_wiped_member(simulation, wiped, abandoned[:1])
-        simulation.run_for(120.0)
 
-        assert not is_halted(wiped)
+        wait_until_voting(simulation, [*members, wiped])
+        assert wiped.ledger.epoch == epoch and not suspensions
 
 
-@pytest.mark.parametrize(
-    "is_wiped",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a lost majority gets the same proof from a member"
-            ),
-        ),
-    ],
-)
-def test_recovery_by_removed_peers_does_not_halt_the_fleet_through_a_member(is_wiped):
+def test_abandoned_recovery_with_a_clock_ahead_stops_the_fleet_until_one_more_command():
+    with open_simulation(3, 4, 2) as simulation:
+        abandoned, (*members, wiped) = recover_two_sites(simulation, first_clock_offset=3600.0)
+
+        restart_wiped_member(simulation, wiped, abandoned[:1])
+
+        correct_recovery(simulation, [*members, wiped])
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_recovery_by_removed_peers_stops_the_fleet_only_until_one_more_command(is_wiped):
     with open_simulation(3, 5) as simulation:
         removed, (*members, bridge) = simulation.hosts[:3], simulation.hosts[3:]
         commit_without(simulation, removed, 2)
         commit_change(simulation, members[0], removed=removed, skips_drain=True)
         run_rounds(simulation, 1)
+        record = AdminRecord.from_ledger(members[0].ledger)
         allow_several_histories(simulation)
         restart_survivors(simulation, removed)
+        with pytest.raises(ConflictError, match="the admin directory has seen roster version 1"):
+            RecoveryDraft(collect_status(simulation, removed[0]), []).check_history_is_newest(record)
         recover_fleet(simulation, removed[0])
         if is_wiped:
             bridge.wipe_disk()
@@ -99,33 +115,42 @@ def test_recovery_by_removed_peers_does_not_halt_the_fleet_through_a_member(is_w
             host.start()
         simulation.run_for(120.0)
 
-        assert list(filter(is_halted, members)) == []
+        if is_wiped:
+            correct_recovery(simulation, [*members, bridge])
+        else:  # No peer of either side dials one of the other.
+            wait_until_voting(simulation, [*members, bridge])
+            assert bridge.ledger.epoch == FIRST_EPOCH
 
 
-def test_recovery_that_continues_one_by_removed_peers_halts_no_later_member():
-    with run_fleet(*[1] * 7, spares=(0,), is_audited=False) as simulation:
-        removed, staying = simulation.hosts[:3], simulation.hosts[3:]
-        (late,), roster = simulation.operator.list_spares(), staying[0].ledger.roster
-        commit_change(simulation, staying[0], removed=removed)
-        commit_change(simulation, staying[0], added_count=1)
-        run_rounds(simulation, 1)
-        recoveries = []
-        for number, removed_ids in ((1, tuple(host.id for host in staying)), (2, ())):
-            timeline = Timeline(bytes([number]) * 16, number)
-            recoveries.append(
-                sign_change(roster, number - 1, sign_as_admin, removed=removed_ids, timeline=timeline)
-            )
-            roster = apply_changes(roster, [CommittedChange(number, recoveries[-1])])
+@pytest.mark.parametrize("rounds_apart", [0, 6])
+def test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss(rounds_apart):
+    with open_simulation(3, 5) as simulation:
+        minority, majority = simulation.hosts[:3], simulation.hosts[3:]
+        allow_several_histories(simulation)
+        simulation.partition(minority, majority)
+        simulation.run_for(30.0)
+        draft = recover_fleet(simulation, minority[0])
+        wait_for_rounds(simulation, minority, draft.parent.round + 1 + rounds_apart)
+        simulation.heal_all()
+        wait_until_suspended(simulation, majority)
+        update_ids = simulation.call_peer(majority[0], lambda peer: peer.list_held_updates())
+        simulation.run_until(
+            lambda: "locked out" in majority[0].get_status().suspension_reason, 60, "a denial"
+        )
 
-        async def show_proof(peer):
-            peer.components.context.messenger.admission.on_unknown_proof(encode_proof(recoveries))
+        correct_recovery(simulation, majority)
 
-        simulation.call_peer(late, show_proof)
+        wait_until_voting(simulation, simulation.hosts)
+        assert len({host.ledger.epoch for host in simulation.hosts}) == 1
+        assert not any(host.get_status().denial_reason or is_suspended(host) for host in simulation.hosts)
+        for update_id in update_ids:
+            view = simulation.call_peer(majority[0], lambda peer, item=update_id: peer.get_update(item))
+            assert view.state == "committed"
+        view = simulation.call_peer(majority[0], lambda peer: peer.get_round(majority[0].ledger.round))
+        assert view.updates
 
-        assert not is_halted(late)
 
-
-def test_recovered_majority_halts_for_a_later_recovery_in_a_lower_round():
+def test_recovered_majority_is_suspended_by_a_later_recovery_in_a_lower_round():
     with open_simulation(3, 6) as simulation:
         survivors, lost = simulation.hosts[:3], simulation.hosts[3:]
         backups = [host.create_backup() for host in survivors]
@@ -146,4 +171,4 @@ def test_recovered_majority_halts_for_a_later_recovery_in_a_lower_round():
         for host in lost:
             host.start()
 
-        wait_until_halted(simulation, lost)
+        wait_until_suspended(simulation, lost)

@@ -7,7 +7,7 @@ import socket
 import uvloop
 
 from hubfleet.provisioning.credentials import CertificateAuthority
-from hubfleet.transport.admission import Access
+from hubfleet.transport.admission import LOWEST_EPOCH, Access
 from hubfleet.transport.tls import TlsNetwork
 from hubfleet.transport.tls_identity import create_context
 
@@ -40,6 +40,9 @@ class Endpoint:
 class PermissiveDirectory:
     """An admission.MemberDirectory that accepts every certificate, with every peer at address."""
 
+    ledger_epoch = installed_epoch = LOWEST_EPOCH
+    is_suspended = False
+
     def __init__(self, address):
         self.address = address
 
@@ -52,7 +55,7 @@ class PermissiveDirectory:
     def get_name(self, peer_id):
         return str(peer_id)
 
-    def get_removal_proof(self, peer_id, includes_removal):
+    def get_removal_proof(self, peer_id):
         return b""
 
     def is_in_site(self, peer_id):

@@ -325,8 +325,8 @@ class Transfers:
 
     def _check_branch(self) -> None:
         """Rule S11: on another branch, the same base round is another model."""
-        if self._context.is_stopped_by_fork:
-            raise RefusedError(f"peer {self._context.peer_id} is stopped by a fork")
+        if self._context.is_stopped:
+            raise RefusedError(f"peer {self._context.peer_id} is suspended, or stopped by a fork")
 
     async def _get_branch_id(self, base_round: int) -> bytes:
         """Wait up to heartbeat_interval for the commit of base_round, which may be in transit. Raises RefusedError."""

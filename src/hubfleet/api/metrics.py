@@ -68,6 +68,7 @@ class PeerMetrics(Collector):
                 "1 if this peer knows of a fork that no recovery has settled.",
                 status.fork is not None,
             ),
+            ("suspended", "1 if this peer waits for a recovery.", status.suspension_reason is not None),
             ("is_voter", "1 if this peer votes.", status.is_voter),
             ("fenced", "1 if the store is fenced.", status.fence_reason is not None),
             (

@@ -1,5 +1,6 @@
 """The recover command: continue one branch of a fork, or the history of a majority that is lost for good."""
 
+import secrets
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -9,7 +10,7 @@ import typer
 
 from hubfleet.api.parameters import MAX_ROUND_NUMBER
 from hubfleet.api.recovery_client import RecoveryClient
-from hubfleet.cli.changes import AdminDirectoryOption, OutputOption, open_admin_directory
+from hubfleet.cli.changes import AdminDirectoryOption, OutputOption, open_admin_directory, save_observation
 from hubfleet.cli.common import (
     JsonOption,
     PeerDirectoryOption,
@@ -18,10 +19,11 @@ from hubfleet.cli.common import (
     print_json,
     print_warning,
 )
+from hubfleet.distribution.round_store import ABANDONED_DIRECTORY
 from hubfleet.ledger.roster import Roster, compute_quorum_size
-from hubfleet.peer.recovery_plan import ForkPlan
-from hubfleet.peer.rejoin import ABANDONED_DIRECTORY
+from hubfleet.peer.recovery_plan import TIMELINE_ID_BYTES, ForkPlan
 from hubfleet.provisioning.admin import AdminDirectory
+from hubfleet.provisioning.admin_record import AdminRecord, read_record
 from hubfleet.provisioning.enrolment import Enrolment
 from hubfleet.provisioning.inventory import read_inventory
 from hubfleet.provisioning.recovery import RecoveryDraft
@@ -46,9 +48,13 @@ def recover_fleet(
     skips_verification: Annotated[
         bool, typer.Option("--skip-verification", help="Do not hash the old rounds, which can take hours.")
     ] = False,
+    abandons_newer_history: Annotated[
+        bool,
+        typer.Option("--abandon-newer-history", help="Recover although a later roster or recovery is known."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Continue this peer's history after a fork, or with the running peers after a majority is lost for good."""
+    """Continue this peer's history after a fork, a suspension, or the loss of a majority for good."""
     rows = read_inventory(inventory, is_partial=True) if inventory else []
     client = RecoveryClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
     admin = open_admin_directory(admin_directory, peer_directory)
@@ -56,6 +62,8 @@ def recover_fleet(
         draft = RecoveryDraft(client.get_recovery_status(MAX_ROUND_NUMBER), rows)
     else:
         draft = RecoveryDraft(client.get_verified_recovery_status(_print_progress), rows)
+    if not abandons_newer_history:
+        draft.check_history_is_newest(read_record(admin.path))
     directories: list[Path] = []
     if is_confirmed:
         output_directory = output_directory or admin.default_output_directory
@@ -78,7 +86,10 @@ def _run_recovery(
     output_directory: Path,
 ) -> tuple[RecoveryDraft, list[Path]]:
     Enrolment(admin, preview.parent, preview.edit.added, output_directory)  # Fails before anything is frozen.
-    order, enrolment = preview.create_freeze_order(admin.sign), None
+    min_generation = max(time.time_ns() // 10**6, read_record(admin.path).last_generation + 1)
+    order = preview.create_freeze_order(admin.sign, min_generation, secrets.token_bytes(TIMELINE_ID_BYTES))
+    save_observation(admin, AdminRecord(order.epoch.generation))
+    enrolment = None
     try:
         draft = RecoveryDraft(client.freeze_survivors(order), rows, preview.recovery_status)
         key_generations = {}
@@ -86,13 +97,13 @@ def _run_recovery(
             enrolment = Enrolment(admin, draft.parent, added, output_directory)
             enrolment.write_directories([member for member in draft.members if member.id in added])
             key_generations = dict.fromkeys(added, enrolment.key_generation)
-        unix_time_ms = time.time_ns() // 10**6
-        client.install_recovery(draft.create_installation(order, admin.sign, key_generations, unix_time_ms))
+        client.install_recovery(draft.create_installation(order, admin.sign, key_generations))
     except BaseException:
         print_diagnostic("The recovery is unfinished, and survivors may be frozen. Run the command again.")
         if enrolment:
             print_diagnostic(f"If it took effect, the new directories are in {enrolment.pending_directory}.")
         raise
+    save_observation(admin, AdminRecord(newest_roster=(order.epoch, draft.parent.roster.version + 1)))
     return draft, enrolment.publish_directories(print_warning) if enrolment else []
 
 
@@ -108,6 +119,7 @@ def _build_report(draft: RecoveryDraft, is_recovered: bool, directories: Sequenc
         "unverified_round_count": len(plan.unverified_rounds),
         "survivors": [roster.get_name(peer_id) for peer_id in plan.survivors if peer_id in roster.by_id],
         "removed": list(map(roster.get_name, (*draft.edit.removed, *plan.leaving))),
+        "suspended": list(map(roster.get_name, plan.suspended)),
         "added": [row.name for row in draft.edit.added.values()],
         "directories": list(map(str, directories)),
         "fork": plan.fork
@@ -128,6 +140,10 @@ def _describe_recovery(
         f"Survivors: {draft.survivor_count} of {len(parent.roster.members)} members. "
         f"The latest round that they know to be committed is {plan.committed_round}."
     )
+    if plan.suspended:
+        yield f"Suspended until this recovery: {_format_list(sorted(parent.roster.list_names(plan.suspended)))}."
+    if plan.installed_epoch > parent.epoch:
+        yield "Abandoned: a later recovery that the survivors know of, with all of its rounds."
     if plan.fork:
         yield from _describe_fork(plan.fork, plan.survivors, parent.roster)
     if plan.voted_record_hash:
@@ -139,7 +155,7 @@ def _describe_recovery(
         )
     if not draft.is_history_complete and draft.survivor_count < len(parent.roster.members):
         yield f"Any round after {parent.round} that only the lost peers know of is abandoned."
-    if plan.model_round != parent.round:
+    if plan.model_round != plan.committed_round + bool(plan.voted_record_hash):
         yield (
             f"No survivor holds the model of round {parent.round}. Training continues from that of round "
             f"{plan.model_round}, without the updates of the rounds after it."
@@ -151,6 +167,9 @@ def _describe_recovery(
     if edit.removed:
         names = [parent.roster.get_name(peer_id) for peer_id in edit.removed]
         yield f"Lost, and locked out for good: {_format_list(names)}."
+    elif absent := set(parent.roster.by_id).difference(plan.survivors):
+        names = sorted(parent.roster.list_names(absent))
+        yield f"Absent, and still members: {_format_list(names)}. `hubfleet members remove` removes lost ones."
     if (max_staleness := edit.settings.max_staleness) != parent.roster.settings.max_staleness:
         yield f"--max-staleness falls to {max_staleness}, which is the limit with the new peers."
     if edit.settings.acknowledgement != parent.roster.settings.acknowledgement:
@@ -161,10 +180,10 @@ def _describe_recovery(
         yield f"The fleet would continue at round {parent.round + 1} with {roster}."
         if plan.fork:
             yield "To keep another branch instead, give the --peer-directory of a peer that is on it."
-        if plan.committed_round == 0 and edit.removed:
-            yield "If no peer has ever trained, `hubfleet start` begins without locking out the absent peers."
+        if plan.committed_round == 0 and draft.survivor_count < len(parent.roster.members):
+            yield "If no peer has ever trained, `hubfleet start` begins without a recovery."
         condition = "the lost peers are gone for good, and not only cut off"
-        yield f"Nothing has changed. If {'this is right' if plan.fork and not edit.removed else condition}, add --yes."
+        yield f"Nothing has changed. If {condition if edit.removed else 'this is right'}, add --yes."
         return
     yield f"Recovered: the fleet continues at round {parent.round + 1} with {roster}."
     for path in directories:
@@ -178,12 +197,13 @@ def _describe_fork(fork: ForkPlan, survivors: Sequence[int], roster: Roster) -> 
         return _format_list(sorted(map(roster.get_name, peer_ids)))
 
     continuing = set(survivors).difference(fork.rejoining)
-    yield f"The history has forked in round {fork.first_round}. That of {format_names(continuing)} continues."
+    if fork.first_round:
+        yield f"The history has forked in round {fork.first_round}. That of {format_names(continuing)} continues."
     if fork.rejoining:
+        rounds = f"rounds {fork.first_round} to" if fork.first_round else "the differing rounds up to"
         yield (
-            f"Abandoned, with their updates and roster changes: rounds {fork.first_round} to "
-            f"{fork.last_abandoned_round} of {format_names(fork.rejoining)}. These boxes move them to "
-            f"data/{ABANDONED_DIRECTORY}/, and rejoin."
+            f"Abandoned, with their updates and roster changes: {rounds} {fork.last_abandoned_round} of "
+            f"{format_names(fork.rejoining)}. These boxes move them to data/{ABANDONED_DIRECTORY}/, and rejoin."
         )
     if fork.unreachable:
         yield (

@@ -3,6 +3,8 @@
 import logging
 import math
 
+from msgspec.structs import replace
+
 from hubfleet.consensus.model_holder import ModelHolder
 from hubfleet.consensus.quorum_read import QuorumRead
 from hubfleet.consensus.quorum_read_tally import Answer, QuorumReadResult, StoreKind
@@ -14,7 +16,7 @@ from hubfleet.consensus.registry import (
     get_listed_peers,
     is_unfounded,
 )
-from hubfleet.consensus.state import DurableState, Fence
+from hubfleet.consensus.state import DurableState
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.roster import PeerId
@@ -66,7 +68,7 @@ class StartupCatchUp:
             and state.storage_error is None
             and not state.has_unsynced_copy
             and self._context.is_enrolled
-            and not self._context.is_stopped_by_fork
+            and not self._context.is_stopped
         )
 
     @property
@@ -117,7 +119,7 @@ class StartupCatchUp:
     def may_found(self) -> bool:
         """Whether an order of `hubfleet start` can claim this store, if it is unused or fenced."""
         is_founder = has_bit(get_founders(self._context.ledger), self._context.peer_id)
-        return is_founder and self.is_unfounded and self._context.awaited_timeline_id is None
+        return is_founder and self.is_unfounded and not self._context.is_suspended
 
     def is_quorum_read_recent(self) -> bool:
         return get_time() - self._quorum_read_time < 2 * self._context.settings.failure_timeout
@@ -133,10 +135,13 @@ class StartupCatchUp:
             if not self._is_outdated(result):
                 return
 
-    def set_fence(self, reason: str) -> None:
+    def repeat_quorum_read(self) -> None:
         self.has_read_quorum = False
         self.quorum_read.ask_again()
-        self._state.set_fence(reason)
+
+    def set_fence(self, reason: str, timeline_id: bytes = b"") -> None:
+        self.repeat_quorum_read()
+        self._state.set_fence(reason, timeline_id)
 
     def claim_as_founder(self) -> None:
         """Claim the store for `hubfleet start`. The order asserts that a fenced one has no vote to forget."""
@@ -174,7 +179,7 @@ class StartupCatchUp:
 
     def _get_store_kind(self, registry: Registry) -> StoreKind | None:
         state, saved = self._state, self._state.saved
-        if state.fence:
+        if state.fence or self._context.is_suspended:
             return StoreKind.FENCED
         if state.is_claim_saved and saved and saved.registry.includes(registry, self._context.ledger):
             return StoreKind.INTACT
@@ -283,13 +288,12 @@ class StartupCatchUp:
             state.set_held(held)
         fence = state.fence
         if fence and fence.highest_round is not None and fence.roster_version < ledger.roster.version:
-            state.fence = Fence(fence.reason)
+            state.fence = replace(fence, highest_round=None)
             state.request_save()
-        if result is None or ledger.round < result.committed_round:
+        if result is None or ledger.round < result.committed_round or context.is_suspended:
             return
         if self._is_outdated(result) or not self._is_sufficient(result):
-            self.has_read_quorum = False
-            self.quorum_read.ask_again()
+            self.repeat_quorum_read()
             self.changed.notify()
             return
         if state.is_unused or state.incarnation is None:
@@ -325,7 +329,9 @@ class StartupCatchUp:
             self.has_read_quorum, self._quorum_read_time = True, get_time()
             # Keep a stored H: the peer has not voted since, and a new H at each restart could keep it fenced.
             if state.fence and state.fence.highest_round is None:
-                state.fence = Fence(state.fence.reason, result.highest_round, result.roster_version)
+                state.fence = replace(
+                    state.fence, highest_round=result.highest_round, roster_version=result.roster_version
+                )
             state.request_save()
             self.changed.notify()
         fence, held_round = state.fence, state.saved_held_round

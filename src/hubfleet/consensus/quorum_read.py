@@ -132,11 +132,7 @@ class QuorumRead:
         while True:
             await self._progress.wait_until(self._list_waiting_nonces)
             await self.changed.wait(context.heartbeat_interval * context.rng.uniform(0.02, 0.15))
-            if (
-                self._list_waiting_nonces()
-                and not self.get_running_request()
-                and not context.is_stopped_by_fork
-            ):
+            if self._list_waiting_nonces() and not self.get_running_request() and not context.is_stopped:
                 await self._run_as_origin()
 
     async def _run_as_origin(self) -> None:
@@ -147,7 +143,7 @@ class QuorumRead:
         self._next_nonces = set()
         sequence, result = 0, None
         # A read of a stopped branch never ends. It would cross each new link and preempt the other branch's read.
-        while self._own_id == read_id and not context.is_stopped_by_fork:
+        while self._own_id == read_id and not context.is_stopped:
             sequence += 1
             generation = self._generation
             live_count = self.live_peers.get_bitmap(get_time()).bit_count()

@@ -22,7 +22,8 @@ from hubfleet.distribution.round_store import (
     compute_disk_timeout,
 )
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.change import CommittedChange, apply_legacy_changes
+from hubfleet.ledger.change import CommittedChange, SignedChange, apply_legacy_changes
+from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.fork import Branches
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.ledger import Ledger, Snapshot
@@ -56,6 +57,8 @@ FIRST_MARKING_STORE_VERSION = 3
 FIRST_ACTIVATING_STORE_VERSION = 4
 LAST_PORTABLE_STORE_VERSION = 4
 """Up to this version, a command could prepare a store so that a copy of it started without a fence."""
+LEGACY_FREEZE_REASON = "frozen by"
+"""Up to store version 4, a freeze replaced any fence with one whose reason starts with this."""
 MAX_UNSAVED_COMMIT_COUNT = 4
 
 
@@ -67,6 +70,9 @@ class Fence(msgspec.Struct, frozen=True):
     """H, once a quorum read has shown it. The fence ends when the peer holds round H + 1."""
     roster_version: int = 0
     """The roster that the quorum read was counted against. H does not outlive it."""
+    timeline_id: bytes = b""
+    """The recovery whose freeze order has found this fence. No earlier store can have voted in it, so it ends the
+    fence. A restored copy of this store gets another fence."""
 
 
 class State(msgspec.Struct, frozen=True):
@@ -81,6 +87,7 @@ class State(msgspec.Struct, frozen=True):
     acceptor: Acceptor
     held_round: int
     awaited_timeline_id: bytes | None = msgspec.field(default=None, name="awaited_lineage_id")
+    """Only up to store version 4: the peer was frozen for this recovery, or halted by another."""
     branches: Branches = ()
     first_abandoned_round: int | None = None
     """Set from learning that a recovery abandoned snapshot, until the files of those rounds are moved aside."""
@@ -92,7 +99,10 @@ class State(msgspec.Struct, frozen=True):
     claim_id: int | None = None
     """Set from the claim or migration of a store of incarnation 0 until its first activation."""
     halt_proof: bytes = b""
-    """The Denied.proof with the recovery that has halted this peer."""
+    """Only in store version 4: the encoded list of signed changes that had halted this peer."""
+    installed_recovery: SignedChange | None = None
+    """None if it is the latest recovery of snapshot."""
+    frozen_epoch: Epoch = FIRST_EPOCH
 
 
 def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
@@ -139,7 +149,6 @@ class DurableState:
         self.saved_held: Commit | None = None
         """The latest held round that the state file names. A store restored from before that write is fenced."""
         self.first_abandoned_round: int | None = None
-        self.halt_proof = b""
         self.storage_error: str | None = None
         self.space_error_count = 0
         """How many of the reported errors were for a lack of space."""
@@ -214,18 +223,33 @@ class DurableState:
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
         if not state.is_unused and (state.claim_id or state.is_activated or state.incarnation != 0):
             self.claim_id = state.claim_id
-        self.halt_proof = state.halt_proof
         if state.fence is None and (
             state.incarnation is None or (state.incarnation and not state.is_activated)
         ):
             self.unregistered_round = ledger.round
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
-        self.held_round, context.awaited_timeline_id = state.held_round, state.awaited_timeline_id
+        self.held_round = state.held_round
         context.branches, self.first_abandoned_round = state.branches, state.first_abandoned_round
+        self._load_epochs(state)
         if not is_original:
             self._fence_lost_store("the store is a restored copy")
         return not is_original
+
+    def _load_epochs(self, state: State) -> None:
+        context = self._context
+        context.frozen_epoch = state.frozen_epoch
+        proof = msgspec.msgpack.decode(state.halt_proof, type=list[SignedChange]) if state.halt_proof else []
+        for signed in filter(None, (state.installed_recovery, *proof)):
+            context.install_recovery(signed)
+        if state.awaited_timeline_id is not None and not context.is_suspended:
+            context.frozen_epoch = (
+                context.ledger.epoch.get_successor()
+            )  # That recovery's generation is unknown.
+            if self.fence and self.fence.reason.startswith(LEGACY_FREEZE_REASON):
+                self.fence = Fence(
+                    "the store was frozen before the upgrade", timeline_id=state.awaited_timeline_id
+                )
 
     @contextmanager
     def refuse_failed_migration(self) -> Iterator[None]:
@@ -250,7 +274,7 @@ class DurableState:
         return msgspec.structs.replace(
             state,
             snapshot=self._context.ledger.to_snapshot(),
-            fence=state.fence and Fence(state.fence.reason),
+            fence=state.fence and msgspec.structs.replace(state.fence, highest_round=None),
             acceptor=self.acceptor,
             held_round=-1,
             branches=(),
@@ -279,11 +303,11 @@ class DurableState:
         except FileNotFoundError:
             raise CorruptionError(f"the file {path!r} is missing") from None
 
-    def set_fence(self, reason: str) -> None:
+    def set_fence(self, reason: str, timeline_id: bytes = b"") -> None:
         logger.warning("fenced: %s", reason)
         if self.is_unused:
             self.is_unused, self.incarnation = False, None
-        self.fence, self._is_fence_saved = Fence(reason), False
+        self.fence, self._is_fence_saved = Fence(reason, timeline_id=timeline_id), False
         self.request_save()
         self.changed.notify()
 
@@ -383,14 +407,14 @@ class DurableState:
             ledger.to_snapshot(ledger.ancestry.tail_round),
             self.acceptor,
             self.held_round,
-            context.awaited_timeline_id,
-            context.branches,
-            self.first_abandoned_round,
+            branches=context.branches,
+            first_abandoned_round=self.first_abandoned_round,
             incarnation=self.incarnation,
             registry=self.registry,
             is_activated=self.is_activated,
             claim_id=self.claim_id,
-            halt_proof=self.halt_proof,
+            installed_recovery=context.installed_recovery if context.installed_epoch > ledger.epoch else None,
+            frozen_epoch=context.frozen_epoch,
         )
 
         if saves_commits:

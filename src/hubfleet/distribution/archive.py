@@ -285,7 +285,7 @@ class Archive:
         return (
             self._is_left_to_holders(round_number)
             and self._holders.has_quorum_contact()
-            and self._context.awaited_timeline_id is None
+            and not self._context.is_suspended
             and round_number not in self._store.archived_rounds
             and round_number < self._store.get_published_round()
             and not self._disseminator.server.is_being_served(round_number)

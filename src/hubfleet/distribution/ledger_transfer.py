@@ -83,7 +83,6 @@ class LedgerTransfer:
         self._unproven_round: int | None = None
         context.messenger.serve(GetLedger, self._serve_ledger)
         context.messenger.admission.on_unknown_peer = self._ask_unknown_peer
-        context.messenger.admission.first_request_name = GetLedger.__name__
 
     @property
     def is_ancestry_unproven(self) -> bool:
@@ -179,7 +178,7 @@ class LedgerTransfer:
                 ledger.round,
                 UNPROVEN_DIRECTORY,
             )
-        elif self._context.awaited_timeline_id not in later.recoveries:
+        elif self._context.frozen_epoch.timeline_id not in later.recoveries:
             raise RefusedError(f"peer {source.peer_id} reaches no record that proves round {ledger.round}")
 
     async def _ask_unknown_peer(self, channel: Channel) -> None:
@@ -205,7 +204,7 @@ class LedgerTransfer:
             raise RefusedError("another branch of the history has a quorum")
         is_near = ledger.round - request.known_round <= MAX_STEPPED_ROUND_COUNT and not request.must_skip
         if (timeline := ledger.roster.timeline) and timeline.first_round > request.known_round + 1:
-            is_near = False  # A peer that is frozen for a recovery adopts no commit of the old timeline.
+            is_near = False  # A suspended peer adopts no commit of an earlier epoch.
         if is_near and (commit := self._store.find_cached_commit(request.known_round + 1)):
             return LedgerUpdate(commit=StoredCommit.from_commit(commit), commit_hash=commit.record.hash), b""
         changes, size = ledger.changes[request.known_version :], 0

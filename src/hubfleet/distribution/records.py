@@ -195,13 +195,12 @@ class RecordExchange:
             await self.replay_stored_records()
 
     async def replay_stored_records(self) -> None:
-        context = self._context
-        while commit := await self._store.read_commit(context.ledger.round + 1):
-            if commit.record.body.parent_hash != context.ledger.record.hash:
+        """A suspended peer adopts none of them before the record of its recovery."""
+        ledger = self._context.ledger
+        while commit := await self._store.read_commit(ledger.round + 1):
+            if commit.record.body.parent_hash != ledger.record.hash:
                 break  # In a fenced store, either the ledger or the record may be of the abandoned branch.
-            context.adopt(context.ledger.advance(commit))
-            if context.ledger.round < commit.round:
-                break
+            self._context.adopt(ledger := ledger.advance(commit))
 
     def _report_conflict(self, channel: Channel) -> None:
         for callback in self.conflict_callbacks:

@@ -6,6 +6,7 @@ from typing import Annotated, Any, TypeAlias
 
 import msgspec
 
+from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.roster import (
     MIN_QUORUM_SIZE,
     FormerMember,
@@ -52,13 +53,16 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     extends_window: bool = False
     """The staleness window keeps its start in this change's round. Only store version 4 set it."""
     recovery_generation: _Count = 0
-    """The Unix time in milliseconds at which a recovery was signed, or more if that does not exceed the value of
-    the recovery before it. Store versions 1 to 3 never set it."""
+    """Epoch.generation of a recovery: the Unix time in milliseconds of its command, or more if that does not exceed
+    every generation that the command knew of. Store versions 1 to 3 never set it."""
 
     @property
-    def recovery_rank(self) -> tuple[int, int]:
-        """Of two recoveries, the one with the higher rank has abandoned the history of the other, or continues it."""
-        return self.recovery_generation, self.timeline.first_round if self.timeline else 0
+    def epoch(self) -> Epoch:
+        """The epoch that a recovery begins. FIRST_EPOCH for any other change."""
+        if self.timeline is None:
+            return FIRST_EPOCH
+        generation = self.recovery_generation
+        return Epoch(generation, 0 if generation else self.timeline.first_round, self.timeline.id)
 
 
 class SignedChange(msgspec.Struct, frozen=True, array_like=True):

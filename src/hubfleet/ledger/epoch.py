@@ -1,11 +1,9 @@
 """The total order of recoveries (rule S11). It only stops peers, and never chooses between rounds. No I/O."""
 
-from typing import Self
-
-import msgspec
+from typing import NamedTuple
 
 
-class Epoch(msgspec.Struct, frozen=True, array_like=True, order=True):
+class Epoch(NamedTuple):
     """The rounds from one recovery to the next. Along one history, the epochs increase."""
 
     generation: int = 0
@@ -14,9 +12,9 @@ class Epoch(msgspec.Struct, frozen=True, array_like=True, order=True):
     order names the epoch before the recovery's round is known."""
     timeline_id: bytes = b""
 
-    def get_successor(self) -> Self:
+    def get_successor(self) -> "Epoch":
         """Return the lowest value above this one. No recovery has it, since timeline ids have a fixed length."""
-        return msgspec.structs.replace(self, timeline_id=self.timeline_id + b"\0")
+        return self._replace(timeline_id=self.timeline_id + b"\0")
 
 
 FIRST_EPOCH = Epoch()

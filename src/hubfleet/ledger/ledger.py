@@ -11,6 +11,7 @@ from typing import Self
 from hubfleet.ledger.ancestry import Ancestry
 from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap
 from hubfleet.ledger.change import CommittedChange, SignedChange, apply_changes, apply_legacy_changes
+from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.record import Adjustment, Batch, Commit, EncodedRecord, ModelManifest, Record, Rejection
 from hubfleet.ledger.roster import Roster
@@ -128,10 +129,13 @@ class Ledger:
         return {timeline.id: entry for entry in entries if (timeline := entry.signed.decode().timeline)}
 
     @property
-    def recovery_rank(self) -> tuple[int, int]:
-        """The Change.recovery_rank of the latest recovery, or (0, 0) if there was none."""
-        entry = self.recoveries.get(self.timeline_id)
-        return entry.signed.decode().recovery_rank if entry else (0, 0)
+    def last_recovery(self) -> SignedChange | None:
+        timeline = self.roster.timeline
+        return self.changes[self.roster.get_version(timeline.first_round)].signed if timeline else None
+
+    @cached_property
+    def epoch(self) -> Epoch:
+        return self.last_recovery.decode().epoch if self.last_recovery else FIRST_EPOCH
 
     def find_record_hash(self, round_number: int) -> bytes | None:
         """Return the hash of round_number on this branch, or None if it is later or precedes the ancestry."""

@@ -137,10 +137,7 @@ class Links:
         context = self._context
         redraw_time = search_time = self._start_time = get_time()
         redraw_jitter = context.rng.uniform(0.5, 1.5)
-        # A halted peer dials until a member has sent it the signed recovery, with which it halts other peers.
-        while not context.is_removed and (
-            not context.is_halted or context.messenger.admission.lacks_halt_proof()
-        ):
+        while not context.is_removed:
             self._check_isolation()
             self._check_links()
             self.throttle.update_requests()
@@ -158,7 +155,7 @@ class Links:
             if get_time() - search_time > SEARCH_HEARTBEATS * context.heartbeat_interval:
                 search_time = get_time()
                 self._dial_in_turn(self.search.list_absent_peers(), SEARCH_WIDTH)
-            if context.is_stopped_by_fork:
+            if context.is_stopped:
                 # A link to the other branch is retired at once, so waking on _changed would dial in a busy loop.
                 await asyncio.sleep(context.heartbeat_interval / 2)
             else:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from hubfleet.distribution.ledger_transfer import GetRecordHash, fetch_record_hash
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.bitmap import encode_bitmap
-from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.epoch import Epoch
 from hubfleet.ledger.fork import Branch
 from hubfleet.ledger.record import RoundNumber
 from hubfleet.peer.components import PeerComponents
@@ -25,20 +25,18 @@ class BranchReport(Message, frozen=True):
     latest_round: RoundNumber
     branch: Branch | None
     """The peer's side of a fork in the requested round."""
-    recoveries: tuple[SignedChange, ...]
-    is_frozen: bool
+    epoch: Epoch
+    is_suspended: bool
 
 
 @dataclass(frozen=True)
 class Divergence:
     own_branch: Branch
     other_branch: Branch
-    other_timeline_ids: list[bytes]
-    """The timeline ids of the other peer's recoveries, oldest first. Their signatures are verified."""
-    is_other_frozen: bool
+    other_epoch: Epoch
+    is_other_suspended: bool
     first_unproven_round: int
     """own_branch.first_round, or the first of the rounds directly before it that could not be compared."""
-    other_recoveries: tuple[SignedChange, ...]
 
 
 class BranchComparison:
@@ -106,16 +104,8 @@ class BranchComparison:
             return None
         if own.branch.record_hash == other.branch.record_hash:
             return None
-        changes = map(context.decode_change, other.recoveries)
-        timeline_ids = [change.timeline.id for change in changes if change.timeline]
-        return Divergence(
-            own.branch,
-            other.branch,
-            timeline_ids,
-            other.is_frozen,
-            min(equal_round + 1, first_round),
-            other.recoveries,
-        )
+        first_unproven_round = min(equal_round + 1, first_round)
+        return Divergence(own.branch, other.branch, other.epoch, other.is_suspended, first_unproven_round)
 
     async def _find_known_round(self, round_number: int) -> int:
         """Return the latest round up to round_number that is in the ledger or has a stored record."""
@@ -135,9 +125,7 @@ class BranchComparison:
         branch = Branch.from_ledger(ledger, first_round, context.peer_id)
         if branch is None and (record_hash := await self.fetch_own_hash(first_round)):
             branch = Branch(first_round, first_round, record_hash, encode_bitmap(1 << context.peer_id))
-        recoveries = tuple(entry.signed for entry in ledger.recoveries.values())
-        is_frozen = self._context.awaited_timeline_id is not None
-        return BranchReport(self._get_latest_round(), branch, recoveries, is_frozen)
+        return BranchReport(self._get_latest_round(), branch, ledger.epoch, context.is_suspended)
 
     async def _serve_branch(self, sender: int, request: GetBranch, payload: Buffer) -> Reply:
         return await self._build_report(request.first_round), b""

@@ -75,17 +75,17 @@ class Changes:
     def _on_denied(self, denied: Denied) -> None:
         with suppress(ValueError, msgspec.DecodeError):  # Either field may be empty.
             (branch,) = msgspec.msgpack.decode(denied.branch, type=KnownBranches).branches
-            for change in self._context.decode_proof(denied.proof):
-                if self._context.peer_id in change.removed:
-                    self._removal, self._removal_round = change, branch.first_round
-                    self._ended.notify()
+            change = self._context.decode_change(msgspec.msgpack.decode(denied.proof, type=SignedChange))
+            if self._context.peer_id in change.removed:
+                self._removal, self._removal_round = change, branch.first_round
+                self._ended.notify()
 
     async def refresh_ledger(self) -> None:
         """Return once the ledger has every change that was committed before this call. Raises UnavailableError."""
         with suppress(TimeoutError):
             async with asyncio.timeout(2 * self._context.settings.failure_timeout):
                 await self._components.catch_up.refresh_ledger()
-            if not self._context.is_stopped_by_fork:
+            if not self._context.is_stopped:
                 return
         raise UnavailableError(self._explain_stall("no quorum confirms that this peer has the latest roster"))
 
@@ -180,6 +180,8 @@ class Changes:
         return heartbeat if heartbeat and heartbeat.has_quorum else None
 
     def _explain_stall(self, cause: str) -> str:
+        if self._context.is_suspended:
+            return f"{cause}; it is suspended, and `hubfleet status` says why"
         if self._context.is_stopped_by_fork:
             return f"{cause}; it is stopped by a fork, so see `hubfleet status`"
         reason = self._context.messenger.admission.denial_reason

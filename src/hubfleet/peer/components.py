@@ -168,4 +168,4 @@ class PeerComponents:
     def _can_lead(self) -> bool:
         """A peer that is several rounds behind needs its link for the catch-up."""
         is_behind = self.disseminator.held_round < self.context.ledger.round - 1
-        return self.state.fence is None and self.state.storage_error is None and not is_behind
+        return not (self.state.fence or self.state.storage_error or self.context.is_suspended or is_behind)

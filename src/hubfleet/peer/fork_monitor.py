@@ -1,7 +1,7 @@
 """Handles a neighbour whose records differ from this peer's, and gossips the fork (rule S11).
 
-The link is retired first, so that no quorum read, heartbeat or vote crosses it. If a signed recovery explains the
-difference, the peer on the abandoned branch rejoins. Otherwise both store the fork and gossip it.
+The link is retired first, so that no quorum read, heartbeat or vote crosses it. Two peers of one epoch store the
+fork and gossip it. Of two epochs, the peer of the lower one is suspended, and rejoins.
 """
 
 import asyncio
@@ -17,7 +17,6 @@ from hubfleet.ledger.fork import MAX_BRANCH_COUNT, Branch, Branches, merge_branc
 from hubfleet.peer.branch_comparison import BranchComparison, Divergence
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_participant import RecoveryParticipant
-from hubfleet.peer.recovery_plan import find_awaited_timeline
 from hubfleet.peer.views import BranchView, ForkView
 from hubfleet.runtime.tasks import Debouncer
 from hubfleet.runtime.text import format_list
@@ -70,7 +69,7 @@ class ForkMonitor:
 
     def get_view(self) -> ForkView | None:
         context = self._context
-        if not context.branches:
+        if not context.branches or context.installed_epoch > context.ledger.epoch:
             return None
         views = [
             BranchView(
@@ -127,10 +126,11 @@ class ForkMonitor:
         except (ValueError, RecursionError) as error:
             logger.debug("cannot compare records with peer %d: %s", channel.peer_id, error)
             return
-        is_enrolled = is_sender_enrolled(channel, other)
-        if not is_enrolled or context.ledger.timeline_id not in (b"", *other.recoveries):
+        if not is_sender_enrolled(channel, other) or other.epoch != divergence.other_epoch:
             return
         await self._handle_divergence(divergence)
+        if context.is_suspended or other.epoch != context.ledger.epoch:
+            return
         self._verified_channels.add(channel)
         try:
             self._send_branches(channel)
@@ -140,16 +140,11 @@ class ForkMonitor:
             self._verified_channels.remove(channel)
 
     async def _handle_divergence(self, divergence: Divergence) -> None:
-        ledger, awaited_id = self._context.ledger, self._context.awaited_timeline_id
-        own_ids, other_ids = [b"", *ledger.recoveries], [b"", *divergence.other_timeline_ids]
-        first_round, recoveries = divergence.first_unproven_round, divergence.other_recoveries
-        if awaited_id is not None:
-            # A frozen peer's ledger can end in a record that only its recovery adopts, so it shows no fork.
-            if timeline_id := find_awaited_timeline(awaited_id, other_ids):
-                await self._recovery_participant.abandon_rounds(first_round, timeline_id, recoveries)
-        elif own_ids[-1] in other_ids[:-1]:
-            await self._recovery_participant.abandon_rounds(first_round, other_ids[-1], recoveries)
-        elif other_ids[-1] not in own_ids[:-1] and not divergence.is_other_frozen:
+        context, ledger = self._context, self._context.ledger
+        if context.is_suspended:
+            if divergence.other_epoch == context.installed_epoch == context.required_epoch:
+                await self._recovery_participant.abandon_rounds(divergence.first_unproven_round)
+        elif divergence.other_epoch == ledger.epoch and not divergence.is_other_suspended:
             self._add_branches((divergence.own_branch, divergence.other_branch))
             if divergence.other_branch.round > ledger.round and not self._components.catch_up.has_read_quorum:
                 # The other peer's ancestry starts after this round, so it may have answered the quorum read.
@@ -193,7 +188,7 @@ class ForkMonitor:
         context, ledger = self._context, self._context.ledger
         last_round = ledger.roster.find_removal_round(peer_id)
         branch = Branch.from_ledger(ledger, last_round, context.peer_id) if last_round else None
-        if branch is None or self._context.awaited_timeline_id is not None:
+        if branch is None or context.is_suspended:
             return b""
         return msgspec.msgpack.encode(KnownBranches(ledger.timeline_id, (branch,)))
 
@@ -207,7 +202,7 @@ class ForkMonitor:
         except (ValueError, msgspec.DecodeError) as error:
             logger.debug("ignoring the invalid branch of a removal: %s", error)
             return
-        if message.timeline_id != ledger.timeline_id or context.awaited_timeline_id is not None:
+        if message.timeline_id != ledger.timeline_id or context.is_suspended:
             return
         for other in message.branches:
             own = Branch.from_ledger(ledger, other.first_round, context.peer_id)

@@ -148,21 +148,20 @@ class Peer:
     def _get_reported(self) -> Commit | None:
         """Return the round that rules S7 and S8 let this peer report."""
         components = self.components
-        is_isolated = (
-            self._has_quorum_read_timed_out or self._has_caught_up
-        ) and components.state.fence is None
+        is_isolated = self._has_quorum_read_timed_out or self._has_caught_up
+        is_isolated &= components.state.fence is None and not self._context.is_suspended
         held = self._recovery_copies.get_saved_commit()
         return held if components.catch_up.is_caught_up or is_isolated else None
 
     def _get_published(self) -> Commit | None:
         """Return the round for the stable path. A fenced or unused store may be behind the one published before."""
         state, held = self.components.state, self._recovery_copies.get_saved_commit()
-        return self._get_reported() if state.fence or state.is_unused else held
+        return self._get_reported() if self._context.is_suspended or state.fence or state.is_unused else held
 
     def _has_quorum_contact(self) -> bool:
         return (
             self._context.is_enrolled
-            and not self._context.is_stopped_by_fork
+            and not self._context.is_stopped
             and self.components.catch_up.has_read_quorum
             and self.is_quorum_heard()
         )
@@ -245,7 +244,8 @@ class Peer:
             free_disk_bytes=components.archive.space.free_bytes,
             trainer_warning=self.trainer_warning,
             is_ancestry_unproven=components.records.is_ancestry_unproven,
-            fork=None if context.is_halted else self._fork_monitor.get_view(),
+            fork=self._fork_monitor.get_view(),
+            suspension_reason=self.recovery_participant.describe_suspension(),
             expired_update_count=components.expiry_log.count_recent(),
             is_disk_low=components.archive.space.state.is_low,
             is_disk_full=components.archive.space.is_full,
@@ -378,6 +378,8 @@ class Peer:
         await self._wait_for_ledger()
         self._check_ownership(base_round)
         context = self._context
+        if reason := self.recovery_participant.describe_suspension():
+            raise UnavailableError(f"this peer is suspended: {reason}")
         if reason := context.messenger.admission.denial_reason:
             raise UnavailableError(f"this peer is locked out: {reason}")
         if not self.components.catch_up.has_joined:

@@ -1,46 +1,42 @@
-"""A survivor's role in a recovery: it reports its store, freezes, and adopts only the recovery's timeline.
+"""A peer's role in a recovery: it reports its store, freezes, and follows the epoch that the recovery begins.
 
-A frozen peer is fenced and adopts no round of the old timeline, also after a restart. Either the frozen peers are
-a quorum, or the new roster has only frozen and new peers, so none of its members can follow a lost majority that
-comes back. Such a majority halts too, once a member or a halted peer has shown it the signed recovery. A member
-whose rounds the recovery has abandoned moves them aside, and catches up.
+A peer whose ledger is below context.required_epoch is suspended, also after a restart. It keeps its data, and adopts
+only a ledger of that epoch or a later one. If that ledger lacks some of its rounds, it first moves them aside.
+Either the frozen peers are a quorum, or the new roster has only frozen and new peers, so no member can follow a lost
+majority that comes back. That majority is suspended by its first connection to a peer that has the signed recovery.
+spec/epochs.pml checks these rules.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
-from itertools import takewhile
+
+import msgspec
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
-from hubfleet.context import NO_TIMELINE_ID, encode_proof
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
-from hubfleet.ledger.bitmap import make_bitmap
-from hubfleet.ledger.change import Change, SignedChange
+from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, EncodedRecord, ModelManifest, RoundNumber, parse_update_key
-from hubfleet.ledger.roster import Timeline
-from hubfleet.peer.branch_comparison import BranchComparison, BranchReport, GetBranch
+from hubfleet.peer.branch_comparison import BranchComparison
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_plan import (
     FreezeOrder,
     StoreReport,
     build_recovered_ledger,
-    find_awaited_timeline,
     list_kept_records,
 )
 from hubfleet.peer.rejoin import RestartRequiredError
 from hubfleet.runtime.buffers import Buffer
-from hubfleet.transport.admission import Denied
-from hubfleet.transport.channel import Channel, Message, RefusedError
+from hubfleet.transport.channel import Message, RefusedError
 from hubfleet.transport.messenger import Reply
 
 logger = logging.getLogger(__name__)
 
-FROZEN_REASON = "frozen by `hubfleet recover`; if this lasts, run the command again"
 SAVE_TIMEOUT_FACTOR = 4  # In request timeouts.
 
 
@@ -74,10 +70,6 @@ class InstallRecovery(Message, frozen=True):
     unarchived_rounds: tuple[RoundNumber, ...]
 
 
-def _get_first_round(timeline: Timeline | None) -> int:
-    return timeline.first_round if timeline else 0
-
-
 class RecoveryParticipant:
     def __init__(
         self,
@@ -93,81 +85,88 @@ class RecoveryParticipant:
         self._provisioned_round = components.context.ledger.round
         self._context = context = components.context
         self._state = components.state
-        self._permitted: Ledger | None = None
+        self._ledger_epoch = context.ledger.epoch
         context.may_adopt = self._may_adopt
-        context.roster_changed.subscribe(self._end_freeze)
+        context.epoch_changed.subscribe(self._on_epoch_changed)
         context.messenger.serve(ReportStore, self._serve_report, slot_count=2)
         context.messenger.serve(GetParent, self._serve_parent, slot_count=2)
         context.messenger.serve(RestoreInitialRound, self._serve_initial_round, slot_count=1)
         context.messenger.serve(InstallRecovery, self._serve_installation, slot_count=1)
-        context.messenger.admission.denial_callbacks.append(self._on_denied)
-        context.messenger.admission.on_unknown_proof = partial(self._apply_proof, is_from_member=False)
-        context.messenger.admission.get_halt_proof = lambda: self._state.halt_proof
-        context.messenger.admission.lacks_halt_proof = lambda: (
-            context.is_halted and not self._state.halt_proof
+
+    def describe_suspension(self) -> str | None:
+        """Return why this peer is suspended and what ends that, or None if it is not."""
+        context, recovery = self._context, self._context.installed_recovery
+        if not context.is_suspended:
+            return None
+        if context.frozen_epoch > context.installed_epoch:
+            return "`hubfleet recover` has frozen it, and no result has arrived; if this lasts, run the command again"
+        timeline = recovery and recovery.decode().timeline
+        assert timeline, "only a recovery raises installed_epoch"
+        remedy = "it rejoins once it reaches a member of the recovered fleet"
+        if context.messenger.admission.denial_reason:
+            remedy = "it is locked out, so enrol the box again with `hubfleet members add`"
+        return (
+            f"its history lacks the recovery of round {timeline.first_round}; {remedy}; only if that recovery was a "
+            "mistake or its peers are lost, run `hubfleet recover --abandon-newer-history`"
         )
-        context.messenger.admission.fetch_halt_proof = self._fetch_halt_proof
 
     def _may_adopt(self, ledger: Ledger) -> bool:
         current, timeline = self._context.ledger, ledger.roster.timeline
         held = self._components.disseminator.held
         if held and ledger.is_conflicting(held.round, held.record.hash):
             return False  # After damage to the state file, only the stored rounds show this peer's branch.
-        if (awaited_id := self._context.awaited_timeline_id) is not None:
-            return ledger is self._permitted or bool(find_awaited_timeline(awaited_id, ledger.recoveries))
         # Adopt another timeline only from a round that both timelines contain.
-        return timeline == current.roster.timeline or current.round < _get_first_round(timeline)
+        return timeline is None or timeline == current.roster.timeline or current.round < timeline.first_round
 
-    def _freeze(self, timeline_id: bytes, reason: str) -> None:
-        if self._context.awaited_timeline_id != timeline_id:
-            self._context.awaited_timeline_id = timeline_id
-            self._components.catch_up.set_fence(reason)
+    def _freeze(self, epoch: Epoch) -> None:
+        context, state = self._context, self._state
+        context.frozen_epoch = epoch
+        if state.fence:
+            state.fence = msgspec.structs.replace(state.fence, timeline_id=epoch.timeline_id)
+        elif state.is_unused:
+            state.set_fence("the provisioning bundle was unused at a recovery", epoch.timeline_id)
+        context.epoch_changed.notify()
 
-    async def abandon_rounds(
-        self, first_round: int, timeline_id: bytes, recoveries: Sequence[SignedChange]
-    ) -> None:
-        """Leave the branch from first_round on for the signed recovery timeline_id. Raises RestartRequiredError.
+    async def abandon_rounds(self, first_round: int) -> None:
+        """Leave the branch from first_round on for that of installed_epoch. Raises RestartRequiredError.
 
-        A peer that this recovery did not freeze gets an ordinary fence: it may have voted in the new timeline
-        before it lost its disk and followed the old one. A peer without an earlier ledger halts instead, with
-        recoveries as its proof.
+        A peer that this recovery did not freeze stays fenced: it may have voted in that epoch before it lost its
+        disk and followed another. A peer that was provisioned on its branch has no earlier ledger, and stays.
         """
         state, context = self._state, self._context
         if self._provisioned_round >= first_round:
-            self._halt(
-                f"this peer was enrolled after round {first_round - 1}, in a history that a recovery abandoned",
-                encode_proof(recoveries),
-            )
             return
-        logger.warning("a recovery has abandoned this peer's rounds from %d on", first_round)
-        self._freeze(timeline_id, f"a recovery has abandoned this peer's rounds from {first_round} on")
+        timeline_id = state.fence.timeline_id if state.fence else context.frozen_epoch.timeline_id
+        reason = f"a recovery has abandoned this peer's rounds from {first_round} on"
+        self._components.catch_up.set_fence(reason, timeline_id)
         if state.first_abandoned_round is None or first_round < state.first_abandoned_round:
             state.first_abandoned_round = first_round
         await state.save()
         raise RestartRequiredError(f"the ledger of round {context.ledger.round} is abandoned")
 
-    def _halt(self, cause: str, proof: bytes) -> None:
-        self._state.halt_proof = proof
-        self._state.request_save()
-        self._freeze(NO_TIMELINE_ID, f"{cause}; enrol the box again with `hubfleet members add`")
-        self._context.messenger.admission.close_unauthorized()
-
-    def _end_freeze(self) -> None:
-        """The peer has not acted in the new timeline, so no vote that it may have forgotten matters."""
-        context, state, catch_up = self._context, self._state, self._components.catch_up
-        awaited_id, timeline = context.awaited_timeline_id, context.roster.timeline
-        if awaited_id and timeline and find_awaited_timeline(awaited_id, context.ledger.recoveries):
-            logger.warning("the fleet was recovered with round %d", timeline.first_round)
-            context.awaited_timeline_id = None
-            if awaited_id not in context.ledger.recoveries:
-                # A late order may have frozen a store that was wiped after its votes in this timeline.
-                state.set_fence("this peer has missed the freeze of the recovery")
-            # Any other reason arose later: this may be a restored copy of the frozen store.
-            elif state.fence and state.fence.reason == FROZEN_REASON:
+    def _on_epoch_changed(self) -> None:
+        context, state, ledger = self._context, self._state, self._context.ledger
+        is_new_epoch, self._ledger_epoch = ledger.epoch != self._ledger_epoch, ledger.epoch
+        if state.saved is None and state.fence is None:
+            return  # The state file is being loaded.
+        self._components.catch_up.repeat_quorum_read()
+        if is_new_epoch:
+            logger.warning(
+                "this peer follows the recovery of round %d", ledger.recoveries[ledger.timeline_id].round
+            )
+            was_frozen, context.frozen_epoch = (
+                context.frozen_epoch.timeline_id in ledger.recoveries,
+                FIRST_EPOCH,
+            )
+            if state.fence and state.fence.timeline_id in ledger.recoveries:
                 state.fence = None
-            catch_up.has_read_quorum = False
-            catch_up.quorum_read.ask_again()
-            state.request_save()
+            elif state.fence is None and state.incarnation != 0 and not was_frozen:
+                # The H of its last fence may have come from a lost majority.
+                state.set_fence("an earlier store of this peer may have voted since the recovery")
+        else:
+            logger.warning("suspended: %s", self.describe_suspension())
+        state.request_save()
+        state.changed.notify()
 
     async def _save_state(self) -> None:
         save = self._context.tasks.spawn(self._state.save())
@@ -180,11 +179,9 @@ class RecoveryParticipant:
         if order := request.order:
             if not order.is_signed(context.keyring):
                 raise RefusedError("the freeze order is not signed with this fleet's admin key")
-            if order.is_current(context.ledger, context.branches, context.awaited_timeline_id):
-                self._freeze(order.timeline_id, FROZEN_REASON)
-                await self._save_state()
-        if context.is_halted:
-            raise RefusedError("an earlier recovery has removed this peer")
+            if order.epoch > context.required_epoch and context.ledger.round <= order.last_round:
+                self._freeze(order.epoch)
+            await self._save_state()
         update_names = await context.disk.run(lambda: context.disk.list_directory(UPDATE_DIRECTORY))
         own_hash = await self._comparison.fetch_own_hash(request.round)
         ledger, vote, voted_record = context.ledger, state.acceptor.vote, state.acceptor.decode_voted_record()
@@ -205,7 +202,9 @@ class RecoveryParticipant:
             roster_version=ledger.roster.version,
             timeline=ledger.roster.timeline,
             is_intact=state.fence is None and state.storage_error is None and not state.is_unused,
-            awaited_timeline_id=context.awaited_timeline_id,
+            epoch=ledger.epoch,
+            installed_epoch=context.installed_epoch,
+            required_epoch=context.required_epoch,
             is_on_other_branch=is_on_other_branch,
             latest_base_round=max((key[1] for key in map(parse_update_key, update_names) if key), default=0),
             has_storage_error=state.storage_error is not None,
@@ -266,87 +265,37 @@ class RecoveryParticipant:
             await store.move_to_archive(commit)
         return await self._components.history.verify_round(0) is not None, b""
 
-    def _get_parent(self, record_hash: bytes | None) -> Ledger:
+    def _find_parent(self, record_hash: bytes | None) -> Ledger | None:
         ledger = self._context.ledger
         if record_hash in (None, ledger.record.hash):
             return ledger
         if (record := self._state.acceptor.decode_voted_record()) and record.hash == record_hash:
             return ledger.advance(Commit(record, 0))
-        raise RefusedError("this peer no longer has the record that it reported")
+        return None
 
     async def _serve_parent(self, sender: int, request: GetParent, payload: Buffer) -> Reply:
-        parent = self._get_parent(request.voted_record_hash)
+        """A peer that is not frozen may have committed later rounds since its report."""
+        parent = self._find_parent(request.voted_record_hash) or self._context.ledger
         return Checkpoint(parent.to_snapshot(request.known_round), parent.changes), b""
 
     async def _serve_installation(self, sender: int, request: InstallRecovery, payload: Buffer) -> Reply:
         """The other survivors fetch the recovered ledger from this peer as they fetch any later round."""
         context = self._context
-        parent = self._get_parent(request.parent_hash)
+        if (parent := self._find_parent(request.parent_hash)) is None:
+            raise RefusedError("this peer no longer has the record that it reported")
         try:
             context.verify_change(request.change)
             ledger = build_recovered_ledger(parent, request.change, request.model, request.unarchived_rounds)
         except ValueError as error:
             raise RefusedError(str(error)) from error
         timeline = ledger.roster.timeline
-        if not timeline or (timeline.id, timeline.first_round) != (context.awaited_timeline_id, ledger.round):
+        is_frozen = ledger.epoch == context.frozen_epoch == context.required_epoch
+        if not (timeline and timeline.first_round == ledger.round and is_frozen):
             raise RefusedError("this peer is not frozen for this recovery")
         if parent is not context.ledger:
-            self._permitted = parent
-            context.adopt(parent)
-            await self._save_state()
+            # The ledger skips a kept proposal, so that the state file has its vote until it has the recovery.
+            self._components.store.remember_commit(parent.commit)
+            self._state.add_commit(parent.commit)
         context.adopt(ledger)
         await self._save_state()
         return ledger.round, b""
-
-    def _is_excluded(self, recovery: Change) -> bool:
-        """Return whether a recovery that the ledger lacks removes this peer, or abandons its enrolment."""
-        context = self._context
-        abandoned = context.ledger.changes[recovery.base_version :]
-        if abandoned and context.peer_id >= context.roster.get_parameters(abandoned[0].round).id_count:
-            key_generation = recovery.key_generations.get(context.peer_id, 0)
-            has_other_certificate = context.messenger.admission.key_generation != key_generation
-            return has_other_certificate or context.member not in recovery.members
-        return context.peer_id in recovery.removed
-
-    def _has_removed_survivors(self, recovery: Change) -> bool:
-        """Return whether the changes that recovery would abandon have removed every one of its survivors."""
-        if not recovery.timeline or recovery.timeline.id in self._context.ledger.recoveries:
-            return False
-        roster, abandoned = self._context.roster, self._context.ledger.changes[recovery.base_version :]
-        base_members = roster.get_electorate(abandoned[0].round) if abandoned else 0
-        survivors = base_members & ~make_bitmap(recovery.removed)
-        return bool(survivors) and not survivors & roster.bitmap
-
-    async def _fetch_halt_proof(self, channel: Channel) -> None:
-        """A member sends no Denied if its roster has reused this peer's id, and accepts this certificate."""
-        report, _ = await channel.call(GetBranch(0), BranchReport, self._context.settings.request_timeout)
-        self._apply_proof(encode_proof(report.recoveries))
-
-    def _on_denied(self, denied: Denied) -> None:
-        self._apply_proof(denied.proof)
-
-    def _apply_proof(self, proof: bytes, is_from_member: bool = True) -> None:
-        context = self._context
-        if not proof or (context.is_halted and self._state.halt_proof):
-            return
-        try:
-            changes = context.decode_proof(proof)
-        except ValueError as error:
-            logger.debug("ignoring an invalid proof of removal: %s", error)
-            return
-        timeline_ids = [b"", *(change.timeline.id for change in changes if change.timeline)]
-        continues_timeline = context.ledger.timeline_id in timeline_ids
-        if not is_from_member and not continues_timeline:
-            return  # This peer's own recovery may have abandoned those of proof, whatever their recovery_rank.
-        if not (context.is_halted or (is_from_member and continues_timeline)):
-            # Each side has locked out the other, and nothing proves which one the operator has kept.
-            # That also holds for the recoveries after such a one, which continue its side.
-            changes = list(takewhile(lambda change: not self._has_removed_survivors(change), changes))
-        for change in changes:
-            # A later recovery may have started from a side that an earlier, abandoned one had removed.
-            is_later = change.recovery_rank > context.ledger.recovery_rank
-            if change.timeline and is_later and (context.is_halted or self._is_excluded(change)):
-                self._halt(
-                    f"the fleet was recovered without this peer in round {change.timeline.first_round}", proof
-                )
-                return

@@ -1,15 +1,14 @@
 """What the survivors of a lost majority or a fork report, and where a recovery continues the history. No I/O."""
 
-import secrets
 from collections.abc import Collection, Sequence
-from typing import Annotated, Self
+from typing import Self
 
 import msgspec
 
 from hubfleet.consensus.paxos import Vote
 from hubfleet.ledger.bitmap import make_bitmap
 from hubfleet.ledger.change import SignedChange
-from hubfleet.ledger.fork import Branches
+from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Commit, Digest, ModelManifest, RoundNumber
 from hubfleet.ledger.roster import PeerId, Timeline
@@ -17,46 +16,16 @@ from hubfleet.transport.keyring import Keyring
 
 FREEZE_PURPOSE = "recovery-freeze"
 TIMELINE_ID_BYTES = 16
-_PREFIX_BYTES = 8
-"""The ids of an interrupted command and of its repetitions share a random prefix of this size, and increase."""
-_INCREMENT_BIT_COUNT = 40
-
-
-def create_timeline_id(interrupted_id: bytes | None) -> bytes:
-    """Return a random id, which supersedes interrupted_id if there is one."""
-    if interrupted_id is None:
-        return secrets.token_bytes(TIMELINE_ID_BYTES)
-    increment = 1 + secrets.randbits(_INCREMENT_BIT_COUNT)
-    return (int.from_bytes(interrupted_id) + increment).to_bytes(TIMELINE_ID_BYTES)
-
-
-def find_awaited_timeline(awaited_id: bytes, timeline_ids: Collection[bytes]) -> bytes | None:
-    """Return awaited_id if timeline_ids has it, or else the id of a repetition of its command, or None."""
-    prefix = awaited_id[:_PREFIX_BYTES]
-    return min(
-        (item for item in timeline_ids if item[:_PREFIX_BYTES] == prefix and item >= awaited_id), default=None
-    )
 
 
 class FreezeOrder(msgspec.Struct, frozen=True, array_like=True):
-    """The admin's order to stop voting, and to adopt no round until that of the recovery."""
+    """The admin's order to stop voting, and to adopt no round below epoch. Peers never pass it on."""
 
-    timeline_id: Annotated[bytes, msgspec.Meta(min_length=TIMELINE_ID_BYTES, max_length=TIMELINE_ID_BYTES)]
+    epoch: Epoch
+    """A peer that knows this epoch or a later one ignores the order."""
     last_round: RoundNumber
-    """A peer that knows a later round ignores the order, so that it cannot be replayed."""
-    branch_hash: bytes = b""
-    """The chosen Branch.record_hash. While a peer knows that fork, the order is valid after last_round too."""
-    known_timeline_ids: tuple[bytes, ...] = ()
-    """A peer that awaits or has adopted another recovery ignores the order, which may be the older of the two."""
+    """So does a peer that knows a later round, so that the order cannot be replayed."""
     signature: bytes = b""
-
-    def is_current(self, ledger: Ledger, branches: Branches, awaited_id: bytes | None) -> bool:
-        latest_id = awaited_id or ledger.timeline_id
-        if latest_id not in (b"", self.timeline_id, *self.known_timeline_ids):
-            return False
-        return ledger.round <= self.last_round or any(
-            item.record_hash == self.branch_hash for item in branches
-        )
 
     def encode_signed_fields(self) -> bytes:
         return msgspec.msgpack.encode(msgspec.structs.replace(self, signature=b""))
@@ -75,7 +44,9 @@ class StoreReport(msgspec.Struct, frozen=True):
     timeline: Timeline | None
     is_intact: bool
     """The store is neither fenced nor failing, so it has forgotten no vote."""
-    awaited_timeline_id: bytes | None
+    epoch: Epoch
+    installed_epoch: Epoch
+    required_epoch: Epoch
     vote: Vote | None
     """Its vote in the round after round."""
     has_voted_model: bool
@@ -96,13 +67,16 @@ class StoreReport(msgspec.Struct, frozen=True):
     """The highest base round of its update files."""
     has_storage_error: bool = False
 
+    @property
+    def is_suspended(self) -> bool:
+        return self.epoch < self.required_epoch
+
 
 class ForkPlan(msgspec.Struct, frozen=True):
-    """What a recovery abandons of a fork."""
+    """What a recovery abandons of other branches."""
 
-    first_round: RoundNumber
-    branch_hash: bytes
-    """Identifies the branch that continues."""
+    first_round: RoundNumber | None
+    """None if no fork is known, and only suspended peers are on other branches."""
     rejoining: list[PeerId]
     """The survivors on other branches. They stay members."""
     last_abandoned_round: RoundNumber | None
@@ -114,7 +88,7 @@ class ForkPlan(msgspec.Struct, frozen=True):
 class RecoveryPlan(msgspec.Struct, frozen=True):
     survivors: list[PeerId]
     intact: list[PeerId]
-    """The survivors that are neither fenced nor frozen."""
+    """The survivors that are on the continuing branch, and neither fenced nor failing."""
     quorum_size: int
     unfrozen: list[PeerId]
     """Survivors that have not obeyed the freeze order, or all of them if there was none."""
@@ -131,22 +105,21 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     unarchived_rounds: list[RoundNumber]
     """The saved rounds with a copy outside the archive. It must stay, since no archive copy was verified."""
     fork: ForkPlan | None = None
-    frozen: tuple[PeerId, ...] = ()
-    """The survivors that await any recovery."""
+    suspended: tuple[PeerId, ...] = ()
     damaged_rounds: tuple[RoundNumber, ...] = ()
     """Those of missing_rounds of which survivors have files, and no copy has passed its verification."""
     unverified_rounds: tuple[RoundNumber, ...] = ()
     """The saved rounds of which survivors have files that are still to be verified."""
     leaving: tuple[PeerId, ...] = ()
     """The survivors that the kept proposal removes. They are locked out, so their copies do not count."""
-    awaited_timeline_ids: tuple[bytes, ...] = ()
-    """The recoveries that the peers in frozen await."""
-    adopted_timeline_ids: tuple[bytes, ...] = ()
-    """The latest recovery in each survivor's ledger, on any branch."""
+    installed_epoch: Epoch = FIRST_EPOCH
+    """The highest recovery that a survivor has verified."""
+    highest_epoch: Epoch = FIRST_EPOCH
+    """The highest of installed_epoch and the freeze orders that survivors have obeyed."""
 
     @property
     def is_needed(self) -> bool:
-        return self.fork is not None or len(self.intact) < self.quorum_size
+        return self.fork is not None or bool(self.suspended) or len(self.intact) < self.quorum_size
 
     def add_damaged_rounds(self, rounds: Collection[int]) -> Self:
         return msgspec.structs.replace(
@@ -181,7 +154,7 @@ def list_holders(reports: Sequence[StoreReport], fork: ForkPlan | None) -> dict[
 
 def _select_continuing_rounds(rounds: Sequence[int], peer_id: int, fork: ForkPlan | None) -> Sequence[int]:
     if fork and peer_id in fork.rejoining:
-        return [number for number in rounds if number < fork.first_round]
+        return [number for number in rounds if number < (fork.first_round or 0)]
     return rounds
 
 
@@ -193,7 +166,7 @@ def list_kept_records(ledger: Ledger) -> range:
 def create_plan(
     all_reports: Sequence[StoreReport],
     ledger: Ledger,
-    timeline_id: bytes | None,
+    frozen_epoch: Epoch | None,
     fork: ForkPlan | None,
     leaving: Collection[int] = (),
 ) -> RecoveryPlan:
@@ -235,9 +208,9 @@ def create_plan(
         intact=[report.peer_id for report in reports if report.is_intact],
         quorum_size=roster.quorum_size,
         unfrozen=[
-            report.peer_id
-            for report in all_reports
-            if timeline_id is None or report.awaited_timeline_id != timeline_id
+            item.peer_id
+            for item in all_reports
+            if not (item.is_suspended and item.required_epoch == frozen_epoch)
         ],
         committed_round=committed_round,
         source=source.peer_id,
@@ -247,11 +220,9 @@ def create_plan(
         unarchived_rounds=sorted(number for number in recent_rounds if number in tracked_rounds),
         fork=fork,
         leaving=tuple(leaving),
-        frozen=tuple(report.peer_id for report in all_reports if report.awaited_timeline_id is not None),
-        awaited_timeline_ids=tuple(
-            sorted({item.awaited_timeline_id for item in all_reports if item.awaited_timeline_id})
-        ),
-        adopted_timeline_ids=tuple(sorted({item.timeline.id for item in all_reports if item.timeline})),
+        suspended=tuple(report.peer_id for report in all_reports if report.is_suspended),
+        installed_epoch=max(report.installed_epoch for report in all_reports),
+        highest_epoch=max(report.required_epoch for report in all_reports),
         unverified_rounds=tuple(
             sorted(number for number in stored_rounds.difference(held_rounds) if number in tracked_rounds)
         ),

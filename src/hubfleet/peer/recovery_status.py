@@ -12,7 +12,7 @@ from hubfleet.ledger.fork import Branches, find_own_branch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import ModelManifest
-from hubfleet.ledger.roster import PeerId, Roster
+from hubfleet.ledger.roster import PeerId
 from hubfleet.peer.components import PeerComponents
 from hubfleet.peer.recovery_participant import GetParent, InstallRecovery, ReportStore
 from hubfleet.peer.recovery_plan import (
@@ -47,13 +47,6 @@ class Installation(msgspec.Struct, frozen=True):
     request: InstallRecovery
 
 
-def describe_frozen_peers(roster: Roster, peer_ids: Collection[int]) -> str:
-    return (
-        f"{format_list(sorted(roster.list_names(peer_ids)))} stay frozen by an earlier recovery; "
-        "unless that took effect, stop each, delete only its data/state, and start it"
-    )
-
-
 async def collect_recovery_status(
     components: PeerComponents, genesis: Genesis, order: FreezeOrder | None, first_verified_round: int = 0
 ) -> RecoveryStatus:
@@ -78,30 +71,29 @@ async def collect_recovery_status(
     if context.peer_id not in replies:
         raise ConflictError("this peer is not enrolled, or cannot save its state; ask another survivor")
     rejoining = [report for report in reports if _is_on_other_branch(report, ledger, branches)]
-    fork = _plan_fork(branches, ledger, reports, rejoining) if own else None
-    if rejoining and not fork:
-        # The proposal that an unfinished recovery has kept may have lost its round to a returning majority.
-        frozen = [report.peer_id for report in reports if report.awaited_timeline_id is not None]
-        if frozen and ledger.roster.is_quorum(
-            make_bitmap(item.peer_id for item in reports if item.is_intact)
+    for report in rejoining:
+        if (
+            not report.is_suspended
+            and report.epoch >= ledger.epoch
+            and not (own and report.epoch == ledger.epoch)
         ):
-            raise ConflictError(f"a quorum is intact; {describe_frozen_peers(ledger.roster, frozen)}")
-        raise ConflictError(
-            f"peer {ledger.roster.get_name(rejoining[0].peer_id)} is on another branch of the history; "
-            "run the command again once it has rejoined, or `hubfleet status` reports the fork"
-        )
+            raise ConflictError(
+                f"peer {ledger.roster.get_name(report.peer_id)} is on another branch of the history; ask that peer "
+                "if this one is suspended, or run the command again once `hubfleet status` reports the fork"
+            )
+    fork = _plan_fork(branches, ledger, reports, rejoining) if own or rejoining else None
     on_branch = [report for report in reports if not _is_on_other_branch(report, ledger, branches)]
     newest = max(on_branch, key=lambda report: report.roster_version)
     if newest.roster_version > ledger.roster.version:
         raise ConflictError(
             f"peer {ledger.roster.get_name(newest.peer_id)} has a newer roster than this peer; ask it instead"
         )
-    timeline_id = order.timeline_id if order else None
-    plan = create_plan(reports, ledger, timeline_id, fork)
-    if not ledger.roster.is_quorum(make_bitmap(plan.survivors if fork else plan.intact)):
+    frozen_epoch = order.epoch if order else None
+    plan = create_plan(reports, ledger, frozen_epoch, fork)
+    if not ledger.roster.is_quorum(make_bitmap(plan.survivors if own else plan.intact)):
         await _check_absent_peers(components, replies, request, start_time)
         check_all_running_answered(context, unanswered.difference(fork.unreachable if fork else ()))
-        if not fork:
+        if not own:
             check_roster_is_current(context)
     received = await _call_survivor(
         components, plan.source, GetParent(plan.voted_record_hash, ledger.round), Checkpoint
@@ -111,14 +103,14 @@ async def collect_recovery_status(
     except ValueError as error:
         raise UnavailableError(f"peer {ledger.roster.get_name(plan.source)}: {error}") from None
     if leaving := sorted(set(plan.survivors).difference(parent.roster.by_id)):
-        plan = create_plan(reports, ledger, timeline_id, fork, leaving)
+        plan = create_plan(reports, ledger, frozen_epoch, fork, leaving)
     if plan.model_round is None:
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     if plan.is_needed:
         _check_stored_records(on_branch, parent)
         await check_migrated_survivors(components, on_branch, parent)
         if order is None:
-            _check_freeze_is_possible(reports, ledger, fork)
+            _check_freeze_is_possible(reports, ledger, plan.survivors if own else plan.intact)
             holders = list_holders([item for item in reports if item.peer_id not in leaving], fork)
             plan = await verify_rounds(components, plan, holders, first_verified_round)
         plan = await restore_initial_round(components, plan)
@@ -164,11 +156,10 @@ def _describe_running_peers(components: PeerComponents, reports: dict[int, Store
     return f"survivors have links to {format_list(names)}, which did not answer this peer" if names else None
 
 
-def _check_freeze_is_possible(reports: list[StoreReport], ledger: Ledger, fork: ForkPlan | None) -> None:
-    """Raise ConflictError if a freeze would stop only some survivors. After a fork, that of a quorum suffices."""
+def _check_freeze_is_possible(reports: list[StoreReport], ledger: Ledger, sufficient: list[int]) -> None:
+    """Raise ConflictError if a freeze would stop only some survivors, unless they are a quorum of sufficient."""
     failing = [report.peer_id for report in reports if report.has_storage_error]
-    writers = make_bitmap(report.peer_id for report in reports if not report.has_storage_error)
-    if failing and not (fork and ledger.roster.is_quorum(writers)):
+    if failing and not ledger.roster.is_quorum(make_bitmap(sufficient) & ~make_bitmap(failing)):
         raise ConflictError(
             f"{format_list(sorted(ledger.roster.list_names(failing)))} cannot write to data/, which a recovery "
             "needs; free or repair those disks, or stop those peers if their stores are lost"
@@ -232,8 +223,7 @@ def _plan_fork(
         if not branch.is_other_box(peer_id, ledger)
     }
     return ForkPlan(
-        first_round=min(branch.first_round for branch in branches),
-        branch_hash=next(branch.record_hash for branch in branches if branch.contains(ledger)),
+        first_round=min((branch.first_round for branch in branches), default=None),
         rejoining=[report.peer_id for report in rejoining],
         last_abandoned_round=max((report.latest_round for report in rejoining), default=None),
         unreachable=sorted(known_peers.difference(report.peer_id for report in reports)),

@@ -6,12 +6,11 @@ from functools import partial
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.archive.symbol_store import SYMBOL_DIRECTORY
-from hubfleet.distribution.round_store import ARCHIVE_DIRECTORY, RECENT_DIRECTORY
+from hubfleet.distribution.round_store import ABANDONED_DIRECTORY, ARCHIVE_DIRECTORY, RECENT_DIRECTORY
 from hubfleet.peer.components import PeerComponents
 from hubfleet.storage.disk import Disk
 from hubfleet.storage.durable import TEMPORARY_SUFFIX
 
-ABANDONED_DIRECTORY = "abandoned"
 _ROUND_PATTERNS = {
     RECENT_DIRECTORY: re.compile(r"(\d+)[.-]"),
     ARCHIVE_DIRECTORY: re.compile(r"(\d+)[.-]"),
@@ -28,7 +27,7 @@ async def finish_abandonment(components: PeerComponents) -> None:
     """Move the files that the loaded state marks as abandoned, if any. Waits while the disk fails."""
     context, state = components.context, components.state
     if (first_round := state.first_abandoned_round) is not None:
-        move_files = partial(_move_files, context.disk, first_round, context.awaited_timeline_id or b"")
+        move_files = partial(_move_files, context.disk, first_round, context.required_epoch.timeline_id)
         await state.retry_disk_operation(lambda: context.disk.run(move_files))
         state.first_abandoned_round = None
 

@@ -7,11 +7,11 @@ from contextlib import suppress
 
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
-from hubfleet.distribution.round_store import RECENT_DIRECTORY
+from hubfleet.distribution.round_store import ABANDONED_DIRECTORY, RECENT_DIRECTORY
 from hubfleet.ledger.genesis import UNUSED_MARKER
 from hubfleet.ledger.record import Commit
 from hubfleet.peer.components import PeerComponents
-from hubfleet.peer.rejoin import ABANDONED_DIRECTORY, finish_abandonment
+from hubfleet.peer.rejoin import finish_abandonment
 from hubfleet.storage.durable import STORE_VERSION, suppress_read_only
 
 logger = logging.getLogger(__name__)
@@ -31,7 +31,7 @@ async def open_store(
     must_save = await state.load()
     await finish_abandonment(components)
     await components.store.load()
-    if state.fence:  # Frozen or lost. In an intact store, _find_damage must be the first to read a record.
+    if state.fence or context.is_suspended:  # Otherwise _find_damage must be the first to read a record.
         await _discard_kept_proposal(components)
     if (damage := await _find_damage(components)) and state.fence is None:
         state.set_fence(damage)
@@ -74,7 +74,7 @@ async def _sync_store(components: PeerComponents, sync_files: Callable[[Sequence
 
 
 async def _discard_kept_proposal(components: PeerComponents) -> None:
-    """Only a frozen state file may continue from the proposal of an unfinished recovery: it may lose its round."""
+    """A proposal that is stored without the record of its recovery may still lose its round."""
     store = components.store
     round_number = max(filter(store.has_record, store.recent_rounds | store.archived_rounds), default=0)
     commit = await store.read_commit(round_number) if round_number > components.context.ledger.round else None

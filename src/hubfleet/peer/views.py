@@ -56,6 +56,8 @@ class StatusView(msgspec.Struct, frozen=True):
     is_disk_low: bool = False
     fork: ForkView | None = None
     """Set on every peer that knows of a fork, until a recovery (rule S11)."""
+    suspension_reason: str | None = None
+    """Which recovery this peer's history lacks, and what ends the wait (rule S11)."""
     expired_update_count: int = 0
     """Updates on this peer's disk that it has found to be expired in the last hour."""
     is_disk_full: bool = False

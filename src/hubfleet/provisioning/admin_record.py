@@ -25,8 +25,7 @@ class AdminRecord(msgspec.Struct, frozen=True):
 
     @classmethod
     def from_ledger(cls, ledger: Ledger) -> Self:
-        epoch, timeline = Epoch(*ledger.recovery_rank, ledger.timeline_id), ledger.roster.timeline
-        epoch = msgspec.structs.replace(epoch, first_round=0) if epoch.generation else epoch
+        epoch, timeline = ledger.epoch, ledger.roster.timeline
         has_commit = ledger.round > (timeline.first_round if timeline else 0)
         return cls(epoch.generation, (epoch, ledger.roster.version), epoch if has_commit else None)
 

@@ -7,12 +7,14 @@ import msgspec
 
 from hubfleet.errors import ConfigurationError, ConflictError
 from hubfleet.ledger.bitmap import make_bitmap
-from hubfleet.ledger.change import sign_change
+from hubfleet.ledger.change import count_valid_rounds, sign_change
+from hubfleet.ledger.epoch import Epoch
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.roster import MIN_QUORUM_SIZE, Acknowledgement, Timeline
 from hubfleet.peer.recovery_participant import InstallRecovery
-from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, FreezeOrder, create_timeline_id
-from hubfleet.peer.recovery_status import Installation, RecoveryStatus, describe_frozen_peers
+from hubfleet.peer.recovery_plan import FREEZE_PURPOSE, FreezeOrder
+from hubfleet.peer.recovery_status import Installation, RecoveryStatus
+from hubfleet.provisioning.admin_record import AdminRecord
 from hubfleet.provisioning.roster_edit import RosterEdit
 from hubfleet.provisioning.validation import InventoryRow, compute_staleness_limit
 
@@ -22,11 +24,10 @@ Signer: TypeAlias = Callable[[str, bytes], bytes]
 class RecoveryDraft:
     """The roster after a recovery from survey: its survivors, and rows as new members.
 
-    If a quorum survives a fork, freezing it ends every branch, so the members that are off stay enrolled.
+    If a quorum answers, freezing it ends every branch, so the members that are off stay enrolled.
 
-    preview is the survey from before the freeze, which fences every survivor. Raises ConflictError if a quorum
-    is intact and knows of no fork or survey lacks a survivor of preview, and ConfigurationError if the roster
-    is invalid.
+    preview is the survey from before the freeze. Raises ConflictError if no recovery is needed or survey lacks a
+    survivor of preview, and ConfigurationError if the roster is invalid.
     """
 
     def __init__(
@@ -36,30 +37,23 @@ class RecoveryDraft:
         preview: RecoveryStatus | None = None,
     ) -> None:
         if not recovery_status.plan.is_needed:
-            remedy = "remove lost peers with `hubfleet members remove`"
-            if frozen := recovery_status.plan.frozen:
-                remedy = describe_frozen_peers(Ledger.from_genesis(recovery_status.genesis).roster, frozen)
             raise ConflictError(
                 f"{len(recovery_status.plan.intact)} intact peers answer, "
                 f"and a quorum is {recovery_status.plan.quorum_size}, so "
-                f"the fleet needs no recovery; {remedy}"
+                "the fleet needs no recovery; remove lost peers with `hubfleet members remove`"
             )
         if preview:  # Old rounds are verified only before the freeze.
             plan = msgspec.structs.replace(
                 recovery_status.plan.add_damaged_rounds(preview.plan.damaged_rounds),
                 unverified_rounds=preview.plan.unverified_rounds,
+                suspended=preview.plan.suspended,
             )
             recovery_status = msgspec.structs.replace(recovery_status, plan=plan)
         self.recovery_status = recovery_status
         self.parent = parent = Ledger.from_genesis(recovery_status.genesis)
         self.edit = edit = RosterEdit(parent.roster)
         survivors = set(recovery_status.plan.survivors)
-        self._intact_count = len(
-            survivors.intersection((preview or recovery_status).plan.intact, parent.roster.by_id)
-        )
-        keeps_roster = recovery_status.plan.fork is not None and parent.roster.is_quorum(
-            make_bitmap(survivors)
-        )
+        keeps_roster = parent.roster.is_quorum(make_bitmap(survivors))
         for member in parent.roster.members:
             if member.id not in survivors and not keeps_roster:
                 if preview and member.id in preview.plan.survivors:
@@ -90,25 +84,41 @@ class RecoveryDraft:
     @property
     def is_history_complete(self) -> bool:
         """Whether each quorum has an intact survivor, so that no committed round can be unknown."""
-        roster = self.parent.roster
-        return len(roster.members) - self._intact_count < roster.quorum_size
+        plan, roster = self.recovery_status.plan, self.parent.roster
+        intact_count = len(set(plan.intact).intersection(roster.by_id))
+        return (
+            len(roster.members) - intact_count < roster.quorum_size
+            and plan.installed_epoch <= self.parent.epoch
+        )
 
-    def create_freeze_order(self, sign: Signer) -> FreezeOrder:
+    def check_history_is_newest(self, record: AdminRecord) -> None:
+        """Raise ConflictError if the admin directory or a survivor knows of a roster that parent lacks."""
+        parent, (epoch, version) = self.parent, record.newest_roster
+        if max(epoch, self.recovery_status.plan.installed_epoch) > parent.epoch:
+            evidence = "a later recovery has taken effect"
+        elif epoch == parent.epoch and version > parent.roster.version:
+            evidence = f"the admin directory has seen roster version {version}"
+        else:
+            return
+        raise ConflictError(
+            f"these survivors have roster version {parent.roster.version}, but {evidence}; run the command through "
+            "a peer of that history, or add --abandon-newer-history to give up its rounds and suspend its peers"
+        )
+
+    def create_freeze_order(self, sign: Signer, min_generation: int, timeline_id: bytes) -> FreezeOrder:
+        """timeline_id must be random. Only a quorum or another branch may go on committing until the freeze."""
         plan = self.recovery_status.plan
+        last_round = plan.committed_round
+        if plan.fork or not self.edit.removed:
+            latest_round = max(self.parent.round, (plan.fork and plan.fork.last_abandoned_round) or 0)
+            last_round = latest_round + count_valid_rounds(self.parent.roster.settings)
         order = FreezeOrder(
-            create_timeline_id(max(plan.awaited_timeline_ids, default=None)),
-            plan.committed_round,
-            branch_hash=plan.fork.branch_hash if plan.fork else b"",
-            known_timeline_ids=(
-                *self.parent.recoveries,
-                *plan.adopted_timeline_ids,
-                *plan.awaited_timeline_ids,
-            ),
+            Epoch(max(min_generation, plan.highest_epoch.generation + 1), 0, timeline_id), last_round
         )
         return msgspec.structs.replace(order, signature=sign(FREEZE_PURPOSE, order.encode_signed_fields()))
 
     def create_installation(
-        self, order: FreezeOrder, sign: Signer, key_generations: Mapping[int, int], unix_time_ms: int = 0
+        self, order: FreezeOrder, sign: Signer, key_generations: Mapping[int, int]
     ) -> Installation:
         """The draft must be that of the survey which answered order."""
         parent, plan = self.parent, self.recovery_status.plan
@@ -125,8 +135,8 @@ class RecoveryDraft:
             removed=tuple(self.edit.removed),
             settings=self.edit.get_changed_settings(),
             key_generations=dict(key_generations),
-            timeline=Timeline(order.timeline_id, parent.round + 1),
-            recovery_generation=max(unix_time_ms, parent.recovery_rank[0] + 1),
+            timeline=Timeline(order.epoch.timeline_id, parent.round + 1),
+            recovery_generation=order.epoch.generation,
         )
         request = InstallRecovery(
             change, parent.record.hash, self.recovery_status.model, tuple(plan.unarchived_rounds)

@@ -5,7 +5,7 @@ import enum
 import logging
 import math
 from collections.abc import Awaitable, Callable
-from typing import Annotated, Protocol
+from typing import Annotated, Protocol, TypeAlias
 
 import msgspec
 
@@ -23,8 +23,10 @@ MAX_BRANCH_BYTES = 2**14
 PROOF_TIMEOUT_SECONDS = 10.0
 DENIAL_SECONDS = 60.0
 """How long denial_reason stays set after the latest denial, and the minimum interval between two log entries."""
-NO_KEY_GENERATION = -1
-"""In a Denied that only carries a proof, and so sets no denial_reason."""
+
+EpochValue: TypeAlias = tuple[int, int, bytes]
+"""A ledger.epoch.Epoch, which this layer only compares."""
+LOWEST_EPOCH: EpochValue = 0, 0, b""
 
 
 class Access(enum.Enum):
@@ -49,10 +51,37 @@ class Denied(Message, frozen=True):
     """Signed evidence for reason, which the receiver verifies."""
     branch: Annotated[bytes, msgspec.Meta(max_length=MAX_BRANCH_BYTES)] = b""
     """Identifies the record of the removal, so that the receiver can tell if it is on another branch."""
+    epoch: EpochValue = LOWEST_EPOCH
+    """That of the sender's ledger. The roster of a lower epoch than the receiver's locks nobody out."""
+
+
+class EpochNotice(Message, frozen=True):
+    """The sender's installed epoch (rule S11). It is handled whatever the sender's Access: only the signature counts.
+
+    A member that reports a lower epoch is then sent the recovery. Any other peer gets it unasked.
+    """
+
+    epoch: EpochValue
+    recovery: Annotated[bytes, msgspec.Meta(max_length=MAX_PROOF_BYTES)] = b""
 
 
 class MemberDirectory(Protocol):
-    """The transport's view of the current roster."""
+    """The transport's view of the current roster and its epoch."""
+
+    @property
+    def ledger_epoch(self) -> EpochValue: ...
+
+    @property
+    def installed_epoch(self) -> EpochValue: ...
+
+    @property
+    def is_suspended(self) -> bool: ...
+
+    def encode_recovery(self) -> bytes:
+        """Return the value for EpochNotice.recovery."""
+
+    def receive_recovery(self, data: bytes) -> None:
+        """Raises ValueError if data is malformed, or lacks the signature of the admin key."""
 
     def get_access(self, peer_id: int, key_generation: int, is_provisional: bool = False) -> Access:
         """Called for every frame, with the identity in the sender's certificate."""
@@ -62,7 +91,7 @@ class MemberDirectory(Protocol):
 
     def get_name(self, peer_id: int) -> str: ...
 
-    def get_removal_proof(self, peer_id: int, includes_removal: bool) -> bytes:
+    def get_removal_proof(self, peer_id: int) -> bytes:
         """Return the value for Denied.proof."""
 
     def is_in_site(self, peer_id: int) -> bool: ...
@@ -72,17 +101,9 @@ class Admission:
     def __init__(self, tasks: TaskOwner, directory: MemberDirectory) -> None:
         self.denial_callbacks: list[Callable[[Denied], None]] = []
         self.on_unknown_peer: Callable[[Channel], Awaitable[None]] | None = None
-        """May send requests on one channel of each UNKNOWN or UNENROLLED peer. The channel closes afterwards."""
-        self.first_request_name = ""
-        """The type name of the first request of on_unknown_peer."""
-        self.on_unknown_proof: Callable[[bytes], None] = lambda proof: None
-        """Receives the Denied.proof of an UNKNOWN or UNENROLLED peer."""
+        """May send requests on one channel of a peer that is no member, which closes afterwards. A DENIED peer is
+        asked only while this one is suspended, since a later epoch may enrol it."""
         self.get_removal_branch: Callable[[int], bytes] = lambda peer_id: b""
-        self.get_halt_proof: Callable[[], bytes] = lambda: b""
-        """Returns the Denied.proof that has halted this peer, which passes it on."""
-        self.lacks_halt_proof: Callable[[], bool] = lambda: False
-        self.fetch_halt_proof: Callable[[Channel], Awaitable[None]] | None = None
-        """Replaces on_unknown_peer while lacks_halt_proof returns True, since a halted peer adopts no ledger."""
         self.key_generation = 0
         """The key generation of this peer's current certificate."""
         self.handshake_times: dict[int, float] = {}
@@ -95,7 +116,8 @@ class Admission:
         self._rate_limiter = RateLimiter(MESSAGES_PER_SECOND, MESSAGE_BURST_SIZE)
         self._unknown_channels: dict[int, Channel] = {}
         self._unknown_peer_times: dict[int, float] = {}
-        self._proof_receivers: set[int] = set()
+        self._lingering_peers: set[int] = set()
+        """A peer that is locked out gets proofs on one connection per PROOF_TIMEOUT_SECONDS."""
         self._denial: tuple[str, float] = "", -math.inf
         self._denial_log_time = -math.inf
 
@@ -122,6 +144,10 @@ class Admission:
         channels = self._channels.setdefault(channel.peer_id, [])
         open_channels = [item for item in channels if item.is_open]
         channels.append(channel)
+        if self._get_access(channel) is not Access.MEMBER and channel.peer_id not in self._lingering_peers:
+            self._send_recovery(channel)
+        elif (epoch := self._directory.installed_epoch) > LOWEST_EPOCH:
+            channel.send(EpochNotice(epoch))
         if not self.check_channel(channel, is_new=True):
             self.record_unknown_peer(channel.peer_id)
             return
@@ -139,20 +165,16 @@ class Admission:
 
         A denial has the signed removal only with is_new, since a proof delays the close and so keeps queued data.
         """
-        key_generation = channel.connection.key_generation
         access = self._get_access(channel)
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open
-        ask = self.fetch_halt_proof if self.lacks_halt_proof() else self.on_unknown_peer
-        if access is Access.DENIED:
-            self._deny_channel(channel, key_generation, includes_removal=is_new)
-        elif ask is None or self.get_halt_proof():
-            self._close_unknown_channel(channel)
+        if self.on_unknown_peer is None or (access is Access.DENIED and not self._directory.is_suspended):
+            self._refuse_channel(channel, may_linger=is_new)
         elif channel.peer_id not in self._unknown_channels:
             self._unknown_channels[channel.peer_id] = channel
-            self._tasks.spawn(self._ask_unknown_peer(channel, ask))
+            self._tasks.spawn(self._ask_unknown_peer(channel, self.on_unknown_peer))
         elif channel is not self._unknown_channels[channel.peer_id]:
-            self._close_unknown_channel(channel)
+            self._refuse_channel(channel, may_linger=False)
         return False
 
     def _get_access(self, channel: Channel) -> Access:
@@ -161,69 +183,72 @@ class Admission:
             channel.peer_id, connection.key_generation, connection.is_provisional
         )
 
-    def on_unknown_request(self, channel: Channel, type_name: str) -> None:
-        """If both ends run on_unknown_peer, neither answers, and the timeout would close channel before the proof."""
-        if type_name == self.first_request_name and self._get_proof(channel.peer_id):
-            self._close_unknown_channel(channel)
-
-    def accepts_unknown_proof(self, channel: Channel) -> bool:
-        """A DENIED peer may replay a recovery that the operator has abandoned. See also is_awaited_denial."""
-        return (
-            self._get_access(channel) in (Access.UNKNOWN, Access.UNENROLLED) and not self.lacks_halt_proof()
-        )
-
-    def _deny_channel(self, channel: Channel, key_generation: int, includes_removal: bool) -> None:
+    def _refuse_channel(self, channel: Channel, may_linger: bool) -> None:
+        peer_id, access = channel.peer_id, self._get_access(channel)
+        if not channel.is_open:
+            return
+        if access in (Access.MEMBER, Access.UNKNOWN):
+            channel.close()
+            return
         self.denied_connection_count += 1
-        peer_id = channel.peer_id
         if self._directory.get_address(peer_id) is None:
             reason = "this peer was removed from the roster"
-        elif self._get_access(channel) is Access.UNENROLLED:
+        elif access is Access.UNENROLLED:
             reason = "no committed change has enrolled this peer's certificate"
         else:
             reason = "this peer's certificate was superseded by a later one"
-        proof = self._get_proof(peer_id, includes_removal)
-        denied = Denied(reason, key_generation, proof, self.get_removal_branch(peer_id))
-        self._send_denial(channel, denied)
-
-    def _close_unknown_channel(self, channel: Channel) -> None:
-        if not channel.is_open:
-            return
-        if self._get_access(channel) is Access.UNENROLLED:
-            self._deny_channel(channel, channel.connection.key_generation, includes_removal=False)
-        elif proof := self._get_proof(channel.peer_id):
-            self._send_denial(channel, Denied("", NO_KEY_GENERATION, proof))
+        may_linger &= peer_id not in self._lingering_peers
+        proof = self._directory.get_removal_proof(peer_id) if may_linger else b""
+        branch, epoch = self.get_removal_branch(peer_id), self._directory.ledger_epoch
+        channel.send(Denied(reason, channel.connection.key_generation, proof, branch, epoch))
+        if may_linger:
+            self._start_lingering(channel)
         else:
             channel.close()
 
-    def _get_proof(self, peer_id: int, includes_removal: bool = False) -> bytes:
-        if peer_id in self._proof_receivers:
-            return b""
-        return self.get_halt_proof() or self._directory.get_removal_proof(peer_id, includes_removal)
+    def _start_lingering(self, channel: Channel) -> None:
+        """close() would discard an unsent proof or recovery of either end. Only an EpochNotice passes from now on."""
+        channel.is_open = False
+        self._lingering_peers.add(channel.peer_id)
+        self._tasks.spawn(self._end_lingering(channel))
 
-    def _send_denial(self, channel: Channel, denied: Denied) -> None:
-        channel.send(denied)
-        if denied.proof:
-            # close() would discard the unsent proof. is_open blocks other frames until the receiver closes.
-            channel.is_open = False
-            self._proof_receivers.add(channel.peer_id)
-            self._tasks.spawn(self._close_after_proof(channel))
-        else:
-            channel.close()
-
-    async def _close_after_proof(self, channel: Channel) -> None:
+    async def _end_lingering(self, channel: Channel) -> None:
         await asyncio.sleep(PROOF_TIMEOUT_SECONDS)
-        self._proof_receivers.remove(channel.peer_id)
+        self._lingering_peers.discard(channel.peer_id)
         channel.close()
+
+    def _send_recovery(self, channel: Channel, other_epoch: EpochValue = LOWEST_EPOCH) -> bool:
+        """Return whether the signed recovery was sent."""
+        epoch = self._directory.installed_epoch
+        if is_due := other_epoch < epoch and channel.is_open:
+            channel.send(EpochNotice(epoch, self._directory.encode_recovery()))
+        return is_due
+
+    def announce_epoch(self) -> None:
+        """Call this after an epoch has increased."""
+        if not self._directory.is_suspended:
+            self._denial = "", -math.inf
+        for channels in self._channels.values():
+            for channel in channels:
+                channel.send(EpochNotice(self._directory.installed_epoch))
+
+    def on_epoch_notice(self, channel: Channel, notice: EpochNotice) -> None:
+        """Raises ValueError for an invalid recovery."""
+        epoch = self._directory.installed_epoch
+        if notice.epoch <= epoch:
+            self._send_recovery(channel, notice.epoch)
+        elif notice.recovery:
+            self._directory.receive_recovery(notice.recovery)
+        else:
+            channel.send(EpochNotice(epoch))
+        if notice.recovery and notice.epoch >= epoch and not channel.is_open:
+            channel.close()  # The other end lingers for this recovery, and needs none.
 
     def close_unauthorized(self) -> None:
         """Apply a new roster to the open channels: links, pooled ones, and those that never sent a frame."""
         for channels in list(self._channels.values()):
             for channel in list(channels):
                 self.check_channel(channel)
-
-    def is_awaited_denial(self, type_name: str) -> bool:
-        """A halted peer knows no member, but needs the signed recovery in a denial to halt other peers."""
-        return type_name == Denied.__name__ and self.lacks_halt_proof()
 
     def admit_message(self, channel: Channel) -> bool:
         """Return whether a request or notification is within the rate limit of its sender."""
@@ -233,12 +258,17 @@ class Admission:
 
     def on_denied(self, channel: Channel, message: Denied) -> None:
         """Ignore the denial of an earlier key_generation, which does not apply to the renewed certificate."""
+        if self._send_recovery(channel, message.epoch):
+            self._start_lingering(channel)
+        else:
+            channel.close()
+        if message.epoch < self._directory.ledger_epoch:
+            return
         if message.key_generation >= self.key_generation:
             if get_time() - self._denial_log_time >= DENIAL_SECONDS:
                 logger.error("locked out by peer %d: %r", channel.peer_id, message.reason)
                 self._denial_log_time = get_time()
             self._denial = message.reason, get_time()
-        channel.close()
         for callback in self.denial_callbacks:
             callback(message)
 
@@ -249,4 +279,4 @@ class Admission:
             logger.debug("peer %d, which is not in the roster, did not answer: %s", channel.peer_id, error)
         finally:
             del self._unknown_channels[channel.peer_id]
-        self._close_unknown_channel(channel)
+        self._refuse_channel(channel, may_linger=True)

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeAlias, TypeVar
@@ -12,7 +11,7 @@ import msgspec
 
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.tasks import TaskOwner, get_time
-from hubfleet.transport.admission import Admission, Denied, MemberDirectory
+from hubfleet.transport.admission import Admission, Denied, EpochNotice, MemberDirectory
 from hubfleet.transport.black_holes import (
     BlackHoleDetector,
     GetLossCount,
@@ -180,25 +179,21 @@ class Messenger:
         if (channel := self.accept_connection(connection)) is None:
             return
         is_member = self.admission.check_channel(channel)
-        if not is_member and self.admission.accepts_unknown_proof(channel):
-            self._read_unknown_proof(header)  # Also after this end's own denial.
-        if not channel.is_open:
-            return
-        channel.received_time = get_time()
-        self.counters.received_bytes += len(header) + len(payload)
+        if channel.is_open:
+            channel.received_time = get_time()
+            self.counters.received_bytes += len(header) + len(payload)
         try:
             envelope = self._envelope_decoder.decode(header)
-            if (
+            if envelope.type_name == EpochNotice.__name__ and self.admission.admit_message(channel):
+                self.admission.on_epoch_notice(
+                    channel, msgspec.msgpack.decode(envelope.body, type=EpochNotice)
+                )
+                return
+            if not channel.is_open or (
                 not is_member
                 and envelope.kind in (Kind.NOTIFICATION, Kind.REQUEST)
-                and not self.admission.is_awaited_denial(envelope.type_name)
                 and not self.accepts_unknown_sender(channel, envelope.type_name)
             ):
-                if envelope.kind == Kind.REQUEST and self.admission.lacks_halt_proof():
-                    # A timeout of this request would close the channel before the sender's Denied.
-                    channel.send_frame(encode_header(Kind.REFUSAL, envelope.request_id, BUSY_REASON))
-                elif envelope.kind == Kind.REQUEST:
-                    self.admission.on_unknown_request(channel, envelope.type_name)
                 return
             if envelope.kind == Kind.NOTIFICATION:
                 decoder, handler = self._subscriptions[envelope.type_name]
@@ -235,13 +230,6 @@ class Messenger:
             channel.served_request_count += 1
             get_reply = partial(serve_request, channel.peer_id, message, payload)
             self._tasks.spawn(self._send_reply(channel, envelope.request_id, service, get_reply))
-
-    def _read_unknown_proof(self, header: Buffer) -> None:
-        """Of the Denied of a peer outside the roster, only the proof is used, which the admin key has signed."""
-        with suppress(*_DECODE_ERRORS):
-            envelope = self._envelope_decoder.decode(header)
-            if envelope.type_name == Denied.__name__:
-                self.admission.on_unknown_proof(msgspec.msgpack.decode(envelope.body, type=Denied).proof)
 
     def on_close(self, connection: Connection) -> None:
         if channel := self._channels.pop(connection, None):

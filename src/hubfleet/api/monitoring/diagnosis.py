@@ -37,6 +37,7 @@ _STALLED_PHASES = (
     "locked_out",
     "joining",
     "forked",
+    "suspended",
     "waiting_for_start",
     "no_quorum",
     "too_few_voters",
@@ -141,7 +142,7 @@ def diagnose_fleet(observation: Observation) -> Health:
     counts = f"hears {live_count:,} of {len(roster.members):,} peers, needs {roster.quorum_size:,}"
     phase, progress = _describe_progress(observation)
     problems = ([status.fork.summary] if status.fork else []) + _list_own_problems(observation)
-    if phase not in ("locked_out", "joining"):
+    if phase not in ("suspended", "locked_out", "joining"):
         problems += _list_fleet_problems(observation) + _list_limited_peers(observation)
     if observation.is_connecting:
         problems.append("this peer has just started or resumed, and is connecting")
@@ -184,6 +185,8 @@ def _describe_progress(observation: Observation) -> tuple[Phase, str]:
         observation.heartbeat,
         observation.ledger.roster,
     )
+    if observation.status.suspension_reason:
+        return "suspended", f"this peer is suspended: {observation.status.suspension_reason}"
     if is_locked_out(observation.status):
         reason = observation.status.denial_reason or "this peer was removed from the roster"
         return "locked_out", f"locked out: {reason}"
@@ -288,7 +291,8 @@ def _list_own_problems(observation: Observation) -> list[str]:
             "no reachable record shows that this peer's round is in the fleet's history; start its holders, or "
             "if they are lost, stop this peer, move state, rounds/ and archive/ into data/abandoned/, and start it"
         )
-    return problems or (["this peer is recovering"] if status.state == "recovering" else [])
+    is_recovering = status.state == "recovering" and not status.suspension_reason
+    return problems or (["this peer is recovering"] if is_recovering else [])
 
 
 def _list_limited_peers(observation: Observation) -> list[str]:

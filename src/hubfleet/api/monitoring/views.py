@@ -11,6 +11,7 @@ Phase: TypeAlias = Literal[
     "locked_out",
     "joining",
     "forked",
+    "suspended",
     "waiting_for_start",
     "no_quorum",
     "too_few_voters",
