@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import random
 import time
 import tomllib
@@ -121,8 +122,7 @@ class Clients:
         ]
 
     def is_settled(self, update_id: str, as_of_round: int) -> bool:
-        last_round = self.base_rounds[update_id] + 1 + self.settings.max_staleness
-        return self.rounds_by_id.get(update_id, last_round) <= as_of_round
+        return self.rounds_by_id.get(update_id, math.inf) <= as_of_round
 
     async def _watch_status(self, peer: str) -> None:
         interval = self.settings.poll_interval

@@ -31,6 +31,7 @@ from pathlib import Path
 from promise_check.settings import Settings
 
 REJECTED_RMS = {"parameters": 1e12, "statistics": 1e24}
+CLOSING_KEY_COUNT = 24
 RECORD_NAME = "record.jsonl"
 RUN_DIRECTORY_VARIABLE = "PROMISE_CHECK_RUN_DIRECTORY"
 
@@ -94,6 +95,13 @@ class History:
             for update in record["updates"]
         ]
         self.rounds_by_id = {update["update_id"]: update["round"] for update in self.included}
+        self.settling_rounds: dict[str, dict[int, int]] = defaultdict(dict)  # By peer and base round.
+        for update in self.included:
+            self.settling_rounds[update["peer"]][update["base_round"]] = update["round"]
+        answers = {answer["update_id"]: answer for answer in self.acknowledgements}
+        for number, record in self.rounds.items():
+            for answer in filter(None, (answers.get(item["update_id"]) for item in record["rejected"])):
+                self.settling_rounds[answer["peer"]][answer["base_round"]] = number
         self.statuses: dict[str, list[dict]] = defaultdict(list)
         self.commit_times: list[float] = []  # By round: when any peer first reported it or a later one.
         for status in self.events["status"]:
@@ -126,12 +134,17 @@ class History:
         return set([event for event in self.events["roster"] if event["round"] < round_number][-1]["members"])
 
     def get_last_round(self, base_round: int) -> int:
-        """Return the last round that can include an update of `base_round`. None expires with an operator's change."""
-        change_rounds = {event["round"] for kind in ("prune", "roster") for event in self.events[kind]}
-        last_round = base_round + 1 + self.settings.max_staleness
-        while last_round in change_rounds:
-            last_round += 1
-        return last_round
+        """Return the round with which `base_round` leaves the staleness window, which limits only new updates."""
+        return base_round + 1 + self.settings.max_staleness
+
+    def get_closing_round(self, peer: str, base_round: int) -> float:
+        """Return the round after which the later updates of `peer` have closed this key, or infinity."""
+        rounds = sorted(
+            max(round_number, self.get_last_round(later_base_round))
+            for later_base_round, round_number in self.settling_rounds[peer].items()
+            if later_base_round > base_round
+        )
+        return rounds[CLOSING_KEY_COUNT - 1] if len(rounds) >= CLOSING_KEY_COUNT else math.inf
 
     def get_oldest_round(self) -> int:
         return max((event["oldest_round"] for event in self.events["prune"]), default=0)

@@ -10,7 +10,6 @@ from promise_check.settings import compute_quorum_size
 from promise_check.workload import compute_update_weight
 
 FORMULA_TOLERANCE = 1e-7  # One rounding to float32 is a relative error of up to 6e-8.
-SMALL_MAX_STALENESS = 12
 
 
 def check_agreement(history: History) -> Iterator[str]:
@@ -86,8 +85,9 @@ def check_ledger(history: History) -> Iterator[str]:
         key, number = get_update_key(update), update["round"]
         if key not in history.sends:
             yield f"round {number} includes {key}, which no client sent"
-        if not update["base_round"] < number <= history.get_last_round(update["base_round"]):
-            yield f"round {number} includes {key} outside max_staleness"
+        is_late = number > history.get_last_round(update["base_round"])
+        if number <= update["base_round"] or (is_late and number > history.get_closing_round(*key[:2])):
+            yield f"round {number} includes {key} while its key is not open"
         if not math.isclose(update["weight"], compute_update_weight(number, update), rel_tol=1e-9):
             yield f"round {number} gives {key} the weight {update['weight']}"
     for number, record in history.rounds.items():
@@ -106,16 +106,23 @@ def check_formula(history: History) -> Iterator[str]:
             yield f"the model of round {number} differs from the formula by {errors.get(number)}"
 
 
-def _may_expire(history: History, send: dict) -> bool:
-    """Whether a small window ended while the sender was faulty, or the client sent in its last round."""
-    last_round = history.get_last_round(send["base_round"])
-    is_late = history.get_commit_time(last_round - 1) < send["time"]
-    is_intact = history.is_intact(send["peer"], send["time"], history.get_commit_time(last_round))
-    return history.settings.max_staleness <= SMALL_MAX_STALENESS and (is_late or not is_intact)
+def _may_expire(history: History, answer: dict) -> bool:
+    """Whether the owner has lost its copy, and its later updates have closed the key while another peer was out."""
+    closing_time = history.get_commit_time(history.get_closing_round(answer["peer"], answer["base_round"]))
+    for event in history.events["disk_loss"] if closing_time < math.inf else ():
+        if event["peer"] == answer["peer"] and answer["update_id"] in event["update_ids"]:
+            later = [
+                item for item in history.events["condition"] if event["time"] < item["time"] < closing_time
+            ]
+            conditions = [history.get_condition(event["time"]), *later]
+            intact = {peer for condition in conditions for peer in condition["intact"]}
+            return bool(history.statuses.keys() - intact - {answer["peer"]})
+    return False
 
 
 def check_acknowledged(history: History) -> Iterator[str]:
-    """An ordinary update is excused only if the scenario destroyed two of its copies and left none."""
+    """An ordinary update is excused only if the scenario destroyed two of its copies and left none, or if it
+    has expired after the loss of its owner's copy."""
     losses = history.events["disk_loss"]
     loss_counts = Counter(update_id for event in losses for update_id in event["update_ids"])
     last_copy_ids = {update_id for event in losses for update_id in event["last_copy_ids"]}
@@ -125,7 +132,7 @@ def check_acknowledged(history: History) -> Iterator[str]:
         if update_id in history.outlier_ids:
             continue
         is_destroyed = update_id in last_copy_ids and loss_counts[update_id] >= 2
-        if keys.get(update_id) != key and not is_destroyed and not _may_expire(history, history.sends[key]):
+        if keys.get(update_id) != key and not is_destroyed and not _may_expire(history, answer):
             yield f"{key}, acknowledged as {update_id} at {history.format_time(answer['time'])}, is in no round"
 
 
@@ -142,26 +149,27 @@ def check_trainers(history: History) -> Iterator[str]:
         if previous := previous_fits.get((fit["peer"], fit["process_id"])):
             if previous["base_round"] >= fit["base_round"]:
                 yield f"the fit {get_update_key(fit)} follows one for base round {previous['base_round']}"
-            if (fit["peer"], previous["base_round"]) not in included_keys and not _may_expire(
-                history, previous
-            ):
+            # A peer refuses the result of a fit that has outlasted the staleness window.
+            is_refused = history.get_commit_time(history.get_last_round(previous["base_round"])) < fit["time"]
+            if (fit["peer"], previous["base_round"]) not in included_keys and not is_refused:
                 yield f"the trainer's update {get_update_key(previous)} is in no round"
         previous_fits[fit["peer"], fit["process_id"]] = fit
 
 
 def check_update_states(history: History) -> Iterator[str]:
     """Each answer must equal the state that the ledger gives as of the answer's `as_of_round`."""
-    base_rounds = {answer["update_id"]: answer["base_round"] for answer in history.acknowledgements}
+    answers = {answer["update_id"]: answer for answer in history.acknowledgements}
     rejections = {
         rejection["update_id"]: (number, rejection["reason"])
         for number, record in history.rounds.items()
         for rejection in record["rejected"]
-        if rejection["update_id"] in history.outlier_ids
+        if rejection["update_id"] in history.outlier_ids or rejection["reason"] == "lost"
     }
     for event in history.events["update_state"]:
-        body, base_round = event["body"], base_rounds[event["update_id"]]
+        body, answer = event["body"], answers[event["update_id"]]
+        base_round = answer["base_round"]
         number = history.rounds_by_id.get(event["update_id"])
-        expiry = history.get_last_round(base_round), "expired"
+        expiry = math.inf if number else history.get_closing_round(answer["peer"], base_round), "expired"
         last_round, reason = rejections.get(event["update_id"], expiry)
         if event["code"] != 200:
             is_correct = event["code"] == 410 and (number or base_round + 1) < history.get_oldest_record()
@@ -176,11 +184,14 @@ def check_update_states(history: History) -> Iterator[str]:
 
 
 def check_answers(history: History) -> Iterator[str]:
-    """A valid update gets 202 or 503, or 422 once it has expired or its peer has been removed."""
+    """A valid update gets 202 or 503, or 422 if it is new and too old, or if its peer has been removed."""
     removed = {peer for event in history.events["roster"] for peer in event["removed"]}
+    included_keys = set(map(get_update_key, history.included))
+    lossy_peers = {event["peer"] for event in history.events["disk_loss"]}
     for answer in history.events["answer"]:
+        is_new = get_update_key(answer) not in included_keys or answer["peer"] in lossy_peers
         last_round = history.get_last_round(answer["base_round"])
-        is_expired = history.get_commit_time(last_round) < answer["time"] + 1
+        is_expired = is_new and history.get_commit_time(last_round) < answer["time"] + 1
         if not (
             answer["code"] in (None, 202, 503)
             or (answer["code"] == 422 and (is_expired or answer["peer"] in removed))

@@ -14,6 +14,7 @@ from promise_check.provisioning import format_addresses
 from promise_check.settings import Settings, compute_quorum_size, create_large_settings
 
 LINK_FAULT_DURATION = 120
+ABSENT_ROUND_COUNT = 30
 MAX_ATTEMPT_COUNT = 5  # For a fault that a commit can precede. Every check applies to each attempt.
 BOTH_DIRECTIONS = ("inbound", "outbound")
 OUTAGES = (faults.kill_peers, faults.pause_peers, faults.partition_peers)
@@ -351,6 +352,25 @@ async def run_prune(fleet: Fleet) -> None:
         require_condition(reported == {oldest_round}, f"oldest_round is {reported}, expected {oldest_round}")
 
 
+async def run_long_absence(fleet: Fleet) -> None:
+    """A site acknowledges updates while it is cut off, and stays away for many staleness windows."""
+    for is_killed in (False, True):
+        site = fleet.list_site_members(fleet.random.choice(["s0", "s1", "s2"]))
+        for _ in range(MAX_ATTEMPT_COUNT):
+            await wait_until(lambda site=site: faults.list_update_ids(fleet, site), 60)
+            await faults.partition_peers(fleet, site)
+            await fleet.wait_for_progress()
+            if update_ids := faults.list_update_ids(fleet, site) - fleet.clients.rounds_by_id.keys():
+                break
+            await hold_and_heal(fleet, 0)
+        require_condition(update_ids, f"{site} hold no deferred update")
+        if is_killed:
+            await faults.kill_peers(fleet, site)
+        last_round = fleet.clients.latest_round + ABSENT_ROUND_COUNT
+        await wait_until(lambda last_round=last_round: fleet.clients.latest_round >= last_round, 120)
+        await hold_and_heal(fleet, 0)
+
+
 async def run_failing_disks(fleet: Fleet, mode: str) -> None:
     for role in ("coordinator", "hub"):
         victims = extend_sample(fleet, [(await faults.find_role(fleet, role))["peer"]], 2)
@@ -367,6 +387,7 @@ SCENARIOS = {
     "random_7": (run_random_faults, Settings((4, 2, 1), 1_000_000, round_period=3, collect_timeout=5)),
     "random_16": (run_random_faults, Settings((10, 3, 2, 1))),
     "random_staleness": (run_random_faults, Settings((5,), max_staleness=2)),
+    "long_absence": (run_long_absence, Settings(max_staleness=2)),
     "trainers": (run_random_faults, Settings(has_trainers=True)),
     "slow_hub": (run_slow_hub, create_4_mb_settings()),
     "slow_staleness": (run_slow_hub, create_4_mb_settings(max_staleness=2)),

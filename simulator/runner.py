@@ -5,11 +5,14 @@ import random
 import time
 import traceback
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TextIO
 
+import msgspec
+
 from simulator.checkers.p5_progress import MAX_COMMIT_GAP_SECONDS
-from simulator.config import add_spares, generate_config
+from simulator.config import FleetConfig, add_spares, generate_config
+from simulator.faults.absences import MAX_ABSENT_ROUND_COUNT, leave_with_updates
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import FaultContext
 from simulator.faults.founding import (
@@ -37,6 +40,10 @@ SMALL_DISK_PROBABILITY = 0.2
 MAX_DEFERRED_ROUNDS = 2
 FIRST_COPY_FAULT_SEED = 700_000_000
 """Lower seeds lack the faults of get_copy_weights, so that fixed seeds keep their schedules."""
+LONG_ABSENCE_PROBABILITY = 0.25
+MAX_LONG_RUN_PEER_COUNT = 10
+FIRST_ABSENCE_FAULT_SEED = 800_000_000
+"""Lower seeds lack leave_with_updates."""
 FIRST_SYMBOL_FAULT_SEED = 800_000_000
 """Lower seeds lack destroy_holders."""
 FIRST_CLOCK_FAULT_SEED = 800_000_000
@@ -88,6 +95,10 @@ def run_seed(
     config = generate_config(random.Random(f"{seed}/config"), *peer_range)
     if (change_rng := random.Random(f"{seed}/spares")).random() < change_probability:
         config = add_spares(config, change_rng)
+    absence_rng = random.Random(f"{seed}/absence")
+    if has_absence := _draw_absence(seed, config, absence_rng, fault_names):
+        settings = msgspec.structs.replace(config.settings, max_staleness=absence_rng.choice((0, 1, 4)))
+        config = replace(config, settings=settings)
     maintenance_rng = random.Random(f"{seed}/maintenance")
     has_maintenance = bool(config.spare_site_indexes) and maintenance_rng.random() < maintenance_probability
     violation: Exception | None = None
@@ -116,11 +127,14 @@ def run_seed(
             injector.start_once(found_after_window, LATE_FOUNDING_PROBABILITY, 0.0)
             injector.start_once(reimage_first_roster, REIMAGED_ROSTER_PROBABILITY, 15 * context.round_time)
             injectors.append(injector)
+        if has_absence:
+            injectors.append(FaultInjector(FaultContext(simulation, "absence"), {}))
+            injectors[-1].start_once(leave_with_updates, 1.0, 5 * context.round_time)
         if has_black_holes:
             simulation.network.has_large_handshakes = simulation.create_rng("handshakes").random() < 0.5
             injectors.append(FaultInjector(FaultContext(simulation, "black holes"), {drop_large_frames: 1}))
         try:
-            _run_phases(simulation, context, injectors, retention)
+            _run_phases(simulation, context, injectors, retention, has_absence)
         except Exception as error:
             violation = error
             simulation.write_host_states()
@@ -151,11 +165,25 @@ def run_seed(
         )
 
 
+def _draw_absence(seed: int, config: FleetConfig, rng: random.Random, fault_names: Collection[str]) -> bool:
+    """A run with leave_with_updates is several times as long, so only small fleets with short rounds have one."""
+    if fault_names:
+        return leave_with_updates.__name__ in fault_names
+    is_cheap = config.peer_count <= MAX_LONG_RUN_PEER_COUNT and config.settings.round_period < 60
+    return seed >= FIRST_ABSENCE_FAULT_SEED and is_cheap and rng.random() < LONG_ABSENCE_PROBABILITY
+
+
 def _run_phases(
-    simulation: Simulation, context: FaultContext, injectors: list[FaultInjector], retention: RetentionFaults
+    simulation: Simulation,
+    context: FaultContext,
+    injectors: list[FaultInjector],
+    retention: RetentionFaults,
+    has_absence: bool,
 ) -> None:
     """Inject faults; then leave the last ones in effect and require progress despite them; then heal."""
     duration = max(5 * context.round_time, context.rng.uniform(40, 100) * context.heartbeat)
+    if has_absence:
+        duration += 2 * MAX_ABSENT_ROUND_COUNT * context.round_time
     injectors[0].start(mean_interval=duration / context.rng.choice((4, 8, 16)))
     for injector in injectors[1:]:
         injector.start_faults(mean_interval=duration / 8)
@@ -189,7 +217,7 @@ def _run_phases(
 
 
 def _check_inclusion(simulation: Simulation) -> None:
-    """A faulty host must not keep the updates of healthy ones out, even if none lives long enough to expire."""
+    """A faulty host must not keep the updates of healthy ones out."""
     checker, views = simulation.monitor.exactly_once, simulation.history.views
     for update_id, acknowledgement in checker.acknowledgements.items():
         rounds = [number for number in acknowledgement.missed_rounds if number in views]

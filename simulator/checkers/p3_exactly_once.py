@@ -17,7 +17,7 @@ from simulator.history import Submission
 from simulator.host import Host
 
 MAX_MISSED_ROUNDS = 1
-"""An update whose owner has lost its copy may expire if it was reachable in at most this many fault-free rounds."""
+"""An update may leave the staleness window only if it was reachable throughout at most this many fault-free rounds."""
 REFUSED_LATER_KEY_COUNT = 16
 """An owner takes no update that has this many later ones."""
 CLOSING_LATER_KEY_COUNT = 24
@@ -224,10 +224,13 @@ class ExactlyOnceChecker(Checker):
                 self.report_violation(f"a record rejects the valid {acknowledgement.submission}: {detail}")
             if detail == "expired" and self._has_owner_kept_copy(acknowledgement):
                 self.report_violation(f"{update_id} expired, although its owner has kept its store")
-            if detail == "expired" and len(acknowledgement.missed_rounds) > MAX_MISSED_ROUNDS:
+            last_round = self.fleet.membership.get_last_round(acknowledgement.submission.base_round)
+            missed_rounds = [number for number in acknowledgement.missed_rounds if number <= last_round]
+            is_late = min(settled_round, max(self.history.views) + 1) > last_round
+            if is_late and detail != "superseded" and len(missed_rounds) > MAX_MISSED_ROUNDS:
                 self.report_violation(
-                    f"{update_id} expired, although a copy on {holders} was reachable throughout "
-                    f"rounds {acknowledgement.missed_rounds}"
+                    f"{update_id} left the staleness window, although a copy on {holders} was reachable "
+                    f"throughout rounds {missed_rounds}"
                 )
 
     def check_update_view(self, host: Host, update_id: str, view: UpdateView) -> None:

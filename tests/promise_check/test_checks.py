@@ -376,6 +376,24 @@ def test_missing_update_is_excused_only_by_the_loss_of_two_copies():
     assert "acknowledged" not in find_violations(DROP_UPDATE, lose_disk("a", []), lose_disk("b", ["a-4"]))
 
 
+@pytest.mark.parametrize(("update_ids", "is_violation"), [([], True), (["a-1"], False)])
+def test_update_may_expire_beside_an_absent_peer_only_if_its_owner_has_lost_it(update_ids, is_violation):
+    violations = find_violations(
+        edit_updates(2, lambda updates: updates.pop(0)),
+        set_fields("condition", {}, intact=MAJORITY),
+        add_event(kind="disk_loss", time=15, peer="a", update_ids=update_ids, last_copy_ids=[]),
+    )
+    assert ("acknowledged" in violations) == is_violation
+
+
+def test_update_of_a_peer_that_is_cut_off_past_the_staleness_window_must_be_included():
+    key = create_update("e", 10, 7)
+    assert "acknowledged" in find_violations(
+        add_event(kind="send", time=102, **key, rms=RMS),
+        add_event(kind="answer", time=103, **key, code=202, update_id="e-10", message=None, duration=1),
+    )
+
+
 @pytest.mark.parametrize(
     ("oldest_round", "prune_round", "is_violation"), [(5, 9, True), (6, 7, True), (6, 8, False)]
 )
