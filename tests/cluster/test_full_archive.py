@@ -119,7 +119,7 @@ def test_disk_of_100_int8_models_has_no_space_for_16_vectors(start_small_fleet, 
     assert [status.is_disk_full for status in statuses] == [False] * 4 + [True]
 
 
-def test_dead_box_is_removed_from_a_full_archive_without_an_option(start_small_fleet) -> None:
+def test_dead_box_is_removed_from_a_full_archive_without_the_loss_of_a_round(start_small_fleet) -> None:
     workload = start_small_fleet([32] * 5)
     fleet = workload.fleet
     via, *_, dead = fleet.names
@@ -128,7 +128,7 @@ def test_dead_box_is_removed_from_a_full_archive_without_an_option(start_small_f
     parse_lines(run_as_admin(fleet, via, "members", "update", "--hub-count", 3, "--json"))
     fleet.kill(dead)
 
-    parse_lines(run_as_admin(fleet, via, "members", "remove", dead, "--json"))
+    parse_lines(run_as_admin(fleet, via, "members", "remove", dead, "--accept-update-loss", dead, "--json"))
 
     for round_number in range(last_round + 2):
         assert len(fleet.clients[via].get_holders(round_number)) >= 3

@@ -46,7 +46,7 @@ def remove_with_accepted_loss(fleet: Fleet, via: str, *names: str) -> None:
     """Remove names one by one, and require that each command is first refused."""
     for name in names:
         refusal = get_refusal(fleet, via, "members", "remove", name)
-        assert f"{name} may have acknowledged updates" in refusal
+        assert f"{name} did not answer, and may have acknowledged updates" in refusal
         options = parse_options(refusal)
         assert options == ["--accept-update-loss", name]
         run_command(fleet, via, "members", "remove", name, *options)
@@ -102,8 +102,7 @@ def test_boxes_that_are_off_keep_their_updates_unless_the_loss_is_accepted(
     workload.run_rounds(3)
 
     refusal = get_refusal(fleet, via, "members", "remove", "--site", "site000")
-    assert f"{owner}, {holder} may have acknowledged updates" in refusal
-    assert f"{owner}, {holder} may have" in get_refusal(fleet, via, "members", "update", "--max-staleness", 1)
+    assert f"{owner}, {holder} did not answer, and may have acknowledged updates" in refusal
 
     remove_with_accepted_loss(fleet, via, owner, holder)
     assert fleet.clients[via].get_update_status(update_id).holders == []
@@ -117,12 +116,9 @@ def test_pair_in_different_sites_is_refused_when_removed_by_separate_commands(
     owner, holder, via, *_, last = fleet.names
     workload.run_rounds()
     defer_update(workload, owner, holder, 1)
-    # The update has 100 more rounds, but would have had 288.
-    assert "may have acknowledged" in get_refusal(fleet, via, "members", "update", "--max-staleness", 100)
 
     remove_with_accepted_loss(fleet, via, owner, holder)
     fleet.kill(last)
-    assert f"since {owner}, {holder} did not answer" in get_refusal(fleet, via, "members", "remove", last)
     remove_with_accepted_loss(fleet, via, last)
 
 
@@ -140,22 +136,21 @@ def test_pair_that_has_just_failed_is_refused_when_removed_by_separate_commands(
     remove_with_accepted_loss(fleet, coordinator, first, second)
 
 
-def test_lower_max_staleness_is_refused_while_it_would_expire_an_update(
+def test_lower_max_staleness_expires_no_update_of_boxes_that_are_off(
     create_workload: WorkloadFactory,
 ) -> None:
     workload = create_workload(collect_timeout=NO_COLLECT_TIMEOUT)
     fleet = workload.fleet
-    owner, *others = fleet.names
-    for base_round in range(3):
-        fleet.clients[owner].skip_round(base_round)
-        workload.run_rounds(names=others)
-    workload.submit_update(owner, 0)
+    owner, holder, via, *_ = fleet.names
+    update_id = defer_update(workload, owner, holder, 0)
+    workload.run_rounds(3)
 
-    refusal = get_refusal(fleet, others[-1], "members", "update", "--max-staleness", 1)
+    run_command(fleet, via, "members", "update", "--max-staleness", 1)
 
-    assert f"expires the deferred updates of {owner} (base round 0)" in refusal
+    workload.run_rounds(3)
+    assert fleet.clients[via].get_update_status(update_id).state == "deferred"
+    fleet.start(owner, holder)
     workload.verify_history()
-    run_command(fleet, others[-1], "members", "update", "--max-staleness", 1)
 
 
 def list_holders(fleet: Fleet, view: RoundView) -> list[str]:
@@ -188,7 +183,7 @@ def test_only_intact_copy_of_a_round_is_handed_over(create_workload: WorkloadFac
     fleet.kill(intact_holder)
     assert len(list_holders(fleet, view)) >= 3
     fleet.kill(damaged_holders[0])
-    run_command(fleet, via, "members", "remove", damaged_holders[0])  # A dead box needs no option.
+    remove_with_accepted_loss(fleet, via, damaged_holders[0])
     assert len(list_holders(fleet, view)) >= 3
 
 

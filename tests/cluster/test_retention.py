@@ -68,11 +68,11 @@ def test_prune_removes_rounds_everywhere_and_nothing_else(
         client.get_model_file(4, views[4].model_hash)
     with pytest.raises(PrunedError):  # Not "expired": it was committed.
         client.get_update_status(views[4].updates[0].update_id)
-    for name in (second, absent):  # A repetition of a committed update, and a new one, look alike.
-        with pytest.raises(PrunedError):
-            workload.submit_update(name, 2)
-    with pytest.raises(InvalidUpdateError, match="expired"):
-        workload.submit_update(absent, 4)
+    with pytest.raises(PrunedError):  # A repetition of a committed update, and other content, look alike.
+        workload.submit_update(second, 2)
+    for base_round in (2, 4):
+        with pytest.raises(InvalidUpdateError, match="expired"):
+            workload.submit_update(absent, base_round)
     for view in views[5:]:
         assert client.get_round(view.round).record_hash == view.record_hash
         assert {client.get_update_status(update.update_id).round for update in view.updates} == {view.round}

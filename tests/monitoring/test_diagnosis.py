@@ -194,7 +194,7 @@ def test_overview_shows_lag_and_deferred_updates_on_both_sides_and_their_late_in
             ("unreachable", 0, 6),
         ]
         issues = fleet.fetch_overview(cut_off[0]).update_issues
-        assert ("deferred", "p7", 2, "no quorum can commit it; expires after round 291") in [
+        assert ("deferred", "p7", 2, "no quorum can commit it") in [
             (issue.state, issue.peer, issue.base_round, issue.reason) for issue in issues
         ]
 
@@ -362,18 +362,31 @@ def test_full_archive_is_no_stall_while_a_cleanup_can_end_it(seed):
         assert (health.phase, health.round) == ("archive_full", via.ledger.round)
 
 
-def test_problem_of_a_peer_that_falls_silent_is_named_until_it_is_unreachable():
+IS_ON_THE_PATH = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the request waits for that peer"
+)
+
+
+@pytest.mark.parametrize("is_parent", [False, pytest.param(True, marks=IS_ON_THE_PATH)])
+def test_problem_of_a_peer_that_falls_silent_is_named_until_it_is_unreachable(is_parent):
+    """is_parent says that the observer's link towards the coordinator leads to the peer."""
     with run_fleet(3, 2, 2, round_period=60.0) as fleet:
-        hubs = fleet.hosts[0].get_status().hubs
-        failing_host = next(host for host in fleet.hosts[::-1] if host.name != hubs[0])
-        fleet.trainer_errors[failing_host] = "camera offline"
+        fleet.trainer_errors.update(dict.fromkeys(fleet.hosts, "camera offline"))
         fleet.simulation.run_for(20)
+        links = {host: host.peer.components.follower.parent for host in fleet.hosts}
+        parents = {host: fleet.hosts[link.peer_id] for host, link in links.items() if link}
+        if is_parent:
+            observer, failing_host = next(pair for pair in parents.items() if pair[1] in parents)
+        else:
+            observer, failing_host = [host for host in parents if host not in parents.values()][:2]
+        fleet.trainer_errors.clear()
+        fleet.trainer_errors[failing_host] = "camera offline"
 
         failing_host.pause()
 
         for _ in range(24):
             fleet.simulation.run_for(0.5)
-            assert failing_host.name in fleet.fetch_health(fleet.hosts[0]).summary
+            assert failing_host.name in fleet.fetch_health(observer).summary
 
 
 @pytest.mark.parametrize("commit_age", [0.0, 15.0])

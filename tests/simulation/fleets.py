@@ -25,6 +25,28 @@ def run_to_round(simulation, round_number):
     return simulation.history.views[round_number]
 
 
+def run_first_round_on_fast_uplink(simulation, site_index):
+    """Give a slow site's trainers base round 1, by letting round 1 include their updates."""
+    uplink = simulation.network.site_ports[site_index].uplink
+    uplink.set_rate(100.0)
+    run_to_round(simulation, 1)
+    uplink.set_rate(simulation.config.sites[site_index].uplink_mbit)
+
+
+def wait_for_updates(simulation, base_round, timeout, hosts=None):
+    """Return the included update for base_round of each of hosts, by default all, by name."""
+    names = {host.name for host in hosts or simulation.hosts}
+
+    def find_updates():
+        updates = (update for view in simulation.history.views.values() for update in view.updates)
+        return {item.peer: item for item in updates if item.base_round == base_round and item.peer in names}
+
+    simulation.run_until(
+        lambda: len(find_updates()) == len(names), timeout, f"the updates of base round {base_round}"
+    )
+    return find_updates()
+
+
 def list_included_keys(simulation, view):
     return sorted((simulation.hosts_by_name[update.peer].id, update.base_round) for update in view.updates)
 

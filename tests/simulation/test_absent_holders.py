@@ -8,12 +8,20 @@ import pytest
 
 from hubfleet.errors import UnavailableError
 from hubfleet.transport.admission import Denied
+from simulator.history import Submission
 from tests.simulation.test_membership import commit_change, run_fleet, submit_change
 
 
 def submit_update(simulation, host):
     vector = np.zeros(simulation.config.coordinate_count, np.float32).tobytes()
     return simulation.call_peer(host, lambda peer: peer.submit_update(host.ledger.round, 1, vector))
+
+
+def acknowledge_update(simulation, owner):
+    """Like submit_update, for an update that a round may include."""
+    key = owner.name, owner.ledger.round
+    simulation.history.submissions[key] = [Submission(*key, 1, 0, 0.0, simulation.now)]
+    return submit_update(simulation, owner)
 
 
 def test_removal_of_two_absent_peers_in_different_sites_is_refused():
@@ -33,7 +41,7 @@ def test_drained_peer_is_no_second_holder_for_an_owner_that_the_drain_missed(is_
         simulation.workload.is_submitting = False
         simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
         owner.kill()
-        submit_change(simulation, others[0], removed=[owner, holder])
+        submit_change(simulation, others[0], removed=[owner, holder], abandoned_update_owners=(owner.id,))
         simulation.run_until(lambda: holder.disk.files.find_inode("draining"), 60, "the drain")
         simulation.partition([owner, holder], others)
         if is_restarted:
@@ -144,14 +152,14 @@ def test_roster_change_from_before_the_removal_does_not_end_the_lock_out(is_rest
             submit_update(simulation, owner)
 
 
-def test_isolated_pair_acknowledges_after_a_restart_during_a_drain():
+def test_isolated_pair_acknowledges_after_a_restart_during_a_lower_max_staleness():
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
         owner, holder = pair = simulation.hosts[:2]
         simulation.workload.is_submitting = False
         simulation.wait_for_round(simulation.history.latest_round + 3, simulation.hosts)
         settings = msgspec.structs.replace(simulation.settings, max_staleness=2)
-        submit_change(simulation, simulation.hosts[-1], settings=settings, abandoned_update_owners=(0,))
-        simulation.run_until(lambda: owner.disk.files.find_inode("draining"), 60, "the drain")
+        submit_change(simulation, simulation.hosts[-1], settings=settings)
+        simulation.run_for(simulation.settings.heartbeat_interval / 4)
         owner.kill()
         simulation.run_until(lambda: holder.ledger.roster.version == 1, 120, "the change")
         simulation.partition(pair, simulation.list_other_hosts(pair))
@@ -161,9 +169,9 @@ def test_isolated_pair_acknowledges_after_a_restart_during_a_drain():
         assert submit_update(simulation, owner)
 
 
-@pytest.mark.parametrize("marker", [b"", b"staying", b"settings:1", b"settings:x"])
+@pytest.mark.parametrize("marker", [b"", b"staying", b"settings:1"])
 def test_earlier_roster_change_does_not_end_the_drain_of_a_marker(marker):
-    """Earlier builds wrote b"staying" after a denial too."""
+    """Release 0.3.0 wrote b"settings:1" before a lower max_staleness."""
     with run_fleet(2, 3, 3, is_audited=False) as simulation:
         owner, holder = pair = simulation.hosts[:2]
         simulation.workload.is_submitting = False

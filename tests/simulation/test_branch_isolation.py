@@ -156,7 +156,8 @@ def test_stored_update_for_an_abandoned_round_without_a_stored_record_is_moved_a
 
         run_rounds(simulation, simulation.hosts, 3)
 
-        assert simulation.call_peer(host, lambda peer: peer.get_update(update_id)).state == "rejected"
+        view = simulation.call_peer(host, lambda peer: peer.get_update(update_id))
+        assert (view.state, view.holders) == ("deferred", [])
         files = host.disk.files.get_files()
         assert any(path.startswith("abandoned/") and path.endswith(update_id) for path in files)
 

@@ -229,7 +229,9 @@ def test_failed_removal_of_a_settled_update_is_retried(simulation, monkeypatch):
 
 
 @pytest.mark.parametrize("is_restarted", [True, False], ids=["at the start", "while running"])
-def test_update_with_two_damaged_copies_is_reported_as_lost_and_then_as_expired(is_restarted):
+def test_update_with_two_damaged_copies_is_reported_as_lost_and_rejected_once_it_holds_up_its_owner(
+    is_restarted,
+):
     settings = Settings(round_period=200.0, collect_timeout=15.0, max_staleness=6)
     with test_membership.run_fleet(2, 3, settings=settings, is_audited=False) as simulation:
         pair, others = simulation.hosts[:2], simulation.hosts[2:]
@@ -253,9 +255,13 @@ def test_update_with_two_damaged_copies_is_reported_as_lost_and_then_as_expired(
 
         assert simulation.call_peer(others[0], lambda peer: peer.get_update(update_id)).is_lost
 
-        simulation.wait_for_round(simulation.history.latest_round + settings.max_staleness + 2, pair)
+        simulation.workload.is_submitting = True
+        simulation.wait_for_round(simulation.history.latest_round + 20, pair)
+        assert simulation.call_peer(others[0], lambda peer: peer.get_update(update_id)).reason == "lost"
+        assert len(simulation.history.views[simulation.history.latest_round - 1].updates) == len(
+            simulation.hosts
+        )
         for host in pair:
-            assert host.get_status().expired_update_count == 1
             assert not host.disk.files.find_inode(path)
 
 

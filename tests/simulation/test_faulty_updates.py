@@ -10,7 +10,14 @@ from hubfleet.ledger.bitmap import decode_bitmap
 from hubfleet.ledger.roster import Settings
 from hubfleet.ledger.size_history import SizeHistory
 from simulator import Simulation, Site, create_sites
-from tests.simulation.fleets import create_config, find_host_with_role, predict_relay_ids, run_to_round
+from tests.simulation.fleets import (
+    create_config,
+    find_host_with_role,
+    predict_relay_ids,
+    run_first_round_on_fast_uplink,
+    run_to_round,
+    wait_for_updates,
+)
 from tests.simulation.internals import list_offers, record_frames
 
 
@@ -146,9 +153,7 @@ def test_mixed_batch_is_split_and_included_in_the_same_round(faulty_id, max_stal
 
 @pytest.mark.parametrize("seed", range(980200, 980203))
 @pytest.mark.parametrize("uplink_mbit", [0.4, 0.125])
-def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_was_mixed(
-    seed, uplink_mbit, monkeypatch
-):
+def test_updates_of_a_slow_site_whose_batch_was_mixed_are_included(seed, uplink_mbit, monkeypatch):
     """An upload takes 63 or 200 s, so the second one ends after the collect timeout. The absurd update is the third."""
     config = create_config(
         (Site(3, uplink_mbit, 100.0), *[Site(3, 100.0, 100.0)] * 3),
@@ -158,13 +163,14 @@ def test_round_waits_for_the_second_upload_of_a_slow_site_whose_batch_was_mixed(
     )
     disable_prediction(monkeypatch)
     with Simulation(config, seed) as simulation:
-        run_to_round(simulation, 1)
+        run_first_round_on_fast_uplink(simulation, 0)
         simulation.workload.faulty_host = simulation.hosts[0]
 
-        view = run_to_round(simulation, 2)
+        updates = wait_for_updates(simulation, 1, 4 * 25 / uplink_mbit + 160)
 
         faulty, *others = simulation.hosts
-        assert (len(list_included_names(view)), list_clipped_names(view)) == (12, [faulty.name])
+        simulation.wait_for_round(simulation.history.latest_round, others)
+        assert [name for name, update in updates.items() if update.clip_factor < 1] == [faulty.name]
         assert decode_bitmap(others[-1].ledger.record.size_history.clipped_peers) == 1 << faulty.id
         simulation.finish()
 

@@ -33,7 +33,7 @@ def assert_updates_commit(simulation, update_ids):
     test_concurrent_removals.assert_updates_commit(simulation, update_ids)
 
 
-def defer_updates_until_last_round(simulation):
+def defer_updates_to_the_end_of_the_window(simulation):
     """The fleet must have max_staleness 1."""
     update_ids = defer_updates_without_vector_space(simulation)
     commit_change(simulation, simulation.hosts[0], settings=simulation.settings)
@@ -65,9 +65,8 @@ def test_deferred_updates_outlast_more_changes_than_max_staleness(kind, max_stal
 @pytest.mark.parametrize("delay", [60.0, 700.0])
 def test_round_for_fenced_members_expires_no_update(delay):
     with run_fleet(2, 2, 1, settings=create_settings(1)) as simulation:
-        update_ids = defer_updates_until_last_round(simulation)
+        update_ids = defer_updates_to_the_end_of_the_window(simulation)
         via, leaving = simulation.hosts[0], simulation.hosts[2]
-        full_round = via.ledger.round
         for host in (simulation.hosts[1], simulation.hosts[3]):
             host.wipe_disk()
             host.start()
@@ -76,38 +75,34 @@ def test_round_for_fenced_members_expires_no_update(delay):
         request = submit_change(simulation, via, removed=[leaving])
         simulation.run_for(150.0)
 
-        assert via.ledger.round == full_round
+        assert "--accept-round-loss" in str(request.error)  # The fences have ended, and the disks are full.
         assert_updates_commit(simulation, update_ids)
-        simulation.run_until(lambda: request.round or request.error, 120, "the outcome of the removal")
-        assert request.round
+        commit_change(simulation, via, removed=[leaving])
         retire_hosts([leaving])
 
 
 def test_round_that_opens_without_vector_space_expires_no_update():
     with run_fleet(2, 2, 1, settings=create_settings(1)) as simulation:
-        update_ids, via = defer_updates_until_last_round(simulation), simulation.hosts[0]
-        full_round = via.ledger.round
+        update_ids, via = defer_updates_to_the_end_of_the_window(simulation), simulation.hosts[0]
         for host in simulation.hosts:
             host.peer.components.voter._is_disk_full = lambda: False  # As for surplus copies.
 
         simulation.run_for(150.0)
 
-        assert via.ledger.round == full_round
+        assert update_ids.isdisjoint(simulation.monitor.exactly_once.included_rounds)
         commit_change(simulation, via, pruned_round_count=1)
         assert_updates_commit(simulation, update_ids)
 
 
-def test_lower_max_staleness_is_refused_for_updates_in_an_extended_window():
+def test_lower_max_staleness_expires_no_deferred_update():
     with run_fleet(2, 2, 1, settings=create_settings(1)) as simulation:
         update_ids, via = defer_updates_without_vector_space(simulation), simulation.hosts[0]
         for _ in range(3):
             commit_change(simulation, via, settings=simulation.settings)
 
         settings = msgspec.structs.replace(simulation.settings, max_staleness=0)
-        request = submit_change(simulation, via, settings=settings)
-        simulation.run_until(lambda: request.round or request.error, 120, "the outcome of the change")
+        commit_change(simulation, via, settings=settings)
 
-        assert "the lower --max-staleness expires the deferred updates" in str(request.error)
         assert_updates_commit(simulation, update_ids)
 
 

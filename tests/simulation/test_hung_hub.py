@@ -1,21 +1,11 @@
-"""A hub whose disk hangs keeps answering, and must not make an acknowledged update expire (promise P3)."""
+"""A hub whose disk hangs keeps answering, and must not keep the updates of other hosts out (promise P3)."""
 
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, create_sites
 
 
-def list_expired_updates(simulation, hung):
-    """Return the acknowledged updates of the other hosts that have expired."""
-    logs = [host.peer.components.expiry_log for host in simulation.list_other_hosts([hung])]
-    return [
-        update_id
-        for update_id, item in simulation.monitor.exactly_once.acknowledgements.items()
-        if item.submission.peer != hung.name and any(update_id in log._expiries for log in logs)
-    ]
-
-
 def run_with_hung_hub(site_sizes, seed, max_staleness):
-    """Return the result of list_expired_updates."""
+    """Return the updates of the other hosts that are not included with a staleness of at most 2."""
     config = FleetConfig(
         create_sites(*site_sizes),
         Settings(
@@ -37,7 +27,13 @@ def run_with_hung_hub(site_sizes, seed, max_staleness):
         hung = next(hub for hub in hubs if hub is not coordinator)
         hung.set_extra_disk_latency(1e9)
         simulation.wait_for_round(simulation.history.latest_round + 5)
-        return list_expired_updates(simulation, hung)
+        checker, last_round = simulation.monitor.exactly_once, max(simulation.history.views)
+        return [
+            update_id
+            for update_id, item in checker.acknowledgements.items()
+            if item.submission.peer != hung.name
+            and checker.included_rounds.get(update_id, last_round + 1) > item.submission.base_round + 3
+        ]
 
 
 def test_upload_leaves_a_hung_hub_for_the_only_other_hub_in_its_own_site():

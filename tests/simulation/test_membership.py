@@ -138,7 +138,7 @@ def test_box_that_has_just_died_is_replaced_without_waiting_for_it(stop):
         via, dead, *_ = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))
         stop(dead)
         start_time = simulation.now
-        commit_change(simulation, via, removed=[dead], added_count=1)
+        commit_change(simulation, via, removed=[dead], added_count=1, abandoned_update_owners=(dead.id,))
         assert simulation.now - start_time < 25
 
 
@@ -209,8 +209,8 @@ def test_peer_that_knows_no_current_address_is_found_in_time():
         assert simulation.wait_for_round(simulation.history.latest_round, [sleeper]) < 20
 
 
-@pytest.mark.parametrize(("first", "second", "expected_state"), [(1, 20, "committed"), (20, 1, "rejected")])
-def test_change_of_max_staleness_keeps_the_state_of_an_update_right(first, second, expected_state):
+@pytest.mark.parametrize(("first", "second"), [(1, 20), (20, 1)])
+def test_change_of_max_staleness_keeps_the_state_of_an_update_right(first, second):
     """Both copies of the update are off for 5 rounds, and the setting returns to its first value at the end."""
     with run_fleet(
         4, 3, settings=msgspec.structs.replace(SETTINGS, max_staleness=first), training_time=8.0
@@ -223,15 +223,14 @@ def test_change_of_max_staleness_keeps_the_state_of_an_update_right(first, secon
         via = simulation.list_other_hosts(holders)[0]
         for host in holders:
             host.kill()
-        owners = tuple(host.id for host in simulation.hosts)
-        commit_setting = partial(commit_change, simulation, via, abandoned_update_owners=owners)
+        commit_setting = partial(commit_change, simulation, via)
         commit_setting(settings=msgspec.structs.replace(SETTINGS, max_staleness=second))
         run_rounds(simulation, 4)
         simulation.heal_all()
         run_rounds(simulation, 3)
         commit_setting(settings=msgspec.structs.replace(SETTINGS, max_staleness=first))
         run_rounds(simulation, 1)
-        assert simulation.call_peer(via, lambda peer: peer.get_update(update_id)).state == expected_state
+        assert simulation.call_peer(via, lambda peer: peer.get_update(update_id)).state == "committed"
 
 
 def test_new_heartbeat_interval_reaches_every_timeout():

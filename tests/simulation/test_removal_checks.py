@@ -42,7 +42,8 @@ def test_stopped_substitute_with_the_last_intact_copy_is_not_removed():
         for host in holders:
             corrupt_model(simulation, host, 1)
 
-        assert get_refusal(simulation, holders[0], removed=[substitute]).endswith("--accept-round-loss 1")
+        refusal = get_refusal(simulation, holders[0], removed=[substitute])
+        assert refusal.endswith(f"--accept-round-loss 1 --accept-update-loss {substitute.name}")
 
 
 @pytest.mark.parametrize("fault", ["EIO", "ENOMEM", "flipped bits", "no source"])
@@ -115,49 +116,6 @@ def test_pair_that_the_liveness_check_still_lists_is_not_removed_by_separate_com
             commit_change(simulation, coordinator, removed=[host], abandoned_update_owners=(host.id,))
 
 
-def test_second_dead_box_needs_the_option_until_the_first_can_share_no_open_update():
-    settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=4)
-    with test_membership.run_fleet(3, 3, 3, settings=settings) as simulation:
-        via, first, second = simulation.hosts[:3]
-        first.kill()
-        round_number = commit_change(simulation, via, removed=[first])
-        second.kill()
-        refusal = get_refusal(simulation, via, removed=[second])
-        assert "since p1" in refusal and refusal.endswith("--accept-update-loss p2")
-
-        simulation.wait_for_round(round_number + settings.max_staleness, [via])
-
-        commit_change(simulation, via, removed=[second])
-
-
-def test_dead_boxes_are_removed_one_after_another_without_an_option_a_staleness_window_apart():
-    settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=2)
-    with test_membership.run_fleet(3, 3, 3, settings=settings) as simulation:
-        via, *others = simulation.hosts
-        for host in others[:3]:
-            host.kill()
-            round_number = commit_change(simulation, via, removed=[host])
-            simulation.wait_for_round(round_number + settings.max_staleness, simulation.hosts)
-
-
-def test_box_that_missed_a_removal_needs_no_option_once_it_has_run_for_a_staleness_window():
-    settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=6)
-    with test_membership.run_fleet(3, 3, 3, settings=settings) as simulation:
-        via, first, second = simulation.hosts[:3]
-        first.kill()
-        second.kill()
-        assert get_refusal(simulation, via, removed=[first]).endswith("--accept-update-loss p1")
-        commit_change(simulation, via, removed=[first], abandoned_update_owners=(first.id,))
-        test_membership.run_rounds(simulation, 2)
-        assert get_refusal(simulation, via, removed=[second]).endswith("--accept-update-loss p2")
-
-        second.start()
-        test_membership.run_rounds(simulation, 4)
-        second.kill()
-
-        commit_change(simulation, via, removed=[second])
-
-
 def test_boxes_that_were_off_for_a_whole_staleness_window_are_still_named():
     settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=4)
     with test_membership.run_fleet(*[1] * 7, settings=settings) as simulation:
@@ -171,17 +129,17 @@ def test_boxes_that_were_off_for_a_whole_staleness_window_are_still_named():
             assert get_refusal(simulation, via, removed=dead[:2], abandoned_update_owners=(host.id,))
         commit_change(simulation, via, removed=dead[:2], abandoned_update_owners=(1, 2))
         test_membership.run_rounds(simulation, settings.max_staleness)
-        commit_change(simulation, via, removed=dead[2:])
+        assert get_refusal(simulation, via, removed=dead[2:]).endswith("--accept-update-loss p3")
 
 
-def test_dead_box_is_removed_without_an_option_after_a_running_one():
+def test_running_box_needs_no_option_beside_a_dead_one():
     with run_idle_fleet(3, 3, 3) as simulation:
         via, dead, running = simulation.hosts[:3]
         dead.kill()
         simulation.run_for(30.0)
 
         commit_change(simulation, via, removed=[running])
-        commit_change(simulation, via, removed=[dead])
+        assert get_refusal(simulation, via, removed=[dead]).endswith("--accept-update-loss p1")
 
 
 def test_refusal_names_the_holders_of_an_update_that_was_handed_over():
@@ -192,15 +150,6 @@ def test_refusal_names_the_holders_of_an_update_that_was_handed_over():
             host.kill()
 
         assert get_refusal(simulation, via, removed=holders).endswith("--accept-update-loss p1,p2")
-
-
-def test_box_that_never_started_is_removed_without_an_option():
-    with test_membership.run_fleet(3, 3, spares=(0,), is_audited=False) as simulation:
-        via = simulation.hosts[0]
-        request = submit_change(simulation, via, added_count=1)
-        simulation.run_until(lambda: request.round, 120, "the commit of the change")
-
-        commit_change(simulation, via, removed=simulation.hosts[-1:])
 
 
 def test_box_that_never_started_is_named_beside_a_dead_one():
@@ -302,12 +251,17 @@ def test_two_fenced_peers_that_have_joined_do_not_acknowledge_with_each_other_al
 
 @pytest.mark.parametrize("fail_disk", [hang_disk, fail_reads_and_writes])
 @pytest.mark.parametrize("has_updates", [True, False])
-def test_box_with_a_failed_disk_is_removed_without_an_option(fail_disk, has_updates):
+def test_box_with_a_failed_disk_needs_the_option_only_if_the_disk_hangs(fail_disk, has_updates):
     with test_membership.run_fleet(3, 3, 3) if has_updates else run_idle_fleet(3, 3, 3) as simulation:
         via, *_, failed = simulation.list_other_hosts(simulation.find_hosts_with_role("hub"))
         fail_disk(failed)
 
-        commit_change(simulation, via, removed=[failed])
+        if fail_disk is hang_disk:
+            assert get_refusal(simulation, via, removed=[failed]).endswith(
+                f"--accept-update-loss {failed.name}"
+            )
+        owners = (failed.id,) if fail_disk is hang_disk else ()
+        commit_change(simulation, via, removed=[failed], abandoned_update_owners=owners)
 
 
 def test_leaving_holder_copies_an_update_whose_owner_has_it_and_refuses_the_drain():

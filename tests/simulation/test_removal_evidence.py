@@ -1,27 +1,19 @@
 """A removal relies only on current answers, and on no guess about the content of a disk that does not answer."""
 
 import pytest
-from hubfleet.peer.absent_holders import INCARNATION_PATH
 
 from hubfleet.distribution import placement
 from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import store
-from simulator.history import Submission
 from tests.simulation import test_removal_checks
-from tests.simulation.test_absent_holders import submit_update
+from tests.simulation.test_absent_holders import acknowledge_update
 from tests.simulation.test_membership import commit_change, run_fleet, run_rounds, submit_change
 from tests.simulation.test_removal_checks import get_refusal, run_idle_fleet
 
 
 def isolate_hosts(simulation, hosts):
     return simulation.partition(hosts, [host for host in simulation.all_hosts if host not in hosts])
-
-
-def acknowledge_update(simulation, owner):
-    key = owner.name, owner.ledger.round
-    simulation.history.submissions[key] = [Submission(*key, 1, 0, 0.0, simulation.now)]
-    return submit_update(simulation, owner)
 
 
 def cut_at_first_offer(simulation, via, hosts, is_delivered):
@@ -97,7 +89,9 @@ def test_removal_commits_while_rounds_are_much_shorter_than_a_request_timeout(is
             leaving.lose_power()
             run_rounds(simulation, 10)
 
-        commit_change(simulation, via, removed=[leaving])
+        commit_change(
+            simulation, via, removed=[leaving], abandoned_update_owners=(leaving.id,) * (not is_running)
+        )
 
 
 def defer_update_on_pair(simulation):
@@ -124,7 +118,7 @@ def test_dead_box_is_not_removed_if_the_other_holder_has_lost_its_copy(damage, i
 
         refusal = get_refusal(simulation, simulation.hosts[-1], removed=[dead])
 
-        assert "since p0" in refusal and refusal.endswith("--accept-update-loss p1")
+        assert refusal.endswith("--accept-update-loss p1")
 
 
 def test_dead_box_is_not_removed_after_the_removal_of_a_holder_that_had_lost_its_copy():
@@ -138,19 +132,20 @@ def test_dead_box_is_not_removed_after_the_removal_of_a_holder_that_had_lost_its
         assert get_refusal(simulation, simulation.hosts[-1], removed=[dead]).endswith("loss p1")
 
 
-def test_dead_box_is_removed_once_its_update_is_on_two_staying_peers():
+def test_update_of_a_removed_dead_box_is_on_two_staying_peers_if_its_holder_returns():
     with run_idle_fleet(2, 3, 3) as simulation:
         holder, dead, update_id = defer_update_on_pair(simulation)
         holder.start()
         simulation.run_until(lambda: holder.get_status().is_voter, 60, "the restart")
 
-        commit_change(simulation, simulation.hosts[-1], removed=[dead])
+        commit_change(simulation, simulation.hosts[-1], removed=[dead], abandoned_update_owners=(dead.id,))
+        simulation.run_for(2 * simulation.settings.failure_timeout)
 
         path = store.get_update_path(update_id)
         assert sum(path in host.synced_paths for host in simulation.hosts) >= 2
 
 
-def test_replaced_store_counts_only_until_its_updates_would_have_expired():
+def test_dead_box_needs_the_option_also_after_a_whole_staleness_window():
     settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=6)
     with run_fleet(3, 3, settings=settings) as simulation:
         via, wiped, dead = simulation.hosts[:3]
@@ -164,7 +159,7 @@ def test_replaced_store_counts_only_until_its_updates_would_have_expired():
         wiped.start()
         run_rounds(simulation, 1)
 
-        commit_change(simulation, via, removed=[dead])
+        assert get_refusal(simulation, via, removed=[dead]).endswith("--accept-update-loss p2")
 
 
 def test_box_that_is_cut_off_after_its_answer_can_share_an_update_with_the_removed_one():
@@ -173,7 +168,7 @@ def test_box_that_is_cut_off_after_its_answer_can_share_an_update_with_the_remov
         first, second = pair = simulation.hosts[2:4] if via.id < 2 else simulation.hosts[:2]
         first.kill()
         cut_at_first_offer(simulation, via, pair, is_delivered=True)
-        commit_change(simulation, via, removed=[first])
+        commit_change(simulation, via, removed=[first], abandoned_update_owners=(first.id,))
         first.start()
         simulation.run_for(30.0)
         acknowledge_update(simulation, second)
@@ -228,20 +223,3 @@ def test_last_intact_copy_far_from_its_ring_entry_is_not_removed(monkeypatch):
 
     monkeypatch.setattr(test_removal_checks, "get_refusal", get_refusal_with_short_reach)
     test_removal_checks.test_stopped_substitute_with_the_last_intact_copy_is_not_removed()
-
-
-def test_store_of_an_earlier_release_counts_as_replaced_for_one_staleness_window():
-    """Such a store has incarnation 0 and no file with its first round, whether or not it replaced a wiped one."""
-    settings = Settings(round_period=30.0, collect_timeout=15.0, max_staleness=4)
-    with run_fleet(3, 3, 3, settings=settings) as simulation:
-        via, upgraded, dead = simulation.hosts[:3]
-        upgraded.kill()
-        upgraded.disk.files.remove(INCARNATION_PATH)
-        upgraded.start()
-        run_rounds(simulation, 1)
-        dead.kill()
-
-        assert "since p1" in get_refusal(simulation, via, removed=[dead])
-
-        run_rounds(simulation, settings.max_staleness + 1)
-        commit_change(simulation, via, removed=[dead])

@@ -10,7 +10,7 @@ from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.large_fleet import scale_flow_control
 from simulator.runner import run_seed
-from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
+from tests.simulation.fleets import create_config, find_host_with_role, run_to_round, wait_for_updates
 
 
 def list_slow_hubs(timeline):
@@ -79,13 +79,7 @@ def test_hub_with_a_slow_downlink_is_replaced_before_the_close(has_rates_in_rost
         assert list_slow_hubs(timeline) == [hub.name]
 
 
-EXCEEDS_LATEST_CLOSE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upload takes 640 s")
-IS_DETECTED_LATE = pytest.mark.xfail(raises=AssertionError, reason="blocks of 128 KiB make requests time out")
-
-
-@pytest.mark.parametrize(
-    "uplink_mbit", [pytest.param(0.28, marks=IS_DETECTED_LATE), pytest.param(0.2, marks=EXCEEDS_LATEST_CLOSE)]
-)
+@pytest.mark.parametrize("uplink_mbit", [0.28, 0.2])
 def test_slow_uplink_of_a_hub_neither_expires_its_update_nor_misses_the_commit_interval(uplink_mbit):
     """One upload takes at least 457 s, so the site has no time to export a shard as well."""
     config = create_config(
@@ -99,12 +93,12 @@ def test_slow_uplink_of_a_hub_neither_expires_its_update_nor_misses_the_commit_i
     timeline = io.StringIO()
     with scale_flow_control(config.byte_scale), Simulation(config, 0, timeline, True) as simulation:
         run_to_round(simulation, 1)
-        hub, start_time = find_host_with_role(simulation, "hub"), simulation.now
+        hub = find_host_with_role(simulation, "hub")
         simulation.network.site_ports[config.site_indexes[hub.id]].uplink.set_rate(uplink_mbit)
-        simulation.run_until(lambda: 2 in simulation.history.views, 1200, "round 2")
-        if simulation.now - start_time >= 600:  # The marks excuse only an AssertionError.
-            pytest.fail("round 2 has missed the commit interval")
-        assert len(simulation.history.views[2].updates) == len(simulation.hosts)
+
+        wait_for_updates(simulation, 1, 1200)
+
+        assert simulation.monitor.progress.longest_gap < 600
 
 
 def test_slow_uplink_of_a_hub_delivers_its_update_with_the_real_block_size(monkeypatch):

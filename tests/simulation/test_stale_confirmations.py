@@ -128,8 +128,7 @@ def test_retry_is_not_acknowledged_while_the_update_has_no_second_copy():
         assert submit_update(simulation, owner) == update_id
 
 
-@pytest.mark.parametrize("is_removal", [False, True], ids=["max_staleness", "removal"])
-def test_drained_peer_does_not_complete_the_partial_copy_of_an_absent_owner(monkeypatch, is_removal):
+def test_drained_peer_does_not_complete_the_partial_copy_of_an_absent_owner(monkeypatch):
     with run_fleet(2, 3, 2, settings=Settings(), is_audited=False) as simulation:
         stop_updates(simulation)
         owner, holder, *others = simulation.hosts
@@ -152,8 +151,9 @@ def test_drained_peer_does_not_complete_the_partial_copy_of_an_absent_owner(monk
             raise TimeoutError("the owner does not answer PrepareChange")
 
         owner.peer.components.vector_store.check_responsive = refuse_preparation
-        fields = {"removed": [owner, holder]} if is_removal else {"settings": Settings(max_staleness=0)}
-        start_undecided_vote(simulation, others[-1], **fields)
+        start_undecided_vote(
+            simulation, others[-1], removed=[owner, holder], abandoned_update_owners=(owner.id,)
+        )
         del owner.peer.components.vector_store.check_responsive
         assert components.drain.is_active and not owner.peer.components.drain.is_active
         is_voting = True

@@ -6,11 +6,11 @@ import errno
 import pytest
 
 from hubfleet.aggregation import routes
-from hubfleet.errors import UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import FleetConfig, Simulation, Site, store
 from simulator.large_fleet import scale_flow_control
-from tests.simulation.test_absent_holders import submit_update
+from tests.simulation.fleets import wait_for_updates
+from tests.simulation.test_absent_holders import acknowledge_update
 from tests.simulation.test_membership import commit_change
 
 FAST_SITE = Site(3, uplink_mbit=1000.0, downlink_mbit=1000.0)
@@ -220,7 +220,7 @@ def test_slow_site_is_removed_while_a_full_archive_opens_no_round(monkeypatch):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_no_update_is_acknowledged_while_a_lower_max_staleness_commits(is_restarted):
+def test_update_that_is_acknowledged_while_a_lower_max_staleness_commits_is_included(is_restarted):
     with run_fleet() as simulation:
         owner, via = simulation.hosts[0], simulation.hosts[-1]
         simulation.workload.is_submitting = False
@@ -237,19 +237,16 @@ def test_no_update_is_acknowledged_while_a_lower_max_staleness_commits(is_restar
             owner.start()
             simulation.wait_for_round(2, [owner])
 
-        with pytest.raises(UnavailableError, match="lowering max_staleness"):
-            submit_update(simulation, owner)
-        assert not owner.peer.components.drain.is_leaving  # It still takes the copies of a repair.
+        update_id = acknowledge_update(simulation, owner)
 
         for host in simulation.hosts[1:]:
             del host.peer.components.voter._may_vote
         simulation.wait_for_round(3, simulation.hosts)
         assert owner.ledger.roster.settings.max_staleness == 0
-        assert not any(host.peer.components.drain.is_active for host in simulation.hosts)
-        simulation.workload.is_submitting = True
+        assert wait_for_updates(simulation, 2, 1200, [owner])[owner.name].update_id == update_id
 
 
-def test_box_that_returns_while_a_lower_max_staleness_commits_acknowledges_no_update():
+def test_box_that_returns_while_a_lower_max_staleness_commits_has_its_update_included():
     with run_fleet() as simulation:
         owner, via = simulation.hosts[3], simulation.hosts[-1]
         simulation.workload.is_submitting = False
@@ -266,8 +263,11 @@ def test_box_that_returns_while_a_lower_max_staleness_commits_acknowledges_no_up
         owner.start()
         simulation.wait_for_round(2, [owner])
 
-        with pytest.raises(UnavailableError, match="no second peer"):
-            submit_update(simulation, owner)
+        update_id = acknowledge_update(simulation, owner)
+
+        for host in simulation.list_other_hosts([owner]):
+            del host.peer.components.voter._may_vote
+        assert wait_for_updates(simulation, 2, 1200, [owner])[owner.name].update_id == update_id
 
 
 def test_last_copy_of_an_update_survives_damage_to_its_trailer_and_a_restart():

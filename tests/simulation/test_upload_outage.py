@@ -8,13 +8,19 @@ from hubfleet.aggregation.upload import Upload
 from hubfleet.ledger.roster import Settings
 from hubfleet.transport.messenger import Messenger
 from simulator import Simulation, Site
-from tests.simulation.fleets import create_config, list_included_keys, run_to_round
+from tests.simulation.fleets import (
+    create_config,
+    list_included_keys,
+    run_first_round_on_fast_uplink,
+    run_to_round,
+    wait_for_updates,
+)
 
 MODEL_BYTES = 10**6
 
 
 @pytest.mark.parametrize("outage_seconds", [10.0, 14.0, 20.0])
-def test_site_uploads_one_batch_across_an_outage_in_its_last_round(outage_seconds):
+def test_site_uploads_one_batch_across_an_outage(outage_seconds):
     config = create_config(
         (Site(3, 100.0, 100.0), Site(3, 100.0, 100.0), Site(2, 0.2, 100.0)),
         settings=Settings(round_period=5.0, collect_timeout=15.0, max_staleness=0, hub_count=2),
@@ -23,7 +29,7 @@ def test_site_uploads_one_batch_across_an_outage_in_its_last_round(outage_second
         chunk_count=16,
     )
     with Simulation(config) as simulation:
-        run_to_round(simulation, 1)
+        run_first_round_on_fast_uplink(simulation, 2)
         slow_hosts, payload_sizes = simulation.hosts[-2:], []
         slow_ids = {host.id for host in slow_hosts}
 
@@ -37,7 +43,7 @@ def test_site_uploads_one_batch_across_an_outage_in_its_last_round(outage_second
         simulation.run_for(outage_seconds)
         simulation.heal_partition(cut_id)
 
-        assert len(run_to_round(simulation, 2).updates) == len(simulation.hosts)
+        wait_for_updates(simulation, 1, 120)
         assert 0.9 * MODEL_BYTES < sum(payload_sizes) < 1.5 * MODEL_BYTES
 
 

@@ -236,7 +236,8 @@ def _list_close_time_scenarios() -> Iterator[Scenario]:
             SetTrainingTime(ALL, 3.0),
             SetTrainingTime(STRAGGLER, 330.0),
             expect_commit(3, 2 * MAX_COMMIT_GAP_SECONDS),
-            Expect(UpdateCount(3) == 8),
+            expect_commit(4, MAX_COMMIT_GAP_SECONDS),
+            Expect(AbsentPeerCount(ALL, 3, 4, base_round=2) == 0),
         ],
     )
     yield Scenario(

@@ -27,7 +27,6 @@ from simulator.scenarios.metrics import (
     CommitGap,
     HostCount,
     InclusionGap,
-    LatestRound,
     LateUpdateCount,
     MaxLanReceiverCount,
     PendingCount,
@@ -39,7 +38,6 @@ from simulator.scenarios.runner import Scenario
 from simulator.scenarios.steps import (
     Apply,
     Expect,
-    ExpectThroughout,
     ExpectWithin,
     Finish,
     Mark,
@@ -209,13 +207,12 @@ def _list_slow_role_scenarios() -> Iterator[Scenario]:
         ],
     )
     yield Scenario(
-        "failover-with-unacknowledged-update",  # The last round for an update waits 32.5 s for it, once.
+        "failover-with-unacknowledged-update",  # No round waits for it.
         replace(SHORT_ROUNDS, settings=NO_STALENESS),
         [
             *start_fleet(3),
             Select(HUB, HUBS, 1.0, host_count=2),
             SetLinkRate((WithStatus("held_update_count", 0) - HUB)[0], "uplink", 0.1),
-            ExpectThroughout(32.0, LatestRound() == 3, "latest round"),
             Apply(Host.kill, HUB[0]),
             expect_commit(4, 20),
         ],
@@ -236,13 +233,12 @@ def _list_slow_role_scenarios() -> Iterator[Scenario]:
             Sleep(30.0),
             WaitUntil(AcknowledgedCount(SITE, base_round=3) == 2),
             Apply(Host.kill, COORDINATORS[0]),
-            ExpectThroughout(6.0, LatestRound() == 3, "latest round"),
+            Sleep(6.0),
             Apply(Host.pause, SITE),
             Sleep(16.0),
             SetLinkRate(SITE, "uplink", 100.0),
             Apply(Host.resume, SITE),
-            expect_commit(4, 30),
-            Expect(UpdateCount(4) == 10),
+            ExpectWithin(30, AbsentPeerCount(SITE, 4, base_round=3) == 0, "include the updates"),
         ],
     )
     yield Scenario(

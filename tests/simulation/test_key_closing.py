@@ -1,0 +1,170 @@
+"""An acknowledged update is included however late its box returns, and exactly once (promise P3)."""
+
+import msgspec
+import pytest
+
+from hubfleet.aggregation.admission import BatchAdmission
+from hubfleet.errors import InvalidUpdateError, UnavailableError
+from hubfleet.ledger.roster import Settings
+from simulator import Host, store
+from simulator.history import Submission
+from tests.simulation.test_membership import commit_change, retire_hosts, run_fleet, run_rounds
+
+SETTINGS = Settings(round_period=0.0, collect_timeout=6.0, max_staleness=2)
+
+
+def submit_update(simulation, owner, base_round):
+    """Submit an update of zeros beside those of the workload."""
+    key = owner.name, base_round
+    simulation.history.submissions.setdefault(key, [Submission(*key, 1, 0, 0.0, simulation.now)])
+    vector = bytes(4 * simulation.config.coordinate_count)
+    return simulation.call_peer(owner, lambda peer: peer.submit_update(base_round, 1, vector))
+
+
+def get_state(simulation, update_id):
+    return simulation.call_peer(simulation.hosts[-1], lambda peer: peer.get_update(update_id))
+
+
+def wait_for_state(simulation, update_id, expected_state):
+    for _ in range(5):
+        if (view := get_state(simulation, update_id)).state != expected_state:
+            run_rounds(simulation, 1)
+    assert view.state == expected_state
+    return view
+
+
+def defer_update_on_pair(simulation):
+    """Leave an acknowledged update of the first host only on it and the second host, which are off afterwards."""
+    owner, holder = pair = simulation.hosts[:2]
+    simulation.workload.submit_delays[owner] = 1e9
+    run_rounds(simulation, 3)
+    cut_id = simulation.partition(pair, simulation.list_other_hosts(pair))
+    update_id = submit_update(simulation, owner, owner.ledger.round)
+    for host in pair:
+        host.lose_power()
+    simulation.heal_partition(cut_id)
+    return owner, holder, update_id
+
+
+def count_included_updates(simulation, owner, first_round):
+    views = [view for view in simulation.history.views.values() if view.round >= first_round]
+    return sum(update.peer == owner.name for view in views for update in view.updates)
+
+
+@pytest.mark.parametrize("returning_index", [0, 1], ids=["owner", "holder"])
+@pytest.mark.parametrize("change", [None, "prune", "lower max_staleness"])
+def test_update_is_included_when_one_copy_returns_far_below_the_window(change, returning_index):
+    with run_fleet(2, 3, 2, settings=SETTINGS, training_time=0.5) as simulation:
+        *pair, update_id = defer_update_on_pair(simulation)
+        via = simulation.hosts[-1]
+        run_rounds(simulation, 30)
+        if change == "prune":
+            commit_change(simulation, via, pruned_round_count=via.ledger.round)
+        elif change:
+            commit_change(simulation, via, settings=msgspec.structs.replace(SETTINGS, max_staleness=0))
+        run_rounds(simulation, 5)
+        assert get_state(simulation, update_id).state == "deferred"
+
+        pair[returning_index].start()
+        included_round = wait_for_state(simulation, update_id, "committed").round
+
+        run_rounds(simulation, 30)
+        pair[1 - returning_index].start()  # Its copy must not be included again.
+        run_rounds(simulation, 5)
+        assert get_state(simulation, update_id).round == included_round > 35
+        assert not any(host.get_status().expired_update_count for host in pair)
+        assert not any(host.disk.files.find_inode(store.get_update_path(update_id)) for host in pair)
+
+
+def test_update_of_a_removed_owner_is_included_when_its_holder_returns():
+    with run_fleet(2, 3, 2, settings=SETTINGS, training_time=0.5) as simulation:
+        owner, holder, update_id = defer_update_on_pair(simulation)
+        commit_change(simulation, simulation.hosts[-1], removed=[owner], abandoned_update_owners=(owner.id,))
+        retire_hosts([owner])
+        run_rounds(simulation, 30)
+
+        holder.start()
+
+        wait_for_state(simulation, update_id, "committed")
+
+
+@pytest.mark.parametrize("stop", [None, Host.lose_power])
+def test_owner_takes_no_sixteenth_update_after_a_pending_one(monkeypatch, stop):
+    with run_fleet(2, 3, settings=SETTINGS, training_time=0.5, is_audited=False) as simulation:
+        owner, add_batch = simulation.hosts[0], BatchAdmission.add
+        simulation.workload.is_submitting = False
+        run_rounds(simulation, 3)
+        key = owner.id, owner.ledger.round
+        monkeypatch.setattr(
+            BatchAdmission,
+            "add",
+            lambda self, manifest: [] if key in manifest.keys else add_batch(self, manifest),
+        )
+        update_id = submit_update(simulation, owner, key[1])
+        for _ in range(15):
+            run_rounds(simulation, 1)
+            submit_update(simulation, owner, owner.ledger.round)
+        if stop:
+            stop(owner)
+            owner.start()
+
+        for _ in range(30):
+            run_rounds(simulation, 1)
+            with pytest.raises(
+                UnavailableError, match=f"base round {key[1]} is still deferred, and has 15 later"
+            ):
+                submit_update(simulation, owner, owner.ledger.round)
+        assert submit_update(simulation, owner, key[1]) == update_id
+
+        monkeypatch.undo()
+        wait_for_state(simulation, update_id, "committed")
+        run_rounds(simulation, 1)
+        wait_for_state(simulation, submit_update(simulation, owner, owner.ledger.round), "committed")
+
+
+@pytest.mark.parametrize(
+    ("max_staleness", "later_count", "expected_message"),
+    [(2, 0, "max_staleness allows"), (288, 16, "over 15 later updates"), (288, 15, None)],
+)
+def test_new_update_is_refused_below_the_window_or_after_sixteen_later_ones(
+    max_staleness, later_count, expected_message
+):
+    settings = msgspec.structs.replace(SETTINGS, max_staleness=max_staleness)
+    with run_fleet(2, 3, settings=settings, training_time=0.5) as simulation:
+        owner = simulation.hosts[0]
+        simulation.workload.is_submitting = False
+        run_rounds(simulation, 3)
+        base_round = owner.ledger.round
+        run_rounds(simulation, 3)
+        for _ in range(later_count):
+            submit_update(simulation, owner, owner.ledger.round)
+            run_rounds(simulation, 1)
+
+        if expected_message:
+            with pytest.raises(InvalidUpdateError, match=expected_message):
+                submit_update(simulation, owner, base_round)
+        else:
+            wait_for_state(simulation, submit_update(simulation, owner, base_round), "committed")
+
+
+@pytest.mark.parametrize("damage", ["wipe_disk", "flip_bit"])
+@pytest.mark.parametrize(("round_count", "expected_state"), [(21, "committed"), (35, "rejected")])
+def test_owner_that_has_lost_its_copy_trains_on_while_the_holder_is_off(damage, round_count, expected_state):
+    with run_fleet(2, 3, 2, settings=SETTINGS, training_time=0.5) as simulation:
+        owner, holder, update_id = defer_update_on_pair(simulation)
+        run_rounds(simulation, 3)
+        getattr(owner, damage)(*[store.get_update_path(update_id)] * (damage == "flip_bit"))
+        owner.start()
+        first_round = simulation.history.latest_round + 1
+        simulation.run_until(
+            lambda: count_included_updates(simulation, owner, first_round) >= round_count,
+            600,
+            "the later updates",
+        )
+
+        holder.start()
+
+        view = wait_for_state(simulation, update_id, expected_state)
+        run_rounds(simulation, 2)
+        assert view.reason == ("expired" if expected_state == "rejected" else None)
+        assert holder.get_status().expired_update_count == (expected_state == "rejected")
