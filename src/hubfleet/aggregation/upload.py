@@ -227,8 +227,13 @@ class Upload:
             self._busy_time = now
         is_last_shard = now - self._busy_time > context.settings.progress_window
         expected_seconds = max(self._expected_seconds, 2 * self._estimate_seconds(plan))
+        # Requests that advance do not time out, so a holder whose chunks outlast the window counts as failed.
+        window = context.settings.progress_window
+        stalled = {
+            key for key, (_, item) in self._senders.items() if item.estimate_chunk_seconds(now) > window
+        }
         suspects = self._list_overdue_holders(
-            self._failed_holders, 0.0 if is_last_shard else expected_seconds
+            self._failed_holders | stalled, 0.0 if is_last_shard else expected_seconds
         )
         if not (suspects and transfers.uplink_probe.has_spare_capacity(suspects)):
             # No plan excludes a former hub that has failed before the batch was submitted.
