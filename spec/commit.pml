@@ -26,6 +26,7 @@ typedef Peer {
     bit has_tip_model;
     bit has_vote_model;
     bit has_staged_model;     /* S1: the candidate model of the roster change */
+    bit is_vote_model_unreadable; /* EIO, which may end. It sets no fence. */
     bit is_fenced;
     bit has_fence_round;
     unsigned fence_round : 2; /* H */
@@ -40,6 +41,7 @@ typedef Peer {
     /* History that only the properties read. */
     unsigned lost_tip : 2;
     bit has_lost_vote;
+    bit has_reread_vote_model;
     bit has_read_quorum_twice
 };
 
@@ -57,10 +59,10 @@ Ballot ballots[ROUND_COUNT * BALLOT_COUNT];
 byte chosen[ROUND_COUNT + 1]; /* first value with a quorum of votes, by round */
 byte latest_round;            /* highest round with a chosen value */
 byte staging_reports;         /* peers that reported has_staged_model to the proposer */
-byte wipe_count, reboot_count;
+byte wipe_count, reboot_count, read_error_count;
 
 /* The verifier prints the expression of a failed assertion, so each property has a named variable. */
-hidden byte agreement, holder_in_every_quorum, monotonic_reports, witness_is_unreached;
+hidden byte agreement, holder_in_every_quorum, monotonic_reports, readable_reported_model, witness_is_unreached;
 hidden byte peer_index;
 
 #define SELF peers[self]
@@ -109,6 +111,8 @@ end:
     :: d_step { NEEDS_SECOND_QUORUM_READ -> reset_quorum_read(true) }
     :: d_step { CAN_UNFENCE -> unfence_peer() }
     :: d_step { reboot_count < MAX_REBOOTS && CONTAINS(FAULTY_PEERS, self) -> reboot_peer() }
+    :: d_step { read_error_count < MAX_READ_ERRORS && CONTAINS(FAULTY_PEERS, self) -> reboot_with_read_error() }
+    :: d_step { SELF.is_vote_model_unreadable -> end_read_error() }
     :: d_step { wipe_count < MAX_WIPES && CONTAINS(FAULTY_PEERS, self) -> wipe_peer() }
     od
 }

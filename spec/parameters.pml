@@ -42,6 +42,9 @@
 #ifndef MAX_REBOOTS
 #define MAX_REBOOTS 1
 #endif
+#ifndef MAX_READ_ERRORS
+#define MAX_READ_ERRORS 0
+#endif
 
 /* MUTATION breaks one rule, to show that the properties can fail. */
 #define NO_MUTATION 0
@@ -58,6 +61,8 @@
 #define UNDETECTED_WIPE 11
 #define FENCE_IGNORES_LEDGER 12
 #define OWN_ANSWER_COUNTS 13
+#define PROMISE_WITH_UNREADABLE_MODEL 14
+#define READ_ERROR_DROPS_VOTE 15
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -71,6 +76,8 @@
 #define NO_VOTE_AFTER_FENCE 5
 #define NO_UNFENCE_AFTER_SECOND_QUORUM_READ 6
 #define NO_COMMIT_OF_REPORTED_VALUE 7
+#define READABLE_REPORTED_MODEL 8
+#define NO_PROMISE_AFTER_READ_ERROR 9
 #ifndef PROPERTY
 #define PROPERTY ALL_SAFETY
 #endif

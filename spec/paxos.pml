@@ -50,9 +50,13 @@ inline stage_model() {
 
 #define CAN_PROMISE(ballot) \
     (CAN_ACCEPT(ballot) && BALLOT(NEXT_ROUND, ballot).proposal == NONE \
+     && (!SELF.is_vote_model_unreadable || MUTATION == PROMISE_WITH_UNREADABLE_MODEL) \
      && !IS_QUORUM(BALLOT(NEXT_ROUND, ballot).promises, VOTERS(NEXT_ROUND)))
 
 inline send_promise(ballot) {
+    readable_reported_model = !IS_CHECKED(READABLE_REPORTED_MODEL) || !SELF.is_vote_model_unreadable;
+    assert(readable_reported_model);
+    CHECK_WITNESS(NO_PROMISE_AFTER_READ_ERROR, SELF.has_reread_vote_model && SELF.vote_ballot != NONE);
     SELF.promised_ballot = ballot;
     BALLOT(NEXT_ROUND, ballot).promises = BALLOT(NEXT_ROUND, ballot).promises | BIT(self);
     if
@@ -71,6 +75,7 @@ inline send_vote(ballot) {
     SELF.promised_ballot = ballot;
     SELF.vote_ballot = ballot;
     SELF.vote_value = BALLOT(NEXT_ROUND, ballot).proposal;
+    SELF.is_vote_model_unreadable = false; /* A vote needs a verified model. */
     SELF.has_vote_model = (MUTATION != VOTE_BEFORE_MODEL);
     CHECK_WITNESS(NO_VOTE_AFTER_FENCE, SELF.has_lost_vote);
     if
@@ -109,6 +114,7 @@ inline count_vote(round, ballot) {
 inline clear_vote() {
     SELF.vote_ballot = NONE;
     SELF.vote_value = NONE;
+    SELF.is_vote_model_unreadable = false;
     SELF.has_vote_model = false
 }
 

@@ -82,6 +82,21 @@ inline reboot_peer() {
     reset_quorum_read(true)
 }
 
+/* The state file is intact, so the peer keeps its promise and its vote, and answers quorum reads. */
+inline reboot_with_read_error() {
+    read_error_count++;
+    if
+    :: MUTATION == READ_ERROR_DROPS_VOTE -> clear_vote()
+    :: else -> SELF.is_vote_model_unreadable = SELF.vote_ballot != NONE
+    fi;
+    reset_quorum_read(true)
+}
+
+inline end_read_error() {
+    SELF.is_vote_model_unreadable = false;
+    SELF.has_reread_vote_model = (PROPERTY == NO_PROMISE_AFTER_READ_ERROR)
+}
+
 /* A damaged or visibly restored store is a wipe followed by the adoption of an old record. */
 inline wipe_peer() {
     wipe_count++;

@@ -35,6 +35,7 @@ CONFIGURATIONS: dict[str, Defines] = {
     "one_wipe": {"FAULTY_PEERS": make_peer_set(0)},
     "two_wipes": {"MAX_WIPES": 2, "CONTENDED_ROUND": 2, "FAULTY_PEERS": make_peer_set(0, 1)},
     "three_ballots": {"ROUND_COUNT": 1, "BALLOT_COUNT": 3, "FAULTY_PEERS": make_peer_set(0)},
+    "read_errors": {"CONTENDED_ROUND": 2, "MAX_REBOOTS": 0, "MAX_READ_ERRORS": 2},
     "five_peers": {
         "OLD_ROSTER": make_peer_set(0, 1, 2, 3, 4),
         "MIN_QUORUM": 3,
@@ -123,6 +124,8 @@ def test_safety_holds_in_every_state(configuration: str, tmp_path: Path) -> None
         ("FENCE_IGNORES_LEDGER", "first_round_after_change", "AGREEMENT"),
         ("VOTE_BEFORE_FSYNC", "three_ballots", "AGREEMENT"),
         ("PROMISE_BEFORE_FSYNC", "three_ballots", "AGREEMENT"),
+        ("READ_ERROR_DROPS_VOTE", "read_errors", "AGREEMENT"),
+        ("PROMISE_WITH_UNREADABLE_MODEL", "read_errors", "READABLE_REPORTED_MODEL"),
         ("NO_BALLOT_NONCE", "three_ballots", "AGREEMENT"),
         ("VOTE_BEFORE_MODEL", "three_ballots", "HOLDER_IN_EVERY_QUORUM"),
         ("UNFENCE_WITHOUT_MODEL", "three_ballots", "HOLDER_IN_EVERY_QUORUM"),
@@ -146,6 +149,7 @@ def test_mutation_yields_counterexample(
         ("NO_VOTE_AFTER_FENCE", "two_wipes"),
         ("NO_VOTE_AFTER_FENCE", "reboot_between_quorum_reads"),
         ("NO_UNFENCE_AFTER_SECOND_QUORUM_READ", "reboot_between_quorum_reads"),
+        ("NO_PROMISE_AFTER_READ_ERROR", "read_errors"),
         ("NO_COMMIT_OF_REPORTED_VALUE", "three_ballots"),
     ],
 )

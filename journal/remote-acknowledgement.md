@@ -1,0 +1,13 @@
+# The second copy in another site
+
+- **Problem.** Both copies of an acknowledged update were in one site until its upload, so the destruction of the site lost it.
+- **No default fits.** A remote copy costs a site one upload per box instead of one per round, and a cut-off site cannot acknowledge at all. So it is a committed setting, and `site` stays the default.
+- **Design.** A box that is alone in its site already sent its copy to a hub, which relays it. With `remote` every box does that. One predicate, `Routes.may_hold_other_copy`,
+  filters the owner's candidates, decides whether a confirmed copy counts, and filters a lone holder's replacements.
+- **A change with pending updates** needs no drain. A copy in the site stops counting when the owner learns of the change, so the owner makes another.
+- **Exceptions.** A removal hands an update to any staying peer, since refusing would block it in a fleet of two sites. A holder accepts the owner as the other copy
+  wherever it is, since the owner places a remote one itself.
+- **Candidates.** With one hub, in the owner's site, and no link to another site, the list of holders was empty. The standby peers of other sites now follow the hubs.
+- **Rejected.** Letting a site that is a majority by itself commit its unacknowledged updates: the 202 for a committed update would then rest on one site.
+- **One site.** `init` and `members` refuse it. A recovery must not be refused, so it resets the setting and says so.
+- **Tests.** `tests/simulation/test_remote_acknowledgement.py`, and the simulator's `destroy_site`, `change_acknowledgement` and `remote copy` checker.
