@@ -53,7 +53,7 @@ groups:
         expr: sum by (job) (hubfleet_expired_updates) > 0 or max by (job) (hubfleet_fleet_has_expired_update) > 0
         labels: {severity: critical, promise: P3}
         annotations:
-          summary: An acknowledged update expired before any round included it.
+          summary: An acknowledged update expired, since its owner lost its copy and the other one returned too late.
       # A peer that is cut off does not see the rounds that its updates miss.
       - alert: HubfleetUpdateAging
         expr: >
@@ -63,7 +63,7 @@ groups:
         for: 5m
         labels: {severity: warning, promise: P3}
         annotations:
-          summary: An update on {{ $labels.instance }} has used over half of the staleness window.
+          summary: An update on {{ $labels.instance }} has been deferred for over half of max_staleness rounds.
 
       - alert: HubfleetRoundDecreased
         expr: hubfleet_round < max_over_time(hubfleet_round[1h])

@@ -192,7 +192,9 @@ def update_members(
     round_period: SecondsOption = None,
     collect_timeout: SecondsOption = None,
     hub_count: Annotated[int | None, typer.Option(help="0 restores the default.")] = None,
-    max_staleness: Annotated[int | None, typer.Option(metavar="ROUNDS")] = None,
+    max_staleness: Annotated[
+        int | None, typer.Option(metavar="ROUNDS", help="Limits only new updates.")
+    ] = None,
     heartbeat_interval: SecondsOption = None,
     update_limits: Annotated[
         bool | None, typer.Option(help="Cap mistaken sample counts, and scale down oversized updates.")
