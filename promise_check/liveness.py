@@ -20,15 +20,25 @@ def _list_gaps(times: list[float], start: float, end: float, subject: str) -> It
         yield later - earlier, earlier, subject
 
 
-def measure_commit_gaps(history: History) -> Iterator[Delay]:
-    """Yield the times without a commit, within the intervals that have an intact quorum."""
+def _list_quorum_gaps(history: History, times: list[float], subject: str) -> Iterator[Delay]:
+    """Yield the gaps between `times`, within the intervals under load that have an intact quorum."""
     start = None
-    for condition in [*history.events["condition"], {"time": history.load_end, "intact": []}]:
+    conditions = [event for event in history.events["condition"] if event["time"] < history.load_end]
+    for condition in [*conditions, {"time": history.load_end, "intact": []}]:
         if condition["intact"] and start is None:
             start = condition["time"]
         elif not condition["intact"] and start is not None:
-            yield from _list_gaps(history.commit_times, start, condition["time"], "no round committed")
+            yield from _list_gaps(times, start, condition["time"], subject)
             start = None
+
+
+def measure_commit_gaps(history: History) -> Iterator[Delay]:
+    return _list_quorum_gaps(history, history.commit_times, "no round committed")
+
+
+def measure_update_gaps(history: History) -> Iterator[Delay]:
+    numbers = sorted(number for number, record in history.rounds.items() if record["updates"])
+    return _list_quorum_gaps(history, list(map(history.get_commit_time, numbers)), "no update committed")
 
 
 def measure_catch_ups(history: History) -> Iterator[Delay]:
@@ -104,6 +114,10 @@ def _report_delays(history: History, delays: Iterator[Delay], limit: float) -> I
 
 def check_commit_gap(history: History) -> Iterator[str]:
     return _report_delays(history, measure_commit_gaps(history), history.settings.commit_gap_limit)
+
+
+def check_update_gap(history: History) -> Iterator[str]:
+    return _report_delays(history, measure_update_gaps(history), history.settings.inclusion_limit)
 
 
 def check_catch_up(history: History) -> Iterator[str]:

@@ -1,14 +1,16 @@
-"""The record of a run: one JSON event per line, each with a `kind` and a Unix `time`.
+"""The record of a run: one JSON event per line, each with a `kind` and a `time` in seconds.
 
 | kind | meaning |
 | --- | --- |
 | settings, hosts | The run's `Settings`, and each peer's host if they are separate machines |
 | roster, prune | What an operator's command printed: `members` after `round`, or `oldest_round` |
 | condition | From now on, `intact` peers are healthy and connected to a quorum, and `cut_off` ones run without one |
+| cut | No quorum could reach `peers`, even through others, in the `duration` before |
 | disk_loss | The store of `peer` was wiped, restored or damaged, with its copies of `update_ids` |
 | interrupted_removal | The end of an outage that began during `members remove` of `peers` |
 | slow_link | The link of `peer` needs more than a request timeout per update |
 | status | A change in a peer's `GET /v1/status`. The state is `down` if it does not answer |
+| claim | The `model_hash` and `record_hash` that `peer` gave for `round` |
 | send, answer, fit | An update's first request and `rms`, each request's result, and a call of a trainer |
 | round, model, copies | A round's record, its recomputed model, and its files when it was first reported |
 | update_state, archive | An answer of `GET /v1/updates/ID`, and a round's availability at the end |
@@ -20,12 +22,14 @@
 | quantization | A model's difference from the exact formula, in a fleet with 8-bit batches |
 | observation | The `expected` and `actual` result of a documented step |
 | load_end, error | The end of the submissions, and a failure of the scenario or of a peer process |
+| end | Optional. The conditions hold until now, and the records were read up to `round` |
 """
 
 import json
 import math
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
+from collections.abc import Iterable
 from pathlib import Path
 
 from promise_check.settings import Settings
@@ -66,14 +70,16 @@ def is_frozen(status: dict) -> bool:
 class History:
     """A record indexed for the checks, with times in seconds since its first event."""
 
-    def __init__(self, events: list[dict]) -> None:
-        events = sorted(events, key=lambda event: event["time"])
+    def __init__(self, events: Iterable[dict]) -> None:
+        queue = deque(sorted(events, key=lambda event: event["time"]))
+        start_time, duration = queue[0]["time"], queue[-1]["time"] - queue[0]["time"]
         self.events: dict[str, list[dict]] = defaultdict(list)
-        for event in events:
-            self.events[event["kind"]].append({**event, "time": event["time"] - events[0]["time"]})
+        while queue:  # An event of a generator is freed once it is copied.
+            event = queue.popleft()
+            self.events[event["kind"]].append({**event, "time": event["time"] - start_time})
         self.settings = Settings(**self.events["settings"][0]["settings"])
-        duration = events[-1]["time"] - events[0]["time"]
         self.load_end = min((event["time"] for event in self.events["load_end"]), default=duration)
+        self.end_time = max((event["time"] for event in self.events["end"]), default=self.load_end)
         self.rounds = {event["round"]: event for event in self.events["round"]}
         self.sends = {
             get_update_key(event): event for event in (self.events["send"] + self.events["fit"])[::-1]
@@ -108,14 +114,16 @@ class History:
             self.statuses[status["peer"]].append(status)
             if status["round"] is not None:
                 self.commit_times += [status["time"]] * (status["round"] + 1 - len(self.commit_times))
+        for event in self.events["end"]:
+            del self.commit_times[event["round"] + 1 :]
         self.intact_intervals = self._find_intervals("intact")
         self.cut_off_intervals = self._find_intervals("cut_off")
 
     def _find_intervals(self, field: str) -> dict[str, list[tuple[float, float]]]:
-        """Return, by peer, the maximal intervals under load in which the conditions list it in `field`."""
+        """Return, by peer, the maximal intervals before `end_time` in which the conditions list it in `field`."""
         intervals, starts = defaultdict(list), {}
-        conditions = [event for event in self.events["condition"] if event["time"] < self.load_end]
-        for condition in [*conditions, {"time": self.load_end, field: []}]:
+        conditions = [event for event in self.events["condition"] if event["time"] < self.end_time]
+        for condition in [*conditions, {"time": self.end_time, field: []}]:
             for peer in starts.keys() - set(condition[field]):
                 intervals[peer].append((starts.pop(peer), condition["time"]))
             for peer in condition[field]:

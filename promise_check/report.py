@@ -33,11 +33,11 @@ CHECKS = {
     }.items()
     if name.startswith("check_")
 }
-MEASUREMENTS = {
-    "longest_gap": liveness.measure_commit_gaps,
-    "longest_catch_up": liveness.measure_catch_ups,
-    "longest_inclusion": liveness.measure_inclusion_delays,
-    "longest_isolation": liveness.measure_isolation_delays,
+MEASUREMENTS = {  # By the check that limits each.
+    "commit_gap": ("longest_gap", liveness.measure_commit_gaps),
+    "catch_up": ("longest_catch_up", liveness.measure_catch_ups),
+    "inclusion": ("longest_inclusion", liveness.measure_inclusion_delays),
+    "isolation": ("longest_isolation", liveness.measure_isolation_delays),
 }
 
 
@@ -50,9 +50,10 @@ def create_report(events: list[dict]) -> dict:
         "included": len(history.included),
         "limited": sum(map(limits.is_limited, history.included)),
     }
-    for name, measure in MEASUREMENTS.items():
+    check_names = history.settings.check_names or CHECKS
+    for name, measure in filter(None, map(MEASUREMENTS.get, check_names)):
         figures[name] = round(max([0, *(delay[0] for delay in measure(history))]), 1)
-    violations = {name: messages for name, check in CHECKS.items() if (messages := list(check(history)))}
+    violations = {name: messages for name in check_names if (messages := list(CHECKS[name](history)))}
     return {"figures": figures, "violations": violations}
 
 

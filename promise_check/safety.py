@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -10,18 +11,19 @@ from promise_check.settings import compute_quorum_size
 from promise_check.workload import compute_update_weight
 
 FORMULA_TOLERANCE = 1e-7  # One rounding to float32 is a relative error of up to 6e-8.
+UPDATE_ID_PATTERN = re.compile(r"^(\d+-\d+)-[0-9a-f]+$")  # A peer id, a base round and a digest.
 
 
 def check_agreement(history: History) -> Iterator[str]:
-    values = defaultdict(set)
-    for kind in ("status", "round", "model", "archive"):
+    sources = defaultdict(dict)  # By round and field: the first source of each value.
+    for kind in ("status", "claim", "round", "model", "archive"):
         for event in history.events[kind]:
             for field in ("model_hash", "record_hash", "parent_hash", "updates", "rejected"):
                 if event.get(field) is not None:
-                    values[event["round"], field].add(str(event[field]))
-    for (number, field), variants in values.items():
+                    sources[event["round"], field].setdefault(str(event[field]), event.get("peer", kind))
+    for (number, field), variants in sources.items():
         if len(variants) > 1:
-            yield f"round {number} has {len(variants)} values of {field}"
+            yield f"round {number} has {len(variants)} values of {field}, from {list(variants.values())}"
 
 
 def check_chain(history: History) -> Iterator[str]:
@@ -49,11 +51,14 @@ def check_minority(history: History) -> Iterator[str]:
     for update in history.included:
         if send := history.sends.get(get_update_key(update)):
             send_times[update["round"]] = max(send_times[update["round"]], send["time"])
+    cuts = [(cut["time"] - cut["duration"], cut["time"], cut["peers"]) for cut in history.events["cut"]]
     for peer, intervals in history.cut_off_intervals.items():
-        for start, end in intervals:
-            # One round may be decided but unreported at the cut, and the next may already have its votes.
-            limit = sum(commit_time <= start for commit_time in history.commit_times) + 2
-            limit = min([limit, *(number for number, send_time in send_times.items() if send_time > start)])
+        cuts += [(start, end, [peer]) for start, end in intervals]
+    for start, end, peers in cuts:
+        # One round may be decided but unreported at the cut, and the next may already have its votes.
+        limit = sum(commit_time <= start for commit_time in history.commit_times) + 2
+        limit = min([limit, *(number for number, send_time in send_times.items() if send_time > start)])
+        for peer in peers:
             for status in history.statuses[peer]:
                 if start < status["time"] < end and (status["round"] or 0) >= limit:
                     yield f"{peer}, cut off at {history.format_time(start)}, reported round {status['round']}"
@@ -81,6 +86,14 @@ def check_ledger(history: History) -> Iterator[str]:
     for key, count in Counter((update["peer"], update["base_round"]) for update in history.included).items():
         if count > 1:
             yield f"{count} updates of {key} are included"
+    settled_keys = Counter(
+        UPDATE_ID_PATTERN.sub(r"\1", update["update_id"])
+        for record in history.rounds.values()
+        for update in record["updates"] + record["rejected"]
+    )
+    for key, count in settled_keys.items():
+        if count > 1:
+            yield f"the update {key} is included or rejected {count} times"
     for update in history.included:
         key, number = get_update_key(update), update["round"]
         if key not in history.sends:
@@ -88,15 +101,16 @@ def check_ledger(history: History) -> Iterator[str]:
         is_late = number > history.get_last_round(update["base_round"])
         if number <= update["base_round"] or (is_late and number > history.get_closing_round(*key[:2])):
             yield f"round {number} includes {key} while its key is not open"
+        if not 0 <= update["clip_factor"] <= 1 <= update["capped_sample_count"] <= update["sample_count"]:
+            yield f"round {number} has a clip_factor or capped_sample_count out of range: {update}"
         if not math.isclose(update["weight"], compute_update_weight(number, update), rel_tol=1e-9):
             yield f"round {number} gives {key} the weight {update['weight']}"
     for number, record in history.rounds.items():
         for rejection in record["rejected"]:
-            is_ordinary = rejection["update_id"] not in history.outlier_ids
-            if rejection["update_id"] in history.rounds_by_id or (
-                is_ordinary and rejection["reason"].startswith("outlier")
+            if rejection["update_id"] not in history.outlier_ids and rejection["reason"].startswith(
+                "outlier"
             ):
-                yield f"round {number} rejects an included or ordinary update: {rejection}"
+                yield f"round {number} rejects an ordinary update: {rejection}"
 
 
 def check_formula(history: History) -> Iterator[str]:
@@ -175,6 +189,8 @@ def check_update_states(history: History) -> Iterator[str]:
             is_correct = event["code"] == 410 and (number or base_round + 1) < history.get_oldest_record()
         elif body["state"] == "committed":
             is_correct = body["round"] == number
+        elif body["state"] == "deferred" and event.get("is_final") and number:
+            is_correct = False  # It was asked after the time in which every update must be included.
         elif body["state"] == "deferred":
             is_correct = body["as_of_round"] < (number or last_round)
         else:

@@ -26,6 +26,7 @@ class Settings:
     catch_up_limit: float = 60
     commit_gap_limit: float = 60  # P5 allows 600 s at the default collect timeout of 180 s.
     inclusion_limit: float = 60
+    check_names: tuple[str, ...] = ()  # The checks that the record supports. Empty for all.
 
     @property
     def is_large(self) -> bool:

@@ -61,10 +61,16 @@ def hash_weights(weights: Weights) -> str:
     return hashlib.sha256(b"".join(weights[name].tobytes() for name in sorted(weights))).hexdigest()
 
 
+def compute_weight(sample_count: int, base_round: int, round_number: int) -> float:
+    """Return the weight of an update that is neither capped nor clipped."""
+    staleness = max(0, round_number - 1 - base_round)
+    return sample_count / math.sqrt(1 + staleness)
+
+
 def compute_update_weight(round_number: int, update: dict) -> float:
     """The check `limits` verifies the `clip_factor` and the `capped_sample_count` of `update`."""
-    staleness = max(0, round_number - 1 - update["base_round"])
-    return update["clip_factor"] * update["capped_sample_count"] / math.sqrt(1 + staleness)
+    weight = compute_weight(update["capped_sample_count"], update["base_round"], round_number)
+    return update["clip_factor"] * weight
 
 
 def compute_rms(tensors: Iterable[np.ndarray]) -> float:

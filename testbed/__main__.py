@@ -28,7 +28,7 @@ def run_command(
     overrides: OverridesOption = None,
     source_directory: SourceOption = None,
     directory: Annotated[
-        Path | None, typer.Option(help="Keep the stores, logs and history.json in this new directory.")
+        Path | None, typer.Option(help="Keep the stores, logs, history and record in this new directory.")
     ] = None,
 ) -> None:
     """Run a scenario, and print the verdict and the measurements as JSON. Exits with 1 unless it passed."""

@@ -78,7 +78,7 @@ class Actions:
             state.start_thread(self._wait_for_repair, name)
 
     def _damage_store(self, fault: Fault, name: str, rng: random.Random) -> None:
-        store, counts = self._state.fleet.stores[name], self._state.history.destroyed_copy_counts
+        store = self._state.fleet.stores[name]
         update_ids, flipped_names = set(store.list_update_ids()), set()
         if fault.action == "wipe":
             store.wipe()
@@ -88,7 +88,9 @@ class Actions:
             flipped_names = {path.name for path in store.flip_bit(fault.file_pattern, rng)}
         with self._state.fault_lock:
             for update_id in update_ids - (set(store.list_update_ids()) - flipped_names):
-                counts[update_id] = counts.get(update_id, 0) + 1
+                self._state.history.destroyed_copies.setdefault(update_id, []).append(
+                    (name, time.monotonic())
+                )
 
     def _wait_for_repair(self, name: str) -> None:
         state = self._state

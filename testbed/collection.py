@@ -9,11 +9,11 @@ from hubfleet.audit.checks import Violation
 from hubfleet.audit.live import MAX_CONCURRENT_REQUESTS, fetch_claims, fetch_model, fetch_rounds
 from hubfleet.errors import HubfleetError
 from hubfleet.peer.views import RoundView
-from testbed.checker import ACKNOWLEDGED_COPY_COUNT
 from testbed.history import Submission
 from testbed.load import Load
 from testbed.run_state import RunState
 
+ACKNOWLEDGED_COPY_COUNT = 2
 MAX_TRANSFERRED_MODEL_BYTES = 2**20
 """A larger model is read through a peer that has it on disk, which spares the shaped links."""
 
@@ -40,7 +40,7 @@ def wait_until_settled(state: RunState, load: Load, timeout: float) -> None:
     history, deadline = state.history, time.monotonic() + timeout
 
     def is_pending(submission: Submission) -> bool:
-        is_lost = history.destroyed_copy_counts.get(submission.update_id, 0) >= ACKNOWLEDGED_COPY_COUNT
+        is_lost = len(history.destroyed_copies.get(submission.update_id, ())) >= ACKNOWLEDGED_COPY_COUNT
         return submission.update_id is not None and not is_lost
 
     while time.monotonic() < deadline:

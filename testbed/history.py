@@ -100,11 +100,13 @@ class History(msgspec.Struct):
     planned_hubs: dict[int, set[str]] = {}
     """For each round, the peers that the fleet named as its hubs at any time before its commit."""
     submissions: list[Submission] = []
-    destroyed_copy_counts: dict[str, int] = {}
-    """For each update id, the copies that were in a store when a fault damaged it."""
+    destroyed_copies: dict[str, list[tuple[str, float]]] = {}
+    """For each update id, the peer and the time of each copy that a fault has destroyed."""
+    members_after_round: dict[int, list[str]] = {}
+    """In ascending order from round -1. Empty if every peer is a member throughout."""
     rounds: dict[int, RoundView] = {}
     violations: list[Violation] = []
-    """Found by checks that need the live fleet."""
+    """Found by checks that need the live fleet or the models."""
     errors: list[str] = []
     """Why the run did not do what its scenario says, such as a fault that was never triggered."""
     load_start_time: float = 0.0

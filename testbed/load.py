@@ -12,9 +12,10 @@ from typing import Any, Protocol
 import numpy as np
 import safetensors.numpy
 
-from hubfleet.audit.checks import Violation, compute_expected_weight
+from hubfleet.audit.checks import Violation
 from hubfleet.errors import ConflictError, InvalidUpdateError, UnavailableError
 from hubfleet.peer.views import RoundView
+from promise_check.workload import compute_weight
 from testbed.history import History, Submission
 from testbed.recording import read_timelines
 from testbed.run_state import RunState
@@ -130,7 +131,7 @@ class ApiLoad:
                     coordinate = self._compute_coordinate(
                         indexes[update.peer], len(indexes), update.base_round
                     )
-                    weight = compute_expected_weight(update.sample_count, update.base_round, view.round)
+                    weight = compute_weight(update.sample_count, update.base_round, view.round)
                     expected[coordinate] += weight / total_sample_count
             wrong = np.flatnonzero(~np.isclose(actual, expected, rtol=2e-6, atol=0))
             if wrong.size:

@@ -5,16 +5,11 @@ import statistics
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-import msgspec
-
-from hubfleet.audit.checks import Violation
-from testbed.checker import list_commit_gaps
 from testbed.history import FaultEvent, History
 from testbed.network.provider import Site
 from testbed.phases import compute_phase_seconds, find_arrival_time
 from testbed.recording import summarize_latencies
 from testbed.scenario import Scenario
-from testbed.timeline import Timeline
 
 MAX_LISTED_ROWS = 50
 _MIB = 2**20
@@ -39,15 +34,6 @@ def _summarize_values(values: Sequence[float]) -> dict[str, float] | None:
     if not values:
         return None
     return {"median": statistics.median(values), "mean": statistics.fmean(values), "max": max(values)}
-
-
-def summarize_verdict(history: History, violations: Sequence[Violation]) -> dict[str, Any]:
-    return {
-        "passed": not violations and not history.errors,
-        "violation_count": len(violations),
-        "violations": msgspec.to_builtins(violations[:MAX_LISTED_ROWS]),
-        "errors": history.errors[:MAX_LISTED_ROWS],
-    }
 
 
 class Measurements:
@@ -164,12 +150,10 @@ class Measurements:
                     "missing_peers": missing[:MAX_LISTED_ROWS],
                 }
             )
-        gaps = list_commit_gaps(history, Timeline(history))
         return {
             "measured_round_count": len(durations),
             "median_round_seconds": statistics.median(durations.values()) if durations else None,
             "longest_commit_gap_seconds": max(durations.values(), default=None),
-            "longest_majority_commit_gap_seconds": max((end - start for start, end in gaps), default=None),
             "replaced_live_hub_count": self._count_replaced_live_hubs(),
             "rounds": rows,
         }

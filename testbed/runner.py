@@ -14,13 +14,13 @@ import msgspec
 from hubfleet.audit.checks import Violation
 from hubfleet.errors import ConfigurationError
 from hubfleet.service.limits import raise_file_limit
-from testbed.checker import check_history
+from promise_check.record import RECORD_NAME
 from testbed.collection import read_final_states, read_ledger, save_models, wait_until_settled
 from testbed.faults import FaultRunner
 from testbed.fleet import Fleet
 from testbed.history import History
 from testbed.load import ApiLoad, Load, TrainerLoad
-from testbed.measurements import Measurements, compute_link_bound, summarize_verdict
+from testbed.measurements import Measurements, compute_link_bound
 from testbed.monitor import MeasuringMonitor
 from testbed.network.loopback import LoopbackNetwork
 from testbed.network.namespaces import NamespaceNetwork
@@ -29,6 +29,7 @@ from testbed.network.provider import NetworkProvider, Site
 from testbed.run_state import RunState
 from testbed.scenario import Scenario, build_sites
 from testbed.stalls import run_stalls
+from testbed.verdict import check_history
 
 _IDLE_LEAD_SECONDS = 5.0
 
@@ -60,7 +61,7 @@ def build_inventory_sites(scenario: Scenario, sites: list[Site]) -> list[Site]:
 def run_scenario(
     scenario: Scenario, directory: Path, source_directory: Path | None = None, load: Load | None = None
 ) -> dict[str, Any]:
-    """Run in the empty directory, write history.json there, and return the verdict and the measurements.
+    """Run in the empty directory, write history.json and the record there, and return verdict and measurements.
 
     load replaces the one that scenario.load.kind names.
     """
@@ -100,11 +101,11 @@ def run_scenario(
     _add_late_submissions(state, load)
 
     state.log("checking the history")
-    violations = [*check_history(history, scenario.deadlines), *_check_weights(history, load, directory)]
+    history.violations += _check_weights(history, load, directory)
     (directory / "history.json").write_bytes(msgspec.json.encode(history))
     measurements = Measurements(history, measured_rounds, fleet.model_size)
     return {
-        **summarize_verdict(history, violations),
+        **check_history(history, scenario.deadlines, directory / RECORD_NAME),
         "package_directory": str(fleet.package_directory),
         "core_count": len(os.sched_getaffinity(0)),
         "seed": scenario.seed,

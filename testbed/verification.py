@@ -11,6 +11,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from hubfleet.peer.views import RoundView
+from promise_check.workload import compute_weight
 from testbed.recording import PeerTimeline
 from testbed.workload import add_delta, compute_sample_count, get_noise
 
@@ -138,8 +139,7 @@ def _compute_coefficients(view: RoundView, seed: int) -> list[float]:
     total_sample_count, coefficients = sum(update.sample_count for update in view.updates), []
     for update in view.updates:
         sample_count = compute_sample_count(seed, update.peer, update.base_round)
-        staleness = view.round - 1 - update.base_round
-        weight = sample_count / math.sqrt(1 + staleness)
+        weight = compute_weight(sample_count, update.base_round, view.round)
         if update.sample_count != sample_count or not math.isclose(update.weight, weight):
             raise VerificationError(
                 f"update {update.update_id} has sample_count {update.sample_count} and weight "

@@ -10,6 +10,7 @@ import typer
 
 from hubfleet.cluster.share import find_share, group_by_host
 from hubfleet.provisioning.inventory import read_inventory
+from promise_check.record import RECORD_NAME
 from testbed.cli_common import OverridesOption, ScenarioArgument, SourceOption, print_json
 from testbed.machines.collection import Collector
 from testbed.machines.conditions import parse_partition
@@ -117,11 +118,16 @@ def check_records(
         list[str] | None,
         typer.Option("--partition", metavar="START,END,HOST,...", help="In Unix times. Repeatable."),
     ] = None,
+    directory: Annotated[
+        Path | None,
+        typer.Option(exists=True, file_okay=False, help=f"Write the merged {RECORD_NAME} to this directory."),
+    ] = None,
     overrides: OverridesOption = None,
 ) -> None:
     """Merge the records, and print the verdict and the measurements as JSON. Exits with 1 unless it passed."""
     scenario, rows = _read_scenario(scenario_path, overrides), read_inventory(inventory)
     parsed_partitions = [parse_partition(text) for text in partitions or ()]
-    report = build_report(scenario, rows, read_records(rows, record_directories), parsed_partitions)
+    records, record_path = read_records(rows, record_directories), directory and directory / RECORD_NAME
+    report = build_report(scenario, rows, records, parsed_partitions, record_path)
     print_json(report)
     raise typer.Exit(0 if report["passed"] else 1)

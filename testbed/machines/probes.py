@@ -4,9 +4,10 @@ from collections.abc import Iterator, Mapping
 
 import numpy as np
 
-from hubfleet.audit.checks import Violation, compute_expected_weight
+from hubfleet.audit.checks import Violation
 from hubfleet.peer.views import RoundView
 from hubfleet.runtime.buffers import Buffer
+from promise_check.workload import compute_weight
 
 PROBE_COUNT = 32
 _FLOAT32_EPSILON = float(np.finfo(np.float32).eps)
@@ -38,7 +39,7 @@ def check_probes(
         has_models = view.round in model_probes and view.round - 1 in model_probes
         if not keys or not has_models or not all(key in delta_probes for key in keys):
             continue
-        weights = np.array([compute_expected_weight(count, base, view.round) for _, base, count in keys])
+        weights = np.array([compute_weight(count, base, view.round) for _, base, count in keys])
         weights /= sum(count for _, _, count in keys)
         deltas = np.array([decode_probe(delta_probes[key]) for key in keys])
         previous, actual = (decode_probe(model_probes[view.round - age]) for age in (1, 0))

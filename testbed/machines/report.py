@@ -1,18 +1,17 @@
 """The verdict and the measurements of a run on separate machines."""
 
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.provisioning.inventory import InventoryRow
-from testbed.checker import check_history
 from testbed.machines.conditions import Partition, add_faults
 from testbed.machines.merge import MachineRecord, iterate_events, merge_records
 from testbed.machines.record import RunnerStarted
-from testbed.measurements import Measurements, compute_link_bound, summarize_verdict
+from testbed.measurements import Measurements, compute_link_bound
 from testbed.scenario import Scenario, build_sites
-
-_WHOLE_RUN_KEYS = ("rounds", "longest_majority_commit_gap_seconds")
+from testbed.verdict import check_history
 
 
 def build_report(
@@ -20,6 +19,7 @@ def build_report(
     rows: Sequence[InventoryRow],
     records: Sequence[MachineRecord],
     partitions: Sequence[Partition] = (),
+    record_path: Path | None = None,
 ) -> dict[str, Any]:
     """The key before_faults covers the rounds from the warm-up to the first fault; the others cover all."""
     first_round, collection = scenario.load.warm_up_round_count + 1, records[0].collection
@@ -33,7 +33,7 @@ def build_report(
     steady = Measurements(history, range(first_round, stop_round), collection.model_size)
     steady_summary = steady.summarize_rounds()
     return {
-        **summarize_verdict(history, check_history(history, scenario.deadlines)),
+        **check_history(history, scenario.deadlines, record_path),
         "package_directories": sorted({e.package_directory for e in iterate_events(records, RunnerStarted)}),
         "machine_count": len(records),
         "core_count": sum({e.host: e.core_count for e in iterate_events(records, RunnerStarted)}.values()),
@@ -44,7 +44,7 @@ def build_report(
         "model_bytes": collection.model_size,
         "first_round_seconds": history.first_report_times[1] - history.load_start_time,
         "before_faults": {
-            **{key: value for key, value in steady_summary.items() if key not in _WHOLE_RUN_KEYS},
+            **{key: value for key, value in steady_summary.items() if key != "rounds"},
             **steady.summarize_updates(),
             **steady.summarize_usage(),
         },

@@ -8,13 +8,14 @@ from pathlib import Path
 import msgspec
 
 from hubfleet.audit.live import fetch_claims, run_audit
+from hubfleet.ledger.bitmap import list_bits
 from hubfleet.ledger.roster import Settings
-from testbed.checker import check_history
 from testbed.collection import read_final_states, read_ledger, save_models, wait_until_settled
 from testbed.load import ApiLoad
 from testbed.monitor import Monitor
 from testbed.run_state import RunState
 from testbed.scenario import Deadlines, FleetTable, LoadTable, Scenario
+from testbed.verdict import check_history
 from tests.cluster.operated_fleet import OperatedFleet
 from tests.cluster.workload import wait_until
 
@@ -150,16 +151,22 @@ def test_guide_under_load(tmp_path):
         read_ledger(state)
         save_models(state, tmp_path / "models")
         report = run_audit(fleet.clients)
+        roster = fleet.clients[members[0]].get_ledger().roster
 
     # The load does not know that a removed box refuses updates, and that its replacement refuses the old one's.
     history.violations = [
         item for item in history.violations if "removed from the roster" not in item.message
     ]
     views = [history.rounds[number] for number in sorted(history.rounds)]
-    weight_violations = load.check_weights(
+    history.members_after_round = {
+        view.round - 1: [roster.get_name(peer_id) for peer_id in list_bits(roster.get_electorate(view.round))]
+        for view in views
+    }
+    history.violations += load.check_weights(
         history, views, lambda number: (tmp_path / "models" / str(number)).read_bytes()
     )
-    assert [*history.errors, *check_history(history, Deadlines()), *weight_violations] == []
+    verdict = check_history(history, Deadlines())
+    assert (verdict["violations"], verdict["errors"]) == ([], [])
     assert (report.violations, report.skipped_peers) == ([], {})
     assert [*dict.fromkeys(view.peer_count for view in views)] == [6, 8, 7]
     assert sum(submission.update_id is not None for submission in history.submissions) > 4 * len(members)

@@ -1,6 +1,5 @@
 """Submits known updates to a fleet through the HTTP API, and verifies the committed rounds against them."""
 
-import math
 import time
 from collections import Counter
 from collections.abc import Callable, Collection
@@ -16,6 +15,7 @@ from hubfleet.api.schema import Status
 from hubfleet.audit.live import run_audit
 from hubfleet.errors import UnavailableError
 from hubfleet.peer.views import RoundView
+from promise_check.workload import compute_weight
 from testbed.fleet import Fleet
 from tests.cluster.submission import submit_for_current_model
 
@@ -167,8 +167,7 @@ class Workload:
         total_sample_count = sum(update.sample_count for update in updates)
         expected = {name: values.astype(np.float64) for name, values in previous.items()}
         for update in updates:
-            staleness = view.round - 1 - update.base_round
-            weight = update.sample_count / math.sqrt(1 + staleness)
+            weight = compute_weight(update.sample_count, update.base_round, view.round)
             for name, values in update.delta.items():
                 expected[name] += weight * values.astype(np.float64) / total_sample_count
         return expected

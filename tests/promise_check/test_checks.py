@@ -210,6 +210,7 @@ EDITS = [
     ("commit_gap", remove_events("status", round=range(15, 21))),
     ("catch_up", remove_events("status", peer="e", round=range(13, 19))),
     ("catch_up", remove_events("status", peer="a")),
+    ("update_gap", edit_updates(range(15, 21), list.clear)),
     ("inclusion", edit_updates(range(15, 21), lambda updates: updates.pop(0))),
     ("isolation", set_fields("status", {"state": "isolated"}, time=116.5)),
     ("isolation", add_event(**create_status(120, "e", 10))),
@@ -588,7 +589,7 @@ def test_late_update_counts_only_for_an_unchanged_statistic(has_changed):
 def test_only_the_trainer_imports_from_the_repository():
     imports = [
         (path.name, line)
-        for path in Path(workload.__file__).parent.glob("*.py")
+        for path in Path(workload.__file__).parent.rglob("*.py")
         for line in re.findall(r"(?m)^ *(?:from|import) (?:hubfleet|simulator|testbed)\b.*", path.read_text())
     ]
     assert imports == [("trainer.py", "from hubfleet import FitResult")]

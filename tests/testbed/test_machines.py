@@ -213,11 +213,11 @@ def iterate_corruptions(records: list[MachineRecord]) -> Iterator[tuple[str, lis
 
     yield "agreement", change_events(Reported, lambda e: replace(e, model_hash="0"), 1)
     yield "weights", change_events(Submitted, lambda e: replace(e, probe=bytes(len(e.probe))), 1)
-    yield "copies_on_disk", change_events(CopiesFound, lambda e: replace(e, write_times=[e.time + 60]), 3)
+    yield "copies", change_events(CopiesFound, lambda e: replace(e, write_times=[e.time + 60]), 3)
     unreadable = copy.deepcopy(records)
     final_states = unreadable[0].collection.final_states
     final_states[min(final_states)] = None
-    yield "update_state", unreadable
+    yield "update_states", unreadable
 
 
 def test_checker_fails_on_corrupted_records(synthetic_run: LoopbackMachines) -> None:
@@ -232,7 +232,7 @@ def test_checker_fails_on_corrupted_records(synthetic_run: LoopbackMachines) -> 
         assert list_failed_checks(corrupted_records) == {check}
     times = [event.time for event in iterate_events(records, Heartbeat)]
     partition = Partition(min(times), max(times), frozenset(HOSTS[:1]))
-    assert list_failed_checks(records, partition) == {"minority_commit"}
+    assert list_failed_checks(records, partition) == {"minority"}
     with pytest.raises(ConfigurationError, match=f"0 records of host {HOSTS[2]}"):
         read_records(rows, synthetic_run.record_directories[:2])
 
