@@ -11,12 +11,26 @@ With `--max-update-norm 2` the error settles at 1.48, which is `0.4 * 2 / (0.6 *
 
 | question | choice | why |
 | --- | --- | --- |
-| Which tensors count? | All floating-point ones | The bound then holds for the model's change. BatchNorm's counters would add the number of steps |
+| Which tensors count? | The parameters | Statistics [dominated the norm](#statistics-in-the-norm). BatchNorm's counters would add the number of steps |
 | Do clipped updates of a site share a batch? | No | The adaptive limits let them share the smallest factor, which can be 8 times too small. The setting promises a norm |
 | Does `--no-update-limits` remove it? | No | That option is for fleets that the heuristics misjudge, and those need the bound most |
 
 ## Costs
 
 - Each update over the bound is a separate upload of its site.
-- Statistics can dominate the norm. Three real peers fine-tuned a pretrained ResNet-50 on noise with a bound of 5. Every `clip_factor` was 0.004, and the rounds moved the
-  model by 4.86 to 4.88. One bound per kind was not built, since a record has one factor per update.
+- A statistic has no fixed bound. It stays between its previous value and the measured ones, and every honest update measures it again.
+
+## Statistics in the norm
+
+The first version took the norm over all floating-point tensors, so that it bounded the whole model's change. With a bound of 5, every `clip_factor` of a pretrained ResNet-50 was 0.004.
+A variance changes with the scale of the data, whatever the step size, so no bound suited both kinds. Three real peers trained a perceptron with BatchNorm on unnormalised inputs, one run each.
+Its first step has a norm of 0.96, and the first change of its statistics one of 6,900:
+
+| bound | `clip_factor` | mean variance in round 30 | accuracy, where chance is 0.2 |
+| --- | --- | --- | --- |
+| None | 1 | 763 | 0.93 |
+| 5, over all tensors | 0.0007 | 14 | 0.21 |
+| 5, over the parameters | 1 | 767 | 0.93 |
+| 0.3, over the parameters | 0.31 at first, 1 by round 10 | 755 | 0.93 |
+
+A second bound for the statistics was not built: it would need a second factor in each record, and would only delay their first measurement.

@@ -19,7 +19,6 @@ from hubfleet.ledger.bitmap import decode_bitmap, encode_bitmap, make_bitmap
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.ledger.record import Adjustment, Update
 from hubfleet.ledger.size_history import SizeHistory, decode_table, encode_counts, encode_table
-from hubfleet.model.arithmetic import FLOAT64_MAX
 from hubfleet.model.layout import Layout
 
 MAX_COUNT_RATIO = 100
@@ -64,11 +63,6 @@ class MeasuredUpdate(NamedTuple):
     update: Update
     norms: Sequence[float]
     """In the order of NORM_KINDS. A missing one is 0."""
-
-    @property
-    def float_norm(self) -> float:
-        """The L2 norm over all floating-point tensors. A counter's increment says nothing of an update's size."""
-        return min(math.hypot(_get_item(self.norms, 0, 0.0), _get_item(self.norms, 2, 0.0)), FLOAT64_MAX)
 
 
 @dataclass(frozen=True)
@@ -238,11 +232,12 @@ class Limits:
     def compute_clip_factor(self, item: MeasuredUpdate) -> float:
         pairs = zip(self._norm_limits, item.norms, strict=False)
         exceeded = [pair for pair in pairs if self._compute_excess(item.update, *pair) > 1]
-        factor = self._max_update_norm / item.float_norm if self.exceeds_max_norm(item) else 1.0
+        factor = self._max_update_norm / item.norms[0] if self.exceeds_max_norm(item) else 1.0
         return min([factor, *(limit.compute_clip_factor(norm) for limit, norm in exceeded)])
 
     def exceeds_max_norm(self, item: MeasuredUpdate) -> bool:
-        return item.float_norm > self._max_update_norm
+        """Only parameters count: the change of a variance has the scale of the data, whatever the step size."""
+        return _get_item(item.norms, 0, 0.0) > self._max_update_norm
 
     def needs_own_batch(self, item: MeasuredUpdate) -> bool:
         """Return whether no other update can share the coefficient of item, or its rejection."""

@@ -32,7 +32,9 @@ AcknowledgementOption: TypeAlias = Annotated[
 ]
 MaxUpdateNormOption: TypeAlias = Annotated[
     float | None,
-    typer.Option(metavar="NORM", help="Scale an update down to this L2 norm. 0, the default, is no limit."),
+    typer.Option(
+        metavar="NORM", help="Largest L2 norm of an update's parameters. 0, the default, is no limit."
+    ),
 ]
 
 

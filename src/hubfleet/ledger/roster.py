@@ -79,7 +79,7 @@ class Settings(msgspec.Struct, frozen=True):
     acknowledgement: Acknowledgement | msgspec.UnsetType = msgspec.UNSET
     """Unset means SITE."""
     max_update_norm: float | msgspec.UnsetType = msgspec.UNSET
-    """An update is scaled down to this L2 norm. Unset means no limit."""
+    """An update is scaled down until its parameters have this L2 norm. Unset means no limit."""
 
     @property
     def has_remote_acknowledgement(self) -> bool:

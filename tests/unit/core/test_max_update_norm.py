@@ -46,9 +46,7 @@ def test_no_update_or_round_exceeds_the_bound(seed, update_limits):
         norms = [(bound * rng.lognormvariate(0, 3), 0, bound * rng.random()) for _ in range(peer_count)]
         counts = [1 + int(rng.lognormvariate(5, 3)) for _ in norms]
         result = fleet.commit(*map(fleet.create_manifest, range(peer_count), norms, counts))
-        included = {
-            peer: math.hypot(*item) for peer, item in enumerate(norms) if result.get(peer) != "rejected"
-        }
+        included = {peer: item[0] for peer, item in enumerate(norms) if result.get(peer) != "rejected"}
         for peer, norm in included.items():
             scaled_norm = norm * result.get(peer, (0, 1))[1]
             assert scaled_norm <= bound * (1 + 1e-12)
@@ -57,13 +55,14 @@ def test_no_update_or_round_exceeds_the_bound(seed, update_limits):
         assert sum(coefficients[0] * norm for coefficients, norm in pairs) <= bound * (1 + 1e-12)
 
 
-def test_norm_covers_parameters_and_statistics_but_no_counter():
-    fleet = Fleet(3, max_update_norm=1.0, update_limits=False)
-    norms = [(3.0, 0, 4.0), (0.6, 500.0, 0.7), (1.7e308, 0, 1.7e308)]
+def test_norm_covers_only_the_parameters():
+    """BatchNorm's first variances would otherwise scale an ordinary step by 0.0007."""
+    fleet = Fleet(3, max_update_norm=5.0, update_limits=False)
+    norms = [(25.0, 0, 4.0), (0.96, 500.0, 6900.0), (1.7e308, 0, 1.7e308)]
     result = fleet.commit(*map(fleet.create_manifest, range(3), norms))
     assert result.keys() == {0, 2}
     assert result[0] == (100, 0.2)
-    assert 0 < result[2][1] < 1e-308
+    assert 0 < result[2][1] < 1e-307
 
 
 def test_clipped_peer_is_listed_until_its_next_ordinary_update():
