@@ -82,3 +82,32 @@ def test_frozen_parameter_is_a_statistic_only_by_its_name(tmp_path):
     module = torch.nn.Linear(2, 2).requires_grad_(False)
     module.running_var = torch.nn.Parameter(torch.ones(2), requires_grad=False)
     assert save_and_resolve(module, tmp_path).statistics == ("running_var",)
+
+
+def test_lazy_module_with_a_sparse_buffer_has_kinds_before_its_first_load():
+    module = torch.nn.Sequential(torch.nn.LazyLinear(2), torch.nn.LazyBatchNorm1d())
+    module.register_buffer("adjacency", torch.eye(2).to_sparse(), persistent=False)
+    kinds = TorchTrainer(module, lambda module, context: None).get_tensor_kinds()
+    assert (kinds.statistics, kinds.ties) == (("1.running_mean", "1.running_var"), ())
+
+
+@pytest.mark.parametrize(
+    ("prefix", "convert"), [("net.", torch.Tensor.detach), ("", torch.Tensor.half)], ids=["rename", "copy"]
+)
+def test_state_dict_hook_does_not_change_the_kinds(tmp_path, prefix, convert):
+    def rewrite_state(module, state, *_):
+        for name in list(state):
+            state[prefix + name] = convert(state.pop(name))
+
+    module = torch.nn.Linear(2, 2)
+    module.register_buffer("ema", torch.zeros(2))
+    module.register_state_dict_post_hook(rewrite_state)
+    assert save_and_resolve(module, tmp_path).statistics == (f"{prefix}ema",)
+
+
+def test_extra_state_is_a_statistic(tmp_path):
+    class Module(torch.nn.Linear):
+        def get_extra_state(self):
+            return torch.ones(2)
+
+    assert save_and_resolve(torch.nn.Sequential(Module(2, 2)), tmp_path).statistics == ("0._extra_state",)
