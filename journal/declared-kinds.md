@@ -26,7 +26,17 @@ Five real peers trained a pruned bfloat16 autoencoder with BatchNorm and a trans
 `init` stores the result in the genesis, and peers never parse the metadata. So an older fleet keeps its results, whatever its header holds. Fleets of release 0.2.4 store no
 list, and keep their rule. It gave the same lists as release 0.3.0 for 20,000 random headers, of which 8,806 had statistics.
 
-Without values, a Keras BatchNorm in a Flower client's list would have become four parameters. The last two of four or more equal vectors are therefore statistics, in a numbered list only.
+## Without a declaration
+
+The first version used no values at all. Three real peers then measured a variance of 0.05, one of them a round late, in nine undeclared models that follow the manual of release 0.3.0:
+
+| rule for a tensor without a telling name | result |
+| --- | --- |
+| The last two of four equal vectors in a list, as in a Keras BatchNorm | 7 of 9 variances became -0.17: BatchNorm without a scale or a counter, `norm.ema_var`, `norm.sigma2` and others |
+| A vector after another of its shape, as for a fleet of release 0.2.4 | Not run. It misses the two lone variances, and would take two signed vectors, such as an LSTM's biases, for statistics |
+| **Whatever could be a variance by its values, with its mean** | Chosen. All 9 are 0.05, as in release 0.3.0 |
+
+The rules that guessed a tie between a named tensor and another stay deleted. Those had the exceptions.
 
 ## Ties
 

@@ -95,6 +95,6 @@ def _print_kinds(kinds: TensorKinds, is_declared: bool) -> None:
         typer.echo(escape_text(f"{label}: {format_list(names) or 'none'}."))
     if not is_declared:
         typer.echo(
-            "The model declares no statistics, so the tensors' names decided. If a buffer is missing from "
+            "The model declares no statistics, so their names and values decided. If a buffer is missing from "
             "`hubfleet tensors`, run `init` again with --statistics."
         )

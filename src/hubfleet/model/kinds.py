@@ -11,7 +11,7 @@ import msgspec
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.files import decode_file
 from hubfleet.model.header import Array, is_float_dtype, parse_header
-from hubfleet.model.statistics import find_statistics
+from hubfleet.model.statistics import find_statistics, is_mask_name
 from hubfleet.model.ties import Tie, describe_broken_tie
 from hubfleet.runtime.buffers import Buffer
 from hubfleet.runtime.text import format_list
@@ -106,8 +106,10 @@ def resolve_kinds(model: Buffer, patterns: Sequence[str] = ()) -> TensorKinds:
     Raises ConfigurationError.
     """
     declared, tensors = read_declaration(model), decode_file(model)
-    statistics = find_statistics(tensors) if declared.statistics is None else []
     float_names = sorted(name for name, tensor in tensors.items() if is_float_dtype(tensor.dtype))
+    statistics = []
+    if declared.statistics is None:
+        statistics = [*find_statistics(tensors), *filter(is_mask_name, float_names)]
     for pattern in patterns:
         if not (matches := [name for name in float_names if name == pattern or fnmatchcase(name, pattern)]):
             raise ConfigurationError(

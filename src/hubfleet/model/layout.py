@@ -24,7 +24,7 @@ from hubfleet.model.header import (
     parse_submitted_file,
 )
 from hubfleet.model.kinds import TensorKinds
-from hubfleet.model.statistics import find_legacy_statistics
+from hubfleet.model.statistics import find_statistics
 from hubfleet.model.ties import Tie, copy_tied_values, describe_broken_tie
 from hubfleet.runtime.buffers import Buffer
 
@@ -89,7 +89,7 @@ class Layout:
     def statistics(self) -> frozenset[str]:
         """The names of the floating-point tensors that are measured, such as a running variance."""
         tensors = {name: segment.tensor for name, segment in self._segments.items()}
-        return frozenset(find_legacy_statistics(tensors) if self._statistics is None else self._statistics)
+        return frozenset(find_statistics(tensors) if self._statistics is None else self._statistics)
 
     @property
     def kinds(self) -> TensorKinds:
@@ -220,7 +220,7 @@ class Layout:
             )
             raise InvalidUpdateError(f"tensor {name!r} contains a NaN or an infinity")
         if self.ties and (problem := describe_broken_tie(self.ties, self.decode_vector(vector))):
-            raise InvalidUpdateError(problem)
+            raise InvalidUpdateError(f"{problem}; separate tensors must share no memory in round 0")
         return tuple(min(math.hypot(*group), arithmetic.FLOAT64_MAX) for group in norms)
 
     def measure_magnitudes(self, model: Buffer) -> tuple[float, ...]:

@@ -45,7 +45,7 @@ def test_zero_parameter_that_is_tied_to_a_named_statistic_has_its_kind(shape):
 
 
 def test_declaration_replaces_the_names_and_patterns_add_to_either():
-    tensors = dict.fromkeys(["bn.running_var", "a.ema", "b.ema", "x[0]", "x0"], ZEROS)
+    tensors = dict.fromkeys(["bn.running_var", "a.ema", "b.ema", "x[0]", "x0"], ZEROS - 1)
     declared = declare(tensors, {"statistics": []})
     assert resolve_kinds(declared).statistics == ()
     assert resolve_kinds(declared, ["a.*", "x[0]"]).statistics == ("a.ema", "x0", "x[0]")

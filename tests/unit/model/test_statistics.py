@@ -57,39 +57,46 @@ def test_order_of_a_state_dict_gives_exactly_the_running_statistics(mean, varian
     assert classify_list(arrays, is_legacy) == [4, 5, 11, 12, 15, 16]
 
 
-def test_order_of_a_keras_list_gives_exactly_the_running_statistics():
-    batch_norm, layer_norm = [ONES, ZEROS, ZEROS, ONES], [ONES, ZEROS]
-    arrays = [KERNEL, ZEROS, *batch_norm, KERNEL, *batch_norm, KERNEL, ZEROS, *layer_norm]
-    assert classify_list(arrays) == [4, 5, 9, 10]
-    assert classify_tensors(dict.fromkeys("abcd", ONES)) == set()
+@pytest.mark.parametrize(
+    "layer",
+    [[ONES, ZEROS, ZEROS, ONES], [ZEROS, ZEROS, ONES], [ZEROS, ONES], [ZEROS, ZEROS]],
+    ids=["Keras", "without a scale", "without a bias", "with a bias correction"],
+)
+def test_mean_and_variance_of_a_list_without_counters_are_statistics(layer):
+    assert {len(layer) - 1, len(layer)} <= set(classify_list([KERNEL, *layer, KERNEL]))
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_values_do_not_affect_the_kinds(seed):
-    rng = np.random.default_rng(seed)
-    shapes = [[(4,), (4,), (1, 4), (4, 4)][index] for index in rng.integers(4, size=12)]
-    results = [
-        classify_list([fill(shape) for shape in shapes]) for fill in (np.zeros, np.ones, rng.standard_normal)
-    ]
-    assert results[0] == results[1] == results[2]
+@pytest.mark.parametrize("name", ["norm.sigma2", "norm.ema_var", "norm.mean_square"])
+def test_variance_with_an_unknown_name_is_a_statistic(name):
+    assert classify_tensors({"fc.weight": KERNEL, "norm.weight": ONES, name: ONES}) == {name}
 
 
+def test_variance_of_another_shape_needs_a_mean():
+    assert classify_list([np.zeros((3, 3)), np.ones((3, 3)), np.ones((2, 2)), np.ones((2, 2))]) == [0, 1]
+
+
+def test_tensor_that_cannot_be_a_variance_is_a_parameter():
+    assert classify_list([KERNEL, ZEROS, SIGNED, ZEROS, KERNEL, np.ones(4, np.int32), np.ones(0)]) == []
+
+
+@pytest.mark.parametrize("is_legacy", [True, False])
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16, np.float32, np.float64])
 @pytest.mark.parametrize("shape", [(4,), (1, 4, 1, 1)])
-def test_nameless_variance_and_its_mean_are_statistics_of_a_legacy_fleet(shape, dtype):
+def test_nameless_variance_and_its_mean_are_statistics(shape, dtype, is_legacy):
     arrays = [KERNEL] * 9 + [SIGNED.reshape(shape), POSITIVE.reshape(shape), KERNEL]
-    assert classify_list([array.astype(dtype) for array in arrays], is_legacy=True) == [9, 10]
+    assert classify_list([array.astype(dtype) for array in arrays], is_legacy) == [9, 10]
 
 
 @pytest.mark.parametrize("is_legacy", [True, False])
 @pytest.mark.parametrize("stem", ["weight_", "weights_", "model/layer_weights_"])
 def test_name_of_a_numbered_list_does_not_decide(stem, is_legacy):
-    arrays = [KERNEL, SIGNED, POSITIVE, COUNTER]
+    arrays = [KERNEL, SIGNED, POSITIVE]
     tensors = {f"{stem}{index}": array for index, array in enumerate(arrays, start=8)}
     assert classify_tensors(tensors, is_legacy) == {f"{stem}9", f"{stem}10"}
 
 
-def test_tensors_of_one_shape_are_classified_alike_in_a_legacy_fleet():
+def test_tied_tensors_are_classified_alike():
+    assert classify_list([SIGNED, ONES, KERNEL, SIGNED, KERNEL, 2 * SIGNED]) == [0, 1, 3]
     assert classify_list([SIGNED, ONES, KERNEL, SIGNED], is_legacy=True) == [0, 1, 3]
 
 
