@@ -39,7 +39,7 @@ def init_fleet(
         int | None, typer.Option(help="Hubs per round.", show_default="by fleet size and link rates")
     ] = None,
     max_staleness: Annotated[
-        int, typer.Option(help="Rounds after which an update that was not included expires.")
+        int, typer.Option(help="Rounds by which a new update may lag. An acknowledged one does not expire.")
     ] = _DEFAULTS.max_staleness,
     heartbeat_interval: Annotated[
         float, typer.Option(help="Seconds between heartbeats. The protocol's timeouts are multiples of it.")
