@@ -47,7 +47,6 @@ VALUE_TYPE_BY_PATTERN = {
     "changes": tuple[CommittedChange, ...],
     "ancestry": bytes,
     "expired": list[Expiry],
-    "incarnation": tuple[int, int],
     "*/*.record": StoredCommit,
 }
 

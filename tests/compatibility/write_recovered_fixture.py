@@ -3,7 +3,7 @@
     python -m tests.compatibility.write_recovered_fixture tests/fixtures/store-vN-recovered
 
 It has an expired update, a re-registered store, the ancestry file, a prune, a recovery, a halted peer,
-and an update that only the recovery's extended staleness window can include. See also write_fixture.
+and a pending update below the staleness window. See also write_fixture.
 """
 
 import argparse
@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from hubfleet.ledger.settled_lists import LIST_LENGTH
 from tests.cluster.workload import wait_until
 from tests.compatibility.stored_fleet import (
     SITE_BY_PEER,
@@ -38,13 +39,13 @@ def run_admin_command(fleet: StoredFleet, command: str) -> None:
     subprocess.run(build_command(*options.split()), cwd=fleet.directory, check=True)
 
 
-def commit_rounds(fleet: StoredFleet, round_count: int, *names: str) -> int:
+def commit_rounds(fleet: StoredFleet, round_count: int, *names: str, owner: str = TRAINING_PEER) -> int:
     """Commit round_count rounds with the peers in names, and return the last round."""
     first_round = max(fleet.clients[name].wait_for_round(0, TIMEOUT_SECONDS).round for name in names)
     for base_round in range(first_round, first_round + round_count):
         fleet.wait_for_round(base_round, *names)
         for name in names:
-            if name == TRAINING_PEER:
+            if name == owner:
                 fleet.submit_update(name, base_round)
             else:
                 fleet.clients[name].skip_round(base_round, TIMEOUT_SECONDS)
@@ -53,13 +54,17 @@ def commit_rounds(fleet: StoredFleet, round_count: int, *names: str) -> int:
 
 
 def expire_update(fleet: StoredFleet, base_round: int) -> str:
-    holders, others = list(fleet.clients)[:2], list(fleet.clients)[2:]
+    """Peer b loses its store and trains on, while peer a is off with the other copy of its update."""
+    others = list(fleet.clients)[2:]
     fleet.stop(*others)
-    update_id = fleet.submit_update("a", base_round)
-    fleet.stop(*holders)
+    update_id = fleet.submit_update("b", base_round)
+    fleet.stop("a", "b")
+    shutil.rmtree(fleet.directory / "peers" / "b" / "data")
     fleet.start(*others)
-    commit_rounds(fleet, MAX_STALENESS + 2, *others)
-    fleet.start(*holders)
+    commit_rounds(fleet, 1, *others)
+    fleet.start("b")
+    commit_rounds(fleet, LIST_LENGTH + MAX_STALENESS + 2, "b", *others, owner="b")
+    fleet.start("a")
     wait_until(lambda: fleet.clients["a"].get_status().expired_update_count, "the update has expired")
     return update_id
 
