@@ -20,6 +20,7 @@ from hubfleet.aggregation.vector_store import CHECKSUM_ERROR_REASON, Vector
 from hubfleet.context import PeerContext
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.record import UpdateKey
+from hubfleet.ledger.roster import COMMIT_INTERVAL_SECONDS
 from hubfleet.overlay.plan import CurrentPlan, Plan, split_into_shards
 from hubfleet.runtime.tasks import Signal, get_time, run_until_first
 from hubfleet.transport.progress import Progress
@@ -78,6 +79,7 @@ class Upload:
                     self._place_chunks(),
                     self._forward_plan_changes(),
                     self._report_progress(),
+                    self._renew_shards(),
                     self._resubmit_early(),
                 )
             finally:
@@ -136,6 +138,14 @@ class Upload:
             is_sending = not all(map(context.is_in_site, receivers))
             if is_queued or is_sending or len(self._unconfirmed) < unconfirmed_count:
                 transfers.progress.note_progress(manifest.base_round)
+
+    async def _renew_shards(self) -> NoReturn:
+        """A holder deletes a shard that is not offered for a commit interval, and another shard can take longer."""
+        while True:
+            await asyncio.sleep(COMMIT_INTERVAL_SECONDS / 4)
+            for holder in dict.fromkeys(self._holders):
+                with contextlib.suppress(OSError):
+                    await self._transfers.push_chunks(self._vector, holder, [], lambda chunks, are_held: None)
 
     async def _wait_for_change(self, plan: Plan) -> list[UpdateKey]:
         await self._current_plan.changed.wait_until(lambda: self._current_plan.plan != plan)

@@ -1,0 +1,134 @@
+"""A transfer that advances must finish, however long one of its requests takes."""
+
+import contextlib
+import random
+from collections import Counter
+
+import pytest
+
+from hubfleet.ledger.roster import Settings
+from simulator import Simulation, Site
+from simulator.checkers.p4_catch_up import CatchUpChecker
+from simulator.large_fleet import scale_flow_control
+from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
+
+
+@contextlib.contextmanager
+def run_fleet(
+    site_sizes,
+    model_bytes,
+    chunk_count=256,
+    heartbeat_interval=2.0,
+    seed=0,
+    round_count=1,
+    round_period=10.0,
+    first_uplink_mbit=10.0,
+):
+    """The links become too slow for promise P4, so that is not checked."""
+    config = create_config(
+        (Site(site_sizes[0], first_uplink_mbit, 10.0), *(Site(size, 10.0, 10.0) for size in site_sizes[1:])),
+        settings=Settings(
+            round_period, 15.0, hub_count=2, max_staleness=10000, heartbeat_interval=heartbeat_interval
+        ),
+        training_time=3.0,
+        coordinates_per_peer=4096,
+        chunk_count=chunk_count,
+        scaled_model_bytes=model_bytes,
+    )
+    with scale_flow_control(config.byte_scale), Simulation(config, seed) as simulation:
+        run_to_round(simulation, round_count)
+        checkers = simulation.monitor.checkers
+        checkers[:] = [item for item in checkers if not isinstance(item, CatchUpChecker)]
+        yield simulation
+
+
+def get_ports(simulation, host):
+    return simulation.network.site_ports[simulation.config.site_indexes[host.id]]
+
+
+def list_site(simulation, host):
+    return [item for item in simulation.hosts if item.site == host.site]
+
+
+def has_contributed(simulation, hosts, base_round=1):
+    views = simulation.history.views.values()
+    names = {update.peer for view in views for update in view.updates if update.base_round >= base_round}
+    return names >= {host.name for host in hosts}
+
+
+def test_upload_of_640_seconds_is_included_without_further_copies():
+    with run_fleet((2, 2, 2), 16e6) as simulation:
+        site = list_site(simulation, find_host_with_role(simulation, "hub"))
+        get_ports(simulation, site[0]).uplink.set_rate(0.2)
+
+        simulation.run_until(lambda: has_contributed(simulation, site), 2 * 640, "the updates")
+
+
+@pytest.mark.parametrize("seed", range(1000, 1008))
+def test_slow_upload_finishes_at_any_rate_chunk_size_and_heartbeat(seed):
+    """The uplink also carries models, heartbeats and other sites' updates, hence the factor in the timeout."""
+    rng = random.Random(seed)
+    uplink_mbit, upload_seconds = 10 ** rng.uniform(-1.3, 0), rng.uniform(100, 300)
+    with run_fleet(
+        rng.choice(((2, 2, 2), (1, 1, 1, 1, 1), (3, 2, 2), (1, 2, 2, 1))),
+        uplink_mbit * 125_000 * upload_seconds,
+        rng.choice((4, 16, 64, 256)),
+        rng.choice((0.5, 1.0, 2.0, 4.0)),
+        seed,
+    ) as simulation:
+        site = list_site(simulation, rng.choice(simulation.hosts))
+        get_ports(simulation, site[0]).uplink.set_rate(uplink_mbit)
+
+        simulation.run_until(lambda: has_contributed(simulation, site), 8 * upload_seconds, "the updates")
+
+
+@pytest.mark.parametrize("site_size", [1, 2], ids=["whole copy", "batch"])
+@pytest.mark.parametrize("outage_seconds", [12.0, 31.0])
+def test_upload_resumes_after_each_outage(site_size, outage_seconds):
+    """One upload needs 400 s, and the link is never up for more than 70 s."""
+    with run_fleet((site_size, 3, 3), 10e6, chunk_count=64) as simulation:
+        site = simulation.hosts[:site_size]
+        get_ports(simulation, site[0]).uplink.set_rate(0.2)
+        for _ in range(12):
+            simulation.run_for(70.0)
+            if has_contributed(simulation, site):
+                break
+            cut_id = simulation.partition(site, simulation.list_other_hosts(site))
+            simulation.run_for(outage_seconds)
+            simulation.heal_partition(cut_id)
+
+        assert has_contributed(simulation, site)
+
+
+def test_finished_shard_does_not_expire_while_a_lost_one_is_sent_again():
+    """Each of the two shards needs 800 s, and a hub deletes one that is unused for 665 s."""
+    with run_fleet((2, 3, 3), 10e6, chunk_count=64, round_period=150.0, first_uplink_mbit=0.05) as simulation:
+        site, sent_bytes = simulation.hosts[:2], Counter()
+
+        def count_bytes(source, target, header, payload):
+            if source < len(site) <= target and b"WriteBlocks" in header:
+                sent_bytes[target] += len(payload) * simulation.config.byte_scale
+
+        simulation.network.taps.append(count_bytes)
+        simulation.run_until(lambda: sent_bytes.total() > 8e6, 2000, "most of the upload")
+        simulation.hosts[min(sent_bytes.most_common(2))[0]].lose_power()
+
+        simulation.run_until(lambda: has_contributed(simulation, site, 0), 1800, "the updates")
+
+
+@pytest.mark.parametrize("is_repair", [False, True], ids=["read", "repair"])
+def test_old_model_arrives_although_each_chunk_outlasts_the_request_timeout(is_repair):
+    with run_fleet((1,) * 9, 2e6, chunk_count=4, round_count=10) as simulation:
+        simulation.workload.is_submitting = False
+        simulation.run_for(120.0)
+        reader = simulation.list_other_hosts(simulation.list_round_holders(1))[0]
+        history = reader.peer.components.history
+        get_ports(simulation, reader).downlink.set_rate(0.04)
+
+        async def fetch_model(peer):
+            return await history.fetch_model(await history.fetch_commit(1), is_repair=is_repair)
+
+        task = reader.loop.create_task(fetch_model(reader.peer))
+        simulation.run_until(task.done, 2000, "the model")
+
+        assert bytes(task.result()) == bytes(simulation.history.models[1])
