@@ -25,6 +25,7 @@ from simulator.faults.injector import FAULT_WEIGHTS, FaultInjector, get_change_w
 from simulator.faults.links import drop_large_frames
 from simulator.faults.restores import erase_majority
 from simulator.faults.retention import RetentionFaults
+from simulator.faults.sites import destroy_site, draw_acknowledgement
 from simulator.faults.symbols import destroy_holders
 from simulator.operator import CHANGE_TIMEOUT_SECONDS
 from simulator.simulation import Simulation
@@ -44,6 +45,8 @@ LONG_ABSENCE_PROBABILITY = 0.25
 MAX_LONG_RUN_PEER_COUNT = 10
 FIRST_ABSENCE_FAULT_SEED = 800_000_000
 """Lower seeds lack leave_with_updates."""
+FIRST_SITE_FAULT_SEED = 800_000_000
+"""Lower seeds lack destroy_site and --acknowledgement remote."""
 FIRST_SYMBOL_FAULT_SEED = 800_000_000
 """Lower seeds lack destroy_holders."""
 FIRST_CLOCK_FAULT_SEED = 800_000_000
@@ -95,6 +98,8 @@ def run_seed(
     config = generate_config(random.Random(f"{seed}/config"), *peer_range)
     if (change_rng := random.Random(f"{seed}/spares")).random() < change_probability:
         config = add_spares(config, change_rng)
+    if has_site_faults := seed >= FIRST_SITE_FAULT_SEED or destroy_site.__name__ in fault_names:
+        config = draw_acknowledgement(config, random.Random(f"{seed}/acknowledgement"))
     absence_rng = random.Random(f"{seed}/absence")
     if has_absence := _draw_absence(seed, config, absence_rng, fault_names):
         settings = msgspec.structs.replace(config.settings, max_staleness=absence_rng.choice((0, 1, 4)))
@@ -127,6 +132,9 @@ def run_seed(
             injector.start_once(found_after_window, LATE_FOUNDING_PROBABILITY, 0.0)
             injector.start_once(reimage_first_roster, REIMAGED_ROSTER_PROBABILITY, 15 * context.round_time)
             injectors.append(injector)
+        if fault_names or has_site_faults:
+            weights = {destroy_site: 1.0} | ({changes.change_acknowledgement: 1.0} if changes else {})
+            injectors.append(FaultInjector(FaultContext(simulation, "sites"), weights, fault_names))
         if has_absence:
             injectors.append(FaultInjector(FaultContext(simulation, "absence"), {}))
             injectors[-1].start_once(leave_with_updates, 1.0, 5 * context.round_time)

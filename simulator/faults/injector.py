@@ -8,6 +8,7 @@ from simulator.faults.absences import leave_with_updates
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
 from simulator.faults.retention import RetentionFaults
+from simulator.faults.sites import destroy_site
 from simulator.faults.symbols import destroy_holders
 
 FAULT_WEIGHTS: dict[Fault, float] = {
@@ -73,7 +74,10 @@ FOUNDING_FAULTS = founding.found_after_window, founding.shift_wall_clocks, found
 
 def list_fault_names() -> list[str]:
     faults = *FAULT_WEIGHTS, *get_copy_weights(None), restores.erase_majority, founding.found_without_minority
-    names = [fault.__name__ for fault in (*faults, *FOUNDING_FAULTS, destroy_holders, leave_with_updates)]
+    names = [
+        fault.__name__
+        for fault in (*faults, *FOUNDING_FAULTS, destroy_holders, destroy_site, leave_with_updates)
+    ]
     return sorted(
         names + [name for name in (*vars(ChangeFaults), *vars(RetentionFaults)) if not name.startswith("_")]
     )
