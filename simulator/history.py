@@ -24,6 +24,7 @@ class Submission:
     coordinate: int
     value: float
     submit_time: float
+    base_record_hash: bytes | None = None
     update_id: str | None = None
     """Set by the first acknowledgement."""
     is_absurd: bool = False

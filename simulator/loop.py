@@ -41,6 +41,7 @@ class Scheduler:
         self.now = 0.0
         self.step_count = 0
         self.violation: Violation | None = None
+        self.ignored_checkers: set[str] = set()
         self.runnable_loops: deque[VirtualLoop] = deque()
         self._events: list[_Event] = []
         self._current_bucket = 0
@@ -67,7 +68,7 @@ class Scheduler:
 
     def report_violation(self, checker: str, message: str) -> None:
         """Make run_until raise after the current event. Only the first violation is kept."""
-        if self.violation is None:
+        if self.violation is None and checker not in self.ignored_checkers:
             self.violation = Violation(checker, message, self.now)
 
     def interrupt(self) -> None:

@@ -54,7 +54,7 @@ class Operator:
         self.requests: list[Request] = []
         self._fleet = fleet
         self._rounds: dict[bytes, int] = {}
-        fleet.start_callbacks.append(self._watch_roster)
+        fleet.start_callbacks.append(self.watch_roster)
 
     def list_spares(self) -> list[Host]:
         """Return the hosts that were never enrolled, in the order in which they can be added."""
@@ -180,7 +180,7 @@ class Operator:
                 "S1", f"a change of round {round_number} was reported as {request.error or request.round}"
             )
 
-    def _watch_roster(self, host: Host) -> None:
+    def watch_roster(self, host: Host) -> None:
         host.peer.components.context.roster_changed.subscribe(lambda: self._on_roster_changed(host))
 
     def _on_roster_changed(self, host: Host) -> None:

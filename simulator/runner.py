@@ -4,7 +4,7 @@ import math
 import random
 import time
 import traceback
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 from typing import TextIO
 
@@ -28,6 +28,7 @@ from simulator.faults.retention import RetentionFaults
 from simulator.faults.sites import destroy_site, draw_acknowledgement
 from simulator.faults.symbols import destroy_holders
 from simulator.operator import CHANGE_TIMEOUT_SECONDS
+from simulator.recovery_run import RecoveryRun, generate_recovery_config, has_recoveries
 from simulator.simulation import Simulation
 from simulator.violation import Violation
 
@@ -94,6 +95,8 @@ def run_seed(
     transport or the failover. It is off by default, so that fixed seeds keep their faults.
     fault_names, if any, are the only faults that start.
     """
+    if has_recoveries(seed, fault_names):
+        return _run_recovery_seed(seed, timeline, has_peer_logs, fault_names)
     start_time = time.process_time()
     config = generate_config(random.Random(f"{seed}/config"), *peer_range)
     if (change_rng := random.Random(f"{seed}/spares")).random() < change_probability:
@@ -106,7 +109,6 @@ def run_seed(
         config = replace(config, settings=settings)
     maintenance_rng = random.Random(f"{seed}/maintenance")
     has_maintenance = bool(config.spare_site_indexes) and maintenance_rng.random() < maintenance_probability
-    violation: Exception | None = None
     with Simulation(config, seed, timeline, has_peer_logs) as simulation:
         simulation.write_line("scenario", str(config))
         if (rng := simulation.create_rng("faulty host")).random() < 0.3:
@@ -141,36 +143,61 @@ def run_seed(
         if has_black_holes:
             simulation.network.has_large_handshakes = simulation.create_rng("handshakes").random() < 0.5
             injectors.append(FaultInjector(FaultContext(simulation, "black holes"), {drop_large_frames: 1}))
-        try:
-            _run_phases(simulation, context, injectors, retention, has_absence)
-        except Exception as error:
-            violation = error
-            simulation.write_host_states()
-        exactly_once = simulation.monitor.exactly_once
-        cause = violation.__cause__ if isinstance(violation, Violation) else violation
-        return SeedResult(
-            seed=seed,
-            peer_count=config.peer_count,
-            round_count=simulation.history.latest_round,
-            acknowledged_update_count=len(exactly_once.acknowledgements),
-            included_update_count=len(
-                exactly_once.acknowledgements.keys() & exactly_once.included_rounds.keys()
-            ),
-            has_lost_stores=simulation.has_lost_stores,
-            faults=tuple(fault for injector in injectors for fault in injector.started_faults),
-            change_count=len(simulation.membership.versions) - 1,
-            pruned_round_count=simulation.membership.versions[-1].pruned_round_count,
-            renewed_peer_count=max(
-                (len(host.ledger.roster.key_generations) for host in simulation.hosts if host.is_running),
-                default=0,
-            ),
-            longest_commit_gap=simulation.monitor.progress.longest_gap,
-            virtual_seconds=simulation.now,
-            cpu_seconds=time.process_time() - start_time,
-            trace_digest=simulation.get_trace_digest(),
-            violation=_describe_violation(violation) if violation else None,
-            violation_traceback="".join(traceback.format_exception(cause)) if cause else None,
+        return _collect_result(
+            seed,
+            simulation,
+            lambda: _run_phases(simulation, context, injectors, retention, has_absence),
+            injectors,
+            start_time,
         )
+
+
+def _run_recovery_seed(
+    seed: int, timeline: TextIO | None, has_peer_logs: bool, fault_names: Collection[str]
+) -> SeedResult:
+    start_time, config = time.process_time(), generate_recovery_config(random.Random(f"{seed}/config"))
+    with Simulation(config, seed, timeline, has_peer_logs) as simulation:
+        simulation.write_line("scenario", str(config))
+        run = RecoveryRun(simulation, fault_names)
+        return _collect_result(seed, simulation, run.run_phases, [run.injector], start_time)
+
+
+def _collect_result(
+    seed: int,
+    simulation: Simulation,
+    run_phases: Callable[[], None],
+    injectors: list[FaultInjector],
+    start_time: float,
+) -> SeedResult:
+    violation: Exception | None = None
+    try:
+        run_phases()
+    except Exception as error:
+        violation = error
+        simulation.write_host_states()
+    exactly_once = simulation.monitor.exactly_once
+    cause = violation.__cause__ if isinstance(violation, Violation) else violation
+    return SeedResult(
+        seed=seed,
+        peer_count=simulation.config.peer_count,
+        round_count=simulation.history.latest_round,
+        acknowledged_update_count=len(exactly_once.acknowledgements),
+        included_update_count=len(exactly_once.acknowledgements.keys() & exactly_once.included_rounds.keys()),
+        has_lost_stores=simulation.has_lost_stores,
+        faults=tuple(fault for injector in injectors for fault in injector.started_faults),
+        change_count=len(simulation.membership.versions) - 1,
+        pruned_round_count=simulation.membership.versions[-1].pruned_round_count,
+        renewed_peer_count=max(
+            (len(host.ledger.roster.key_generations) for host in simulation.hosts if host.is_running),
+            default=0,
+        ),
+        longest_commit_gap=simulation.monitor.progress.longest_gap,
+        virtual_seconds=simulation.now,
+        cpu_seconds=time.process_time() - start_time,
+        trace_digest=simulation.get_trace_digest(),
+        violation=_describe_violation(violation) if violation else None,
+        violation_traceback="".join(traceback.format_exception(cause)) if cause else None,
+    )
 
 
 def _draw_absence(seed: int, config: FleetConfig, rng: random.Random, fault_names: Collection[str]) -> bool:

@@ -62,6 +62,12 @@ class Simulation(Fleet):
     def __exit__(self, *exception_info: object) -> None:
         self._exit_stack.close()
 
+    def allow_several_histories(self) -> None:
+        """Turn off the checkers and the operator's view of the roster, which assume one history. Call it first."""
+        self.monitor.checkers.clear()
+        self.start_callbacks.remove(self.operator.watch_roster)
+        self.scheduler.ignored_checkers |= {"P2", "P3"}  # The disks and the workload call these directly.
+
     def start_all(self) -> None:
         for host in self.hosts:
             host.start()

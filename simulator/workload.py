@@ -84,7 +84,8 @@ class Workload:
     def _choose_submission(self, host: Host, base_round: int) -> Submission:
         """A trainer that trains on a base round again produces either the same update or another one."""
         submissions = self._fleet.history.submissions.setdefault((host.name, base_round), [])
-        if submissions and self._rng.random() < 0.5:
+        record_hash = host.peer.find_record_hash(base_round)
+        if submissions and self._rng.random() < 0.5 and submissions[-1].base_record_hash == record_hash:
             return submissions[-1]
         if submissions:
             sample_count = submissions[-1].sample_count + 1
@@ -92,7 +93,7 @@ class Workload:
             sample_count = self._rng.randint(1, 2 * self.sample_counts[host.id])
         value = self._rng.choice((-1, 1)) * self._rng.randint(8, 16) / 8 * self.scale
         submission = Submission(
-            host.name, base_round, sample_count, next(self._coordinates), value, self._fleet.now
+            host.name, base_round, sample_count, next(self._coordinates), value, self._fleet.now, record_hash
         )
         if host is self.faulty_host and base_round % 3 < 2:
             # Without another peer's update in an earlier round, there is nothing to be 1,000 times larger than.
@@ -126,7 +127,7 @@ class Workload:
                 submission.sample_count,
                 vector.tobytes(),
                 {"loss": abs(submission.value)},
-                host.peer.find_record_hash(submission.base_round),
+                submission.base_record_hash,
             )
         except UnavailableError:
             return False

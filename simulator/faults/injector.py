@@ -7,6 +7,7 @@ from simulator.faults import disks, failed_disks, founding, hardware, links, pro
 from simulator.faults.absences import leave_with_updates
 from simulator.faults.changes import ChangeFaults
 from simulator.faults.context import Fault, FaultContext, Steps
+from simulator.faults.recoveries import RECOVERY_FAULT_NAMES
 from simulator.faults.retention import RetentionFaults
 from simulator.faults.sites import destroy_site
 from simulator.faults.symbols import destroy_holders
@@ -78,6 +79,7 @@ def list_fault_names() -> list[str]:
         fault.__name__
         for fault in (*faults, *FOUNDING_FAULTS, destroy_holders, destroy_site, leave_with_updates)
     ]
+    names += RECOVERY_FAULT_NAMES
     return sorted(
         names + [name for name in (*vars(ChangeFaults), *vars(RetentionFaults)) if not name.startswith("_")]
     )

@@ -38,16 +38,7 @@ def shrink_blocks(monkeypatch):
 def open_simulation(*site_sizes, seed=0):
     """Neither the checkers nor the operator follow the fleet, since both assume one history."""
     with Simulation(create_config(*site_sizes, settings=SETTINGS), seed) as simulation:
-        simulation.monitor.checkers.clear()
-        simulation.start_callbacks[:] = [
-            callback
-            for callback in simulation.start_callbacks
-            if getattr(callback, "__self__", None) is not simulation.operator
-        ]
-        report_violation = simulation.scheduler.report_violation
-        simulation.scheduler.report_violation = lambda checker, message: (
-            checker in ("P2", "P3") or report_violation(checker, message)
-        )
+        simulation.allow_several_histories()
         start_fleet(simulation)
         yield simulation
 

@@ -57,7 +57,7 @@ def test_lost_peer_that_was_enrolled_while_the_survivors_were_off_is_suspended(r
         commit_change(simulation, simulation.hosts[3], added_count=1)
         run_rounds(simulation, 1)
         # This callback assumes a single history of roster changes.
-        simulation.start_callbacks.remove(simulation.operator._watch_roster)
+        simulation.start_callbacks.remove(simulation.operator.watch_roster)
         restart_survivors(simulation, survivors)
         draft = recover_fleet(simulation, survivors[0])
         if recovery_count == 2:
@@ -185,7 +185,7 @@ def test_lost_majority_is_suspended_through_a_peer_that_only_it_has_enrolled(is_
         run_rounds(simulation, 3)
         commit_change(simulation, lost[0], added_count=1)
         run_rounds(simulation, 1)
-        simulation.start_callbacks.remove(simulation.operator._watch_roster)
+        simulation.start_callbacks.remove(simulation.operator.watch_roster)
         restart_survivors(simulation, survivors)
         draft = recover_fleet(simulation, survivors[0])
         wait_for_rounds(simulation, survivors, draft.parent.round + 2)

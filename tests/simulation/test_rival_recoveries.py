@@ -20,7 +20,7 @@ from tests.simulation.test_recovery_survivors import commit_without, restart_sur
 
 def allow_several_histories(simulation):
     """This callback assumes a single history of roster changes."""
-    simulation.start_callbacks.remove(simulation.operator._watch_roster)
+    simulation.start_callbacks.remove(simulation.operator.watch_roster)
     simulation.operator._on_roster_changed = lambda host: None  # For the running processes.
 
 
