@@ -192,7 +192,7 @@ async def run_abandoned_majority(fleet: Fleet) -> None:
 async def run_new_peers(fleet: Fleet) -> None:
     """Two peers survive, so that the recovery needs new peers and some rounds are missing."""
     await wait_until(lambda: fleet.clients.latest_round >= 40, 120)
-    holders = [peer for peer in fleet.members if faults.list_files(fleet, [peer], f"*/{1:010}*")]
+    holders = [peer for peer in fleet.members if faults.list_files(fleet, [peer], f"*/{1:010}-*.safetensors")]
     lost = extend_sample(fleet, holders, len(fleet.members) - 2)
     await exclude_from_history(fleet, lost)
     await asyncio.sleep(fleet.random.uniform(0, fleet.settings.round_period))
