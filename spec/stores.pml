@@ -16,16 +16,23 @@
 #define IS_MIGRATED 0
 #endif
 
+/* Whether a recovery can freeze one of the stores, and end its fence. */
+#ifndef HAS_RECOVERY
+#define HAS_RECOVERY 0
+#endif
+
 #define NO_MUTATION 0
 #define SHARED_CLAIM_ID 1
 #define HIGHEST_CLAIM_ID_WINS 2
 #define COPY_IS_NOT_FENCED 3
 #define COPY_KEEPS_INCARNATION 4
+#define UNFROZEN_STORE_VOTES 5
+#define LATE_REGISTRATION_VOTES 6
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
 
-/* 1: a vote by incarnation 0. 2: a vote by a copy. */
+/* 1: a vote by incarnation 0. 2: a vote by a copy. 3: one by a copy before any round has followed a recovery. */
 #ifndef WITNESS
 #define WITNESS 0
 #endif
@@ -62,16 +69,18 @@ typedef Store {
     unsigned claim_id : 3;
     unsigned incarnation : 4;
     bit is_activated;
+    bit is_unfenced_copy;
     bit is_stale /* another store has voted, and no H of this store covers that */
 };
 
 Registry registries[WITNESS_COUNT];
 Store stores[3];
 byte store_count;
-bit has_voted, has_copy;
+bit has_voted, has_copy, has_recovered;
+bit has_later_round; /* A round has committed since the recovery. A fence ends with one, but a vote needs none. */
 
 hidden Registry known, entry;
-hidden byte no_forgotten_vote, single_store_is_not_fenced, witness_is_unreached;
+hidden byte other, no_forgotten_vote, single_store_is_not_fenced, witness_is_unreached;
 
 #define SELF stores[self]
 
@@ -117,12 +126,37 @@ inline announce_entry(witness) {
 inline send_vote() {
     no_forgotten_vote = !SELF.is_stale;
     assert(no_forgotten_vote);
-    witness_is_unreached = !(WITNESS == 1 && SELF.incarnation == 0 || WITNESS == 2 && SELF.incarnation);
+    witness_is_unreached = !(WITNESS == 1 && SELF.incarnation == 0 || WITNESS == 2 && SELF.incarnation ||
+                             WITNESS == 3 && SELF.incarnation && has_recovered && !has_later_round);
     assert(witness_is_unreached);
     has_voted = true;
     stores[0].is_stale = self != 0;
     stores[1].is_stale = self != 1;
     stores[2].is_stale = self != 2
+}
+
+inline supersede_store(target) {
+    stores[target].kind = SUPERSEDED;
+    stores[target].fence = OPEN_FENCE;
+    stores[target].claim_id = 0;
+    stores[target].incarnation = 0;
+    stores[target].is_activated = false;
+    stores[target].is_unfenced_copy = false
+}
+
+/* The earlier votes are obsolete. Any other store must adopt the signed recovery, which lists this peer as frozen. */
+inline recover_store() {
+    has_recovered = true;
+    has_voted = false;
+    for (other : 0 .. store_count - 1) {
+        stores[other].is_stale = false;
+        if
+        :: other != self && MUTATION != UNFROZEN_STORE_VOTES -> supersede_store(other)
+        :: else
+        fi
+    }
+    SELF.is_unfenced_copy = SELF.kind == SUPERSEDED || SELF.incarnation && !SELF.is_activated;
+    SELF.fence = NO_FENCE
 }
 
 /* A quorum read, and the one durable step that its result allows. */
@@ -134,11 +168,7 @@ inline read_quorum(first, second) {
     :: IS_SUPERSEDED ->
         single_store_is_not_fenced = store_count > 1 || has_copy;
         assert(single_store_is_not_fenced);
-        SELF.kind = SUPERSEDED;
-        SELF.fence = OPEN_FENCE;
-        SELF.claim_id = 0;
-        SELF.incarnation = 0;
-        SELF.is_activated = false
+        supersede_store(self)
     :: else ->
         if
         :: SELF.kind == UNUSED -> SELF.kind = CLAIMED; SELF.claim_id = CLAIM_ID(self)
@@ -148,9 +178,17 @@ inline read_quorum(first, second) {
             SELF.kind = CLAIMED
         :: SELF.kind == CLAIMED && HAS_ENTRY(registries[first]) && HAS_ENTRY(registries[second]) ->
             if
-            :: !SELF.is_activated -> SELF.is_activated = true; SELF.claim_id = 0
+            :: !SELF.is_activated ->
+                SELF.fence = (SELF.is_unfenced_copy && has_later_round && MUTATION != LATE_REGISTRATION_VOTES
+                              -> OPEN_FENCE : SELF.fence);
+                SELF.is_unfenced_copy = false;
+                SELF.is_activated = true;
+                SELF.claim_id = 0
             :: SELF.is_activated && SELF.fence == OPEN_FENCE -> SELF.fence = BOUNDED_FENCE; SELF.is_stale = false
-            :: else -> SELF.fence = NO_FENCE; send_vote()
+            :: else ->
+                has_later_round = has_later_round || has_recovered && SELF.fence;
+                SELF.fence = NO_FENCE;
+                send_vote()
             fi
         :: else
         fi
@@ -160,11 +198,8 @@ inline read_quorum(first, second) {
 /* A copy has no incarnation, and is fenced. */
 inline copy_store(target) {
     has_copy = true;
-    stores[target].kind = SUPERSEDED;
+    supersede_store(target);
     stores[target].fence = (MUTATION == COPY_IS_NOT_FENCED -> NO_FENCE : OPEN_FENCE);
-    stores[target].claim_id = 0;
-    stores[target].incarnation = 0;
-    stores[target].is_activated = false;
     stores[target].is_stale = SELF.is_stale
 }
 
@@ -179,7 +214,14 @@ end:
     :: d_step { SELF.kind == CLAIMED -> announce_entry(2) }
     :: d_step { SELF.kind == CLAIMED -> copy_store(self) }
     :: d_step { SELF.kind >= CLAIMED && store_count < STORE_COUNT -> copy_store(store_count); store_count++ }
-    :: d_step { self == store_count -> SELF.kind = UNUSED; SELF.is_stale = has_voted; store_count++ }
+    :: d_step { HAS_RECOVERY && !has_recovered && SELF.kind >= CLAIMED -> recover_store() }
+    :: d_step {
+        self == store_count ->
+        SELF.kind = (has_recovered -> SUPERSEDED : UNUSED);
+        SELF.fence = (has_recovered -> OPEN_FENCE : NO_FENCE);
+        SELF.is_stale = has_voted;
+        store_count++
+    }
     od
 }
 

@@ -169,6 +169,54 @@ def test_copy_that_was_set_aside_between_a_recovery_and_its_registration_is_fenc
         assert_store_is_fenced_until_a_commit(simulation, host, backup)
 
 
+def recover_moved_fleet(simulation):
+    """Return the original store of the first host, once the recovery has ended the fence of its copy."""
+    start_fleet(simulation)
+    simulation.monitor.checkers.clear()  # A recovery's round has no votes.
+    host = simulation.hosts[0]
+    host.lose_power()
+    original = host.create_backup(uses_hard_links=True)
+    for item in simulation.hosts:
+        item.move_store()
+    start_hosts(simulation, simulation.hosts)
+    recover_fleet(simulation, simulation.hosts[1])
+    run_until_saved(simulation, host, lambda state: not state.fence)
+    assert read_state(host).incarnation is None
+    return original
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_copy_that_a_recovery_has_unfenced_does_not_forget_a_promise_of_its_original(seed):
+    """The original returns before the copy is registered, and the two are swapped again after its first promise."""
+    with Simulation(create_config(2, 2, 1), seed) as simulation:
+        original, host = recover_moved_fleet(simulation), simulation.hosts[0]
+        host.kill()
+        copy, recovery_round = host.create_backup(uses_hard_links=True), simulation.hosts[1].ledger.round
+        host.restore_backup(original, "move")
+        host.start()
+        run_until_saved(
+            simulation, host, lambda state: state.acceptor.promised and state.acceptor.round > recovery_round
+        )
+
+        assert_store_is_fenced_until_a_commit(simulation, host, copy)
+
+
+def test_unregistered_copy_that_keeps_running_is_fenced_after_later_rounds():
+    """A replacement may have voted while the copy was paused."""
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        recover_moved_fleet(simulation)
+        host, *others = simulation.hosts
+        host.pause()
+        simulation.wait_for_round(others[0].ledger.round + 3, others)
+
+        host.resume()
+
+        simulation.run_until(
+            lambda: host.get_status().is_voter or host.get_status().fence_reason, 60, "the read"
+        )
+        assert host.get_status().fence_reason
+
+
 def test_interrupted_move_is_fenced_although_its_incarnation_has_replaced_that_of_its_source():
     """The destination's incarnation is the higher, and has reached one peer, which is off while the source votes."""
     with Simulation(create_config(2, 2, 1)) as simulation:

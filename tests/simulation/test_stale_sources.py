@@ -88,6 +88,20 @@ def test_second_copies_of_all_moved_directories_do_not_vote(is_portable):
                 host.kill()
 
 
+def test_moved_stores_that_have_waited_under_an_earlier_release_do_not_vote():
+    """Their first start has given each state file its identity. They may be the sources of a finished move."""
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        start_fleet(simulation)
+        for host in simulation.hosts:
+            host.lose_power()
+            prepare_portable_store(host, identity=read_state(host).identity)
+            host.is_intact = False
+
+        assert_nobody_votes(simulation, simulation.hosts)
+
+        recover_and_continue(simulation, simulation.hosts)
+
+
 @pytest.mark.parametrize("is_claimed", [False, True])
 def test_portable_store_that_stays_in_place_is_fenced_until_the_next_commit(is_claimed):
     """With is_claimed, it has drawn an incarnation, and was stopped before its registration."""
@@ -96,7 +110,7 @@ def test_portable_store_that_stays_in_place_is_fenced_until_the_next_commit(is_c
         host = simulation.hosts[0]
         host.kill()
         claim = {"identity": read_state(host).identity, "incarnation": 2**32, "is_activated": False}
-        prepare_portable_store(host, **claim if is_claimed else {})
+        prepare_portable_store(host, **claim | {"is_moved": False} if is_claimed else {})
         host.is_intact = False
 
         host.start()

@@ -316,12 +316,11 @@ class StartupCatchUp:
                 state.incarnation = None
                 self.set_fence("a clone of this store is running as another copy of this peer")
                 return
-            if state.fence is None and result.highest_round > state.unregistered_round:
-                self.set_fence(
-                    "the store was stopped before its registration, and a copy may have voted since"
-                )
+            first_round = ledger.roster.timeline.first_round if ledger.roster.timeline else 0
+            if state.is_unfenced_copy and state.fence is None and result.highest_round > first_round:
+                self.set_fence("another store of this peer may have voted before this one was registered")
                 return
-            state.unregistered_round = math.inf
+            state.is_unfenced_copy = False
             if context.is_enrolled and not state.is_activated:
                 state.is_activated, state.claim_id = True, None
                 state.request_save()

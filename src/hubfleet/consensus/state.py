@@ -6,7 +6,6 @@ and so have the full blocks of the ancestry.
 
 import asyncio
 import logging
-import math
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 
@@ -103,6 +102,8 @@ class State(msgspec.Struct, frozen=True):
     installed_recovery: SignedChange | None = None
     """None if it is the latest recovery of snapshot."""
     frozen_epoch: Epoch = FIRST_EPOCH
+    is_moved: bool = False
+    """Only up to store version 4: a portable store that no quorum has confirmed yet, even after its first start."""
 
 
 def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
@@ -114,8 +115,9 @@ def _read_state(disk: Disk) -> tuple[State, int, str, bool]:
     if state.incarnation and version < FIRST_ACTIVATING_STORE_VERSION:
         state = msgspec.structs.replace(state, is_activated=True)
     if version <= LAST_PORTABLE_STORE_VERSION:
-        # Another copy of a portable store may have voted while the registration of this one was interrupted.
-        is_replaced |= bool(state.incarnation) and not state.is_activated and state.fence is None
+        # Another copy of a portable store may have voted before the registration of this one.
+        is_registering = bool(state.incarnation) and not state.is_activated and state.fence is None
+        is_replaced |= state.is_moved or is_registering
         branches = tuple(item for item in state.branches if any(item.record_hash))  # Zeros named no branch.
         state = msgspec.structs.replace(state, branches=branches)
     is_same_file = is_same_identity(state.identity, identity) if state.identity else state.is_unused
@@ -136,8 +138,8 @@ class DurableState:
         """This process has started from a copy, whose files in archive/ may not be durable yet."""
         self.incarnation: int | None = 0
         self.is_activated = False
-        self.unregistered_round = math.inf
-        """The round of a loaded store whose fence a recovery has ended before its registration, until that."""
+        self.is_unfenced_copy = False
+        """A recovery has ended the fence before the registration, so another store may still supersede this one."""
         self.claim_id: int | None = None
         """load keeps the value that the process has set, unless the store has one or needs none."""
         self.registry = Registry()
@@ -177,6 +179,10 @@ class DurableState:
         return self.is_copy and bool(self._store.unsynced_rounds)
 
     @property
+    def is_unregistered_copy(self) -> bool:
+        return self.incarnation is None or (self.incarnation > 0 and not self.is_activated)
+
+    @property
     def saved_held_round(self) -> int:
         return self.saved_held.round if self.saved_held else -1
 
@@ -210,12 +216,12 @@ class DurableState:
             names = await disk.run(lambda: disk.list_directory("."))
             self.is_unused = UNUSED_MARKER in names and not {RECENT_DIRECTORY, ARCHIVE_DIRECTORY} & set(names)
             if not self.is_unused:
-                self._fence_lost_store("the store is missing")
+                self.fence_lost_store("the store is missing")
             return True
         except (OSError, ValueError) as error:
             if isinstance(error, OSError) and not is_damage(error):
                 raise ConfigurationError(f"cannot read the state file: {error}") from error
-            self._fence_lost_store(f"the state file is damaged: {error}")
+            self.fence_lost_store(f"the state file is damaged: {error}")
             return True
         context.adopt(ledger)
         self._saved_roster_version = context.roster.version
@@ -223,17 +229,14 @@ class DurableState:
         self.incarnation, self.registry, self.saved = state.incarnation, state.registry, state
         if not state.is_unused and (state.claim_id or state.is_activated or state.incarnation != 0):
             self.claim_id = state.claim_id
-        if state.fence is None and (
-            state.incarnation is None or (state.incarnation and not state.is_activated)
-        ):
-            self.unregistered_round = ledger.round
+        self.is_unfenced_copy = self.fence is None and self.is_unregistered_copy
         if state.acceptor.round > context.ledger.round:
             self.acceptor = state.acceptor
         self.held_round = state.held_round
         context.branches, self.first_abandoned_round = state.branches, state.first_abandoned_round
         self._load_epochs(state)
         if not is_original:
-            self._fence_lost_store("the store is a restored copy")
+            self.fence_lost_store("the store is a restored copy")
         return not is_original
 
     def _load_epochs(self, state: State) -> None:
@@ -264,7 +267,7 @@ class DurableState:
                 f"{error}. It is unchanged; see the upgrade steps in CHANGELOG.md"
             ) from error
 
-    def _fence_lost_store(self, reason: str) -> None:
+    def fence_lost_store(self, reason: str) -> None:
         """The original may still exist, so this store must supersede it before it votes."""
         self.incarnation = None
         self.set_fence(reason)

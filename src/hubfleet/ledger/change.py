@@ -55,6 +55,8 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     recovery_generation: _Count = 0
     """Epoch.generation of a recovery: the Unix time in milliseconds of its command, or more if that does not exceed
     every generation that the command knew of. Store versions 1 to 3 never set it."""
+    frozen_peers: bytes = b""
+    """Bitmap of the peers that a recovery has frozen. Any store of theirs without that freeze is an old one."""
 
     @property
     def epoch(self) -> Epoch:

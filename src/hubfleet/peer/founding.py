@@ -86,6 +86,10 @@ class Founding:
     async def collect_start_status(self) -> StartStatus:
         """Ask every member. Changes nothing. Raises ConflictError if the fleet cannot be founded now."""
         await self._wait_for_enrolment()
+        if not self._context.is_enrolled:
+            raise ConflictError(
+                "this peer is no member yet; a new peer becomes one once it reaches a running member or survivor"
+            )
         reports, unanswered = await self._collect_reports(dict.fromkeys(self._context.roster.by_id))
         if self._is_running(reports):
             return StartStatus({}, self._context.ledger.to_checkpoint())
@@ -144,8 +148,8 @@ class Founding:
         if not roster.is_quorum(founders):
             raise ConflictError(
                 f"{founders.bit_count()} of {len(roster.members)} peers are ready, and founding the fleet needs "
-                f"{roster.quorum_size}; a peer with an empty or copied data/ counts only while every member runs; "
-                "start the peers that `hubfleet status` names, or run `hubfleet recover` if they are lost"
+                f"{roster.quorum_size}; a new peer with an empty or copied data/ counts only while every member runs; "
+                "start the peers that `hubfleet status` names, or run `hubfleet recover` if they are lost or fenced"
             )
         if not has_bit(founders, context.peer_id):
             raise ConflictError("this peer is fenced or its disk fails; ask another peer")

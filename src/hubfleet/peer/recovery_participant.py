@@ -17,6 +17,7 @@ import msgspec
 from hubfleet.aggregation.vector_store import UPDATE_DIRECTORY
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
 from hubfleet.errors import ConfigurationError
+from hubfleet.ledger.bitmap import decode_bitmap, has_bit
 from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.epoch import FIRST_EPOCH, Epoch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
@@ -151,16 +152,17 @@ class RecoveryParticipant:
             return  # The state file is being loaded.
         self._components.catch_up.repeat_quorum_read()
         if is_new_epoch:
-            logger.warning(
-                "this peer follows the recovery of round %d", ledger.recoveries[ledger.timeline_id].round
-            )
-            was_frozen, context.frozen_epoch = (
-                context.frozen_epoch.timeline_id in ledger.recoveries,
-                FIRST_EPOCH,
-            )
-            if state.fence and state.fence.timeline_id in ledger.recoveries:
-                state.fence = None
-            elif state.fence is None and state.incarnation != 0 and not was_frozen:
+            recovery = ledger.recoveries[ledger.timeline_id]
+            logger.warning("this peer follows the recovery of round %d", recovery.round)
+            frozen_id, context.frozen_epoch = context.frozen_epoch.timeline_id, FIRST_EPOCH
+            has_freeze = ledger.timeline_id in (frozen_id, state.fence and state.fence.timeline_id)
+            frozen_peers = decode_bitmap(recovery.signed.decode().frozen_peers)
+            is_replaced = has_bit(frozen_peers, context.peer_id) and not has_freeze
+            if is_replaced and state.fence is None:
+                state.fence_lost_store("the store is an old copy, since a recovery has frozen another one")
+            elif state.fence and state.fence.timeline_id in ledger.recoveries and not is_replaced:
+                state.fence, state.is_unfenced_copy = None, state.is_unregistered_copy
+            elif state.fence is None and state.incarnation != 0 and frozen_id not in ledger.recoveries:
                 # The H of its last fence may have come from a lost majority.
                 state.set_fence("an earlier store of this peer may have voted since the recovery")
         else:

@@ -6,7 +6,7 @@ from typing import TypeAlias
 import msgspec
 
 from hubfleet.errors import ConfigurationError, ConflictError
-from hubfleet.ledger.bitmap import make_bitmap
+from hubfleet.ledger.bitmap import encode_bitmap, make_bitmap
 from hubfleet.ledger.change import count_valid_rounds, sign_change
 from hubfleet.ledger.epoch import Epoch
 from hubfleet.ledger.ledger import Ledger
@@ -137,6 +137,7 @@ class RecoveryDraft:
             key_generations=dict(key_generations),
             timeline=Timeline(order.epoch.timeline_id, parent.round + 1),
             recovery_generation=order.epoch.generation,
+            frozen_peers=encode_bitmap(make_bitmap(plan.survivors)),
         )
         request = InstallRecovery(
             change, parent.record.hash, self.recovery_status.model, tuple(plan.unarchived_rounds)
