@@ -1,9 +1,11 @@
 """One call of Trainer.fit, from a model file to a vector. Shared by the thread and the process executor."""
 
+import contextlib
+import logging
 import math
 import numbers
 import traceback
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -16,6 +18,8 @@ from hubfleet.runtime.buffers import Buffer
 from hubfleet.training.trainer import FitContext, FitResult, Trainer
 
 MAX_ERROR_LENGTH = 1000
+
+_logger = logging.getLogger(__name__)
 
 
 class TrainerError(Exception):
@@ -65,7 +69,7 @@ def compute_update(
         return None
     if not isinstance(result, FitResult):
         raise InvalidUpdateError(f"fit returned a {type(result).__name__}, expected a FitResult or None")
-    if (sample_count := _convert_count("sample_count", result.sample_count)) == 0:
+    if (sample_count := convert_count("sample_count", result.sample_count)) == 0:
         return None
     if not isinstance(result.weights, Mapping):
         raise InvalidUpdateError(f"weights is a {type(result.weights).__name__}, expected a mapping")
@@ -73,7 +77,7 @@ def compute_update(
     return LocalUpdate(layout.subtract_weights(result.weights, model, output), sample_count, metrics)
 
 
-def _convert_count(name: str, count: object) -> int:
+def convert_count(name: str, count: object) -> int:
     if not isinstance(count, numbers.Integral) or not 0 <= int(count) <= MAX_SAMPLE_COUNT:
         raise InvalidUpdateError(f"{name} is {count!r}, expected an integer from 0 to {MAX_SAMPLE_COUNT}")
     return int(count)
@@ -90,9 +94,17 @@ def _convert_metrics(metrics: Mapping[str, float], sample_counts: Mapping[str, i
             raise InvalidUpdateError(f"metric {name!r} is {value!r}, expected a number") from None
         if name not in sample_counts:
             converted[str(name)] = float(value)
-        elif count := _convert_count(f"metric_sample_counts[{name!r}]", sample_counts[name]):
+        elif count := convert_count(f"metric_sample_counts[{name!r}]", sample_counts[name]):
             converted[str(name)] = float(value), count
     return converted
+
+
+@contextlib.contextmanager
+def suppress_evaluation_error(context: FitContext) -> Iterator[None]:
+    try:
+        yield
+    except Exception:
+        _logger.exception("evaluate failed on round %d, so its metrics are omitted", context.base_round)
 
 
 def describe_error(error: BaseException) -> str:

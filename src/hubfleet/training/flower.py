@@ -1,17 +1,14 @@
 """Adapts a Flower NumPyClient to the Trainer protocol. It does not import Flower."""
 
-import logging
 import numbers
-import operator
 from collections.abc import Mapping, Sequence
 from typing import Any, Protocol
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.header import Array
+from hubfleet.training.fitting import convert_count, suppress_evaluation_error
 from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names
 from hubfleet.training.trainer import FitContext, FitResult, Weights
-
-_logger = logging.getLogger(__name__)
 
 
 class NumPyClient(Protocol):
@@ -72,11 +69,11 @@ class FlowerTrainer:
                 f"tensor {min(mismatched_names)!r} is in only one of the fleet's model and the client's names"
             )
         parameters = [weights[name] for name in names]
-        try:
-            metrics, evaluated_count = self._evaluate(parameters, context.base_round)
-        except Exception:
-            _logger.exception("evaluate failed on round %d, so its metrics are omitted", context.base_round)
-            metrics, evaluated_count = {}, 0
+        metrics: dict[str, Any] = {}
+        evaluated_count = 0
+        if context.base_round > 0:  # As in Flower, no client evaluates the initial model.
+            with suppress_evaluation_error(context):
+                metrics, evaluated_count = self._evaluate(parameters, context.base_round)
         metric_sample_counts = dict.fromkeys(metrics, evaluated_count)
         config = {**self._config, "server_round": context.base_round + 1}
         trained, sample_count, training_metrics = self._client.fit(parameters, config)
@@ -93,20 +90,15 @@ class FlowerTrainer:
         return FitResult(_assign_names(names, trained), sample_count, numeric_metrics, metric_sample_counts)
 
     def _evaluate(self, parameters: list[Array], round_number: int) -> tuple[dict[str, Any], int]:
-        """Return the metrics and their sample count. As in Flower, no client evaluates the initial model."""
-        if round_number == 0:
-            return {}, 0
+        """Return the metrics and their sample count, which is 0 for the inherited evaluate."""
         loss, sample_count, client_metrics = self._client.evaluate(
             [array.copy() for array in parameters], {**self._config, "server_round": round_number}
         )
         metrics = {**client_metrics, "loss": loss}
         if "loss" in client_metrics and client_metrics["loss"] != loss:
-            metrics[assign_unique_names({"loss": "loss"}, metrics, "evaluate_")["loss"]] = client_metrics[
-                "loss"
-            ]
-        return metrics if operator.index(
-            sample_count
-        ) > 0 else {}, sample_count  # The inherited one returns 0.
+            unique_name = assign_unique_names({"loss": "loss"}, metrics, "evaluate_")["loss"]
+            metrics[unique_name] = client_metrics["loss"]
+        return (metrics, sample_count) if convert_count("num_examples", sample_count) else ({}, 0)
 
     def _get_names(self, tensor_count: int) -> list[str]:
         return self._names or [f"parameter_{index}" for index in range(tensor_count)]

@@ -1,19 +1,22 @@
 """Adapts a PyTorch module to the Trainer protocol. Needs the `torch` extra; nothing else imports this."""
 
 import contextlib
-import logging
+import warnings
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping
+from itertools import filterfalse
 from pathlib import Path
 from typing import TypeAlias
 
 import numpy as np
 import torch  # type: ignore[import-not-found, unused-ignore]
+from torch.nn.parameter import is_lazy  # type: ignore[import-not-found, unused-ignore]
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.model.files import encode_weights
 from hubfleet.model.header import Array, get_dtype, is_bfloat16
 from hubfleet.model.kinds import TensorKinds
+from hubfleet.training.fitting import suppress_evaluation_error
 from hubfleet.training.metric_names import TRAINING_PREFIX, assign_unique_names
 from hubfleet.training.pytorch_kinds import declare_kinds
 from hubfleet.training.trainer import FitContext, FitResult, Weights
@@ -21,8 +24,6 @@ from hubfleet.training.trainer import FitContext, FitResult, Weights
 TrainFunction: TypeAlias = Callable[[torch.nn.Module, FitContext], tuple[int, Mapping[str, float]] | None]
 """Trains the module in place. Returns the sample count and metrics, or None if there is no new data."""
 EvaluateFunction: TypeAlias = Callable[[torch.nn.Module, FitContext], Mapping[str, float]]
-
-_logger = logging.getLogger(__name__)
 
 
 def export_weights(module: torch.nn.Module) -> dict[str, Array]:
@@ -53,7 +54,10 @@ def save_initial_model(module: torch.nn.Module, path: str | Path) -> None:
 
 def load_weights(module: torch.nn.Module, weights: Weights) -> None:
     """Copy weights into module, with load_state_dict(strict=True). A tied tensor needs only one of its names."""
-    state_dict = OrderedDict((name, _copy_array(values)) for name, values in weights.items())
+    needs_copy = any(map(_has_own_loading_code, module.modules()))
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "The given NumPy array is not writable")
+        state_dict = OrderedDict((name, _convert_array(array, needs_copy)) for name, array in weights.items())
     tensors = module.state_dict(keep_vars=True)
     if missing_names := tensors.keys() - state_dict.keys():
         loaded = {_locate_memory(tensor) for name, tensor in tensors.items() if name in state_dict}
@@ -69,9 +73,17 @@ def _locate_memory(tensor: torch.Tensor) -> tuple[torch.device, int, int]:
     return tensor.device, tensor.data_ptr(), tensor.nbytes
 
 
-def _copy_array(values: Array) -> torch.Tensor:
-    """A tensor cannot be read-only, and set_extra_state or a load hook may keep or modify the one it receives."""
-    values = np.array(values, order="C")
+def _has_own_loading_code(module: torch.nn.Module) -> bool:
+    """Such code may keep or modify a tensor that it receives. That of torch.nn.modules only reads it."""
+    methods = module.load_state_dict, module._load_from_state_dict, module.set_extra_state
+    return bool(module._load_state_dict_pre_hooks) or not all(
+        str(getattr(method, "__module__", "")).startswith("torch.nn.modules.") for method in methods
+    )
+
+
+def _convert_array(values: Array, needs_copy: bool) -> torch.Tensor:
+    # PyTorch supports no unaligned array, and no negative stride.
+    values = np.array(values, order="C") if needs_copy else np.require(values, requirements=("C", "ALIGNED"))
     if is_bfloat16(values.dtype):
         return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(values)
@@ -79,7 +91,7 @@ def _copy_array(values: Array) -> torch.Tensor:
 
 @contextlib.contextmanager
 def _preserve_module(module: torch.nn.Module) -> Iterator[None]:
-    """Undo the body's changes to module, except to the values of its state_dict, which the caller loads again.
+    """Undo the body's changes to module, except to the values of its parameters, which the caller loads again.
 
     A deep copy is no alternative: it fails for a pruned module, and a closure would still reach the original.
     """
@@ -88,11 +100,12 @@ def _preserve_module(module: torch.nn.Module) -> Iterator[None]:
     # These hold the parameters, buffers, submodules and hooks.
     registries = [values.get(name) for name in vars(torch.nn.Module()) for values in attributes]
     containers = [(item, item.copy()) for item in (*attributes, *registries) if isinstance(item, dict | set)]
-    tensors = [(tensor, tensor.data) for tensor in (*module.parameters(), *module.buffers())]
-    gradients = [(parameter, parameter.requires_grad, parameter.grad) for parameter in module.parameters()]
+    tensors = [(item, item.data) for item in (*module.parameters(), *module.buffers()) if not is_lazy(item)]
+    # Weight dropout registers a computed tensor as a parameter, and its requires_grad cannot be assigned.
+    gradients = [(item, item.requires_grad, item.grad) for item in module.parameters() if item.is_leaf]
     # The registry of a TorchScript module is no dict.
     buffers = [(item._buffers, *entry) for item in module.modules() for entry in item._buffers.items()]
-    for buffer in module.buffers():
+    for buffer in filterfalse(is_lazy, module.buffers()):
         buffer.data = buffer.data.clone()  # A non-persistent one is not loaded again.
     module.zero_grad(set_to_none=True)
     try:
@@ -112,7 +125,7 @@ def _preserve_module(module: torch.nn.Module) -> Iterator[None]:
 
 
 class TorchTrainer:
-    """Each fit calls evaluate and then train, both on the committed weights. evaluate cannot affect the update."""
+    """Each fit calls evaluate and then train, both on the committed weights. It restores the module in between."""
 
     accepts_shared_weights = True
 
@@ -134,16 +147,12 @@ class TorchTrainer:
         aliases = self._module.state_dict().keys() - weights.keys()
         metrics: dict[str, float] = {}
         if self._evaluate:
-            with _preserve_module(self._module), torch.no_grad():
-                self._module.eval()
-                try:
-                    metrics = {
-                        name: float(value) for name, value in self._evaluate(self._module, context).items()
-                    }
-                except Exception:
-                    _logger.exception(
-                        "evaluate failed on round %d, so its metrics are omitted", context.base_round
-                    )
+            # A change of mode may change tensors, as a LoRA layer merges its weights. Only its reverse undoes that.
+            was_training = self._module.training
+            self._module.eval()
+            with _preserve_module(self._module), torch.no_grad(), suppress_evaluation_error(context):
+                metrics = {name: float(item) for name, item in self._evaluate(self._module, context).items()}
+            self._module.train(was_training)
             load_weights(self._module, weights)
         self._module.train()
         result = self._train(self._module, context)

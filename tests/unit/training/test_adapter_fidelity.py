@@ -141,8 +141,14 @@ def test_flower_client_evaluates_each_committed_round_under_its_number():
 
 @pytest.mark.parametrize(
     "evaluate",
-    [lambda *_: 1 / 0, lambda *_: None, lambda *_: (1.0, None, {}), lambda *_: (1.0, 5, None)],
-    ids=["exception", "no result", "no count", "no metrics"],
+    [
+        lambda *_: 1 / 0,
+        lambda *_: None,
+        lambda *_: (1.0, None, {}),
+        lambda *_: (1.0, np.array(5), {}),
+        lambda *_: (1.0, 5, None),
+    ],
+    ids=["exception", "no result", "no count", "array as count", "no metrics"],
 )
 def test_failed_flower_evaluation_omits_only_its_metrics(evaluate, caplog):
     client = SimpleNamespace(fit=lambda parameters, _: (parameters, 100, {"loss": 2}), evaluate=evaluate)

@@ -1,6 +1,7 @@
 """Neither evaluate nor a module's own loading code can change what TorchTrainer trains on."""
 
 import copy
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -109,7 +110,27 @@ class RecurrentNetwork(nn.GRU):
         return super().forward(inputs)[0]
 
 
+class WeightDropout(nn.Linear):
+    """Registers a computed tensor as its weight, as AWD-LSTM does."""
+
+    def __init__(self):
+        super().__init__(3, 3)
+        self.raw_weight = nn.Parameter(self.weight.detach().clone())
+
+    def forward(self, inputs):
+        self._parameters["weight"] = self.raw_weight * 0.5
+        return super().forward(inputs)
+
+
+def create_module_with_lazy_cache():
+    module = nn.Linear(3, 3)
+    module.register_buffer("cache", nn.UninitializedBuffer(), persistent=False)
+    return module
+
+
 MODULE_FACTORIES = {
+    "weight_dropout": WeightDropout,
+    "lazy_cache": create_module_with_lazy_cache,
     "pruned": create_pruned_module,
     "lazy": lambda: nn.LazyLinear(3),
     "recurrent": lambda: RecurrentNetwork(3, 3),
@@ -119,7 +140,7 @@ MODULE_FACTORIES = {
 }
 
 
-@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore:The .grad attribute")
 @pytest.mark.parametrize("kind", MODULE_FACTORIES)
 def test_module_with_special_attributes_is_restored_after_evaluate(kind):
     def evaluate(module, context):
@@ -135,6 +156,45 @@ def test_module_with_special_attributes_is_restored_after_evaluate(kind):
 
     assert "loss" in result.metrics
     assert_weights_equal(result.weights, run_rounds(MODULE_FACTORIES[kind](), None, weights).weights)
+
+
+class LoraLinear(nn.Module):
+    """Merges its adapter into its frozen weight in evaluation mode, as loralib does."""
+
+    def __init__(self, shares_frozen_weight):
+        super().__init__()
+        torch.manual_seed(1)
+        self.down, self.up = nn.Parameter(torch.randn(2, 3)), nn.Parameter(torch.randn(3, 2))
+        self.register_buffer("weight", torch.randn(3, 3), persistent=shares_frozen_weight)
+        self.frozen = [nn.Linear(3, 3).requires_grad_(False)]  # Outside the state_dict and the submodules.
+        self.is_merged = False
+
+    def train(self, mode=True):
+        if self.is_merged == mode:
+            for weight in (self.weight, self.frozen[0].weight):
+                weight.data += (-0.5 if mode else 0.5) * (self.up @ self.down).detach()
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, inputs):
+        weight = self.weight + self.frozen[0].weight
+        return inputs @ (weight if self.is_merged else weight + self.up @ self.down).T
+
+
+@pytest.mark.parametrize("shares_frozen_weight", [False, True])
+@pytest.mark.parametrize("is_converted", [False, True])
+def test_weights_that_evaluation_mode_merges_are_separated_again(shares_frozen_weight, is_converted):
+    def evaluate(module, context):
+        loss = module(INPUTS).sum()
+        if is_converted:
+            module.half()
+        return {"loss": loss}
+
+    result = run_rounds(LoraLinear(shares_frozen_weight), evaluate)
+
+    assert "loss" in result.metrics
+    for name, expected in run_rounds(LoraLinear(shares_frozen_weight), None).weights.items():
+        np.testing.assert_allclose(result.weights[name], expected, atol=1e-6, err_msg=name)
 
 
 @pytest.mark.parametrize("failure", [lambda: 1 / 0, lambda: None, lambda: {"accuracy": None}])
@@ -179,13 +239,36 @@ class AssigningCounter(nn.Module):
         self.count = state_dict[f"{prefix}count"]
 
 
-@pytest.mark.parametrize("module_class", [ExtraStateCounter, AssigningCounter])
-def test_module_may_keep_and_modify_the_tensors_that_it_loads(module_class):
+class HookedCounter(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("count", torch.zeros(1))
+        self._register_load_state_dict_pre_hook(self.keep_count)
+
+    def keep_count(self, state_dict, prefix, *_):
+        self.count = state_dict[f"{prefix}count"].view(1).data
+
+
+class OverridingCounter(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("count", torch.zeros(1))
+
+    def load_state_dict(self, state_dict, strict=True):
+        return super().load_state_dict(state_dict, strict, assign=True)
+
+
+@pytest.mark.parametrize(
+    "module_class", [ExtraStateCounter, AssigningCounter, HookedCounter, OverridingCounter]
+)
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_module_may_keep_and_modify_the_tensors_that_it_loads(module_class, is_nested):
     def train(module, context):
-        module.count.add_(1)
+        counter.count.add_(1)
         return 1, {}
 
-    module = module_class()
+    counter = module_class()
+    module = nn.Sequential(counter) if is_nested else counter
     (name,) = module.state_dict()
     shared_values = np.float32([4])
     shared_values.flags.writeable = False
@@ -193,3 +276,18 @@ def test_module_may_keep_and_modify_the_tensors_that_it_loads(module_class):
     result = TorchTrainer(module, train).fit({name: shared_values}, FitContext(0, "peer", "site"))
 
     assert (shared_values.item(), result.weights[name].item()) == (4, 5)
+
+
+def test_module_of_standard_layers_is_loaded_without_a_copy_of_the_model():
+    module = nn.Sequential(nn.Linear(1000, 1000), nn.BatchNorm1d(1000))
+    weights = copy.deepcopy(export_weights(module))
+    trainer = TorchTrainer(module, lambda module, context: (1, {}), lambda module, context: {})
+
+    tracemalloc.start()  # It traces NumPy's allocations.
+    try:
+        trainer.fit(weights, FitContext(0, "peer", "site"))
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+
+    assert peak_bytes < weights["0.weight"].nbytes / 4
