@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import select
+import shutil
 import socket
 import subprocess
 import time
@@ -161,29 +162,49 @@ def test_fleet_trains_with_unknown_disk_statistics(local_fleet, block_counts, in
     assert (status.rounds_until_disk_full is None) == (free_bytes is None)
 
 
-def remove_listen_host(path):
+def remove_host(path, setting_name):
     """Has the effect of a box that loses the address in its peer.toml."""
-    address, config_path = PeerDirectory(path).config.listen_address, path / "peer.toml"
+    address, config_path = getattr(PeerDirectory(path).config, setting_name), path / "peer.toml"
     config_path.write_text(
         config_path.read_text().replace(f'"{address}"', f'"{ABSENT_HOST}:{parse_address(address)[1]}"')
     )
 
 
-def test_peer_trains_after_a_restart_without_its_listen_address():
+@pytest.mark.parametrize("setting_name", ["listen_address", "api_address"])
+def test_peer_trains_after_a_restart_without_its_address(setting_name):
     with run_fleet("noop", round_period=0.2) as fleet:
         wait_for_full_round(fleet.paths[0], 1)
         fleet.group.stop("peer0")
-        remove_listen_host(fleet.paths[0])
+        remove_host(fleet.paths[0], setting_name)
         next_round = fleet.clients[1].get_status().round + 3
 
         fleet.group.start("peer0")
 
-        wait_for_full_round(fleet.paths[0], next_round)
-        assert f"lacks listen_address {ABSENT_HOST}" in fleet.group.get_log_path("peer0").read_text()
+        wait_for_full_round(fleet.paths[0 if setting_name == "listen_address" else 1], next_round)
+        assert f"lacks {setting_name} {ABSENT_HOST}" in fleet.group.get_log_path("peer0").read_text()
 
 
-def test_unused_directory_on_the_wrong_box_never_starts(peer_path):
-    remove_listen_host(peer_path)
+@pytest.mark.parametrize(
+    ("setting_name", "prefix"), [("listen_address", ""), ("api_address", "api_address ")]
+)
+def test_unused_directory_on_the_wrong_box_never_starts(peer_path, setting_name, prefix):
+    remove_host(peer_path, setting_name)
     for _ in range(2):
         result = run_command("run", peer_path, "--log-level", "error")
-        assert_error_line(result, f"cannot listen on {ABSENT_HOST}")
+        assert_error_line(result, f"cannot listen on {prefix}{ABSENT_HOST}")
+
+
+def test_copy_on_the_wrong_box_does_not_fence_its_original(tmp_path):
+    with run_fleet("noop", round_period=0.2) as fleet:
+        wait_for_full_round(fleet.paths[0], 1)
+        fleet.group.stop("peer0")
+        copy_path = shutil.copytree(fleet.paths[0], tmp_path / "copy")
+        remove_host(copy_path, "listen_address")
+        remove_host(copy_path, "api_address")
+        fleet.group.start("peer0")
+
+        for _ in range(2):
+            result = run_command("run", copy_path, "--log-level", "error")
+            assert_error_line(result, f"cannot listen on {ABSENT_HOST}")
+
+        wait_for_full_round(fleet.paths[0], fleet.clients[1].get_status().round + 3)

@@ -1,6 +1,7 @@
 """Serves the HTTP API: authentication, JSON errors and connection limits."""
 
 import asyncio
+import errno
 import hmac
 import logging
 import math
@@ -22,6 +23,7 @@ from hubfleet.api.slots import release_tracebacks
 from hubfleet.errors import HubfleetError
 from hubfleet.runtime.rate_limit import RateLimiter
 from hubfleet.runtime.tasks import get_time
+from hubfleet.transport.absent_address import bind_absent_address
 
 MAX_CONNECTIONS = 512
 IDLE_TIMEOUT_SECONDS = 75.0
@@ -50,7 +52,9 @@ logger = logging.getLogger(__name__)
 
 
 @asynccontextmanager
-async def serve_api(routes: Iterable[web.RouteDef], token: str, host: str, port: int) -> AsyncIterator[int]:
+async def serve_api(
+    routes: Iterable[web.RouteDef], token: str, host: str, port: int, requires_local_address: bool = True
+) -> AsyncIterator[int]:
     """Serve routes until the context exits, and yield the bound port. Raises OSError if binding fails."""
     application = web.Application(middlewares=[_convert_errors, _create_access_check(token), _check_query])
     application.add_routes(routes)
@@ -60,7 +64,14 @@ async def serve_api(routes: Iterable[web.RouteDef], token: str, host: str, port:
         manager = runner.server
         assert manager is not None
         loop = asyncio.get_running_loop()
-        listener = await loop.create_server(lambda: _Connection(manager), host, port)
+        try:
+            listener = await loop.create_server(lambda: _Connection(manager), host, port)
+        except OSError as error:
+            if error.errno != errno.EADDRNOTAVAIL or requires_local_address:
+                raise
+            family, *_, endpoint = (await loop.getaddrinfo(host, port))[0]
+            bound_socket = bind_absent_address("api_address", family, endpoint)
+            listener = await loop.create_server(lambda: _Connection(manager), sock=bound_socket)
         try:
             yield listener.sockets[0].getsockname()[1]
         finally:

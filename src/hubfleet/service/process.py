@@ -1,5 +1,6 @@
 """Composes one peer process: the core on a real network and disk, the trainer and the HTTP API."""
 
+import asyncio
 import logging
 import os
 import random
@@ -42,6 +43,7 @@ from hubfleet.transport.tls import TlsNetwork
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 20.0  # Below TimeoutStopSec in deploy/hubfleet.service.
+_LOAD_POLL_INTERVAL_SECONDS = 0.1
 
 
 class PeerObserver(Protocol):
@@ -125,8 +127,6 @@ async def _serve_peer(
         credential_paths = directory.ca_path, directory.certificate_path, directory.key_path
         network = await disk.run(lambda: TlsNetwork(config.listen_address, *credential_paths))
         resources.callback(network.close)
-        # A directory that has never joined may be on the wrong box. Otherwise the box's address has changed.
-        network.requires_local_address = not await disk.run((directory.data_path / LATEST_MODEL_PATH).exists)
         peer = Peer(
             config.peer_id,
             await disk.run(directory.read_genesis),
@@ -138,6 +138,9 @@ async def _serve_peer(
             time.time,
             directory.sync_files,
         )
+        # A box that lacks an address of peer.toml may have changed it, or be the wrong box for a new directory.
+        is_new = not await disk.run((directory.data_path / LATEST_MODEL_PATH).exists)
+        network.may_lack_address = None if is_new else lambda: _is_original_store(peer)
         buffer_bytes = max(peer.layout.model_size, peer.layout.vector_size)
         transfer_count = count_transfer_slots(list_memory_limits(), buffer_bytes)
         context = peer.components.context
@@ -163,7 +166,8 @@ async def _serve_peer(
         monitoring.registry.register(certificates)
         token = await disk.run(directory.read_token)
         with _explain_bind_error("api_address", config.api_address):
-            await resources.enter_async_context(serve_api(routes, token, *parse_address(config.api_address)))
+            api = serve_api(routes, token, *parse_address(config.api_address), requires_local_address=is_new)
+            await resources.enter_async_context(api)
         logger.info(
             "started", extra={"listen_address": config.listen_address, "api_address": config.api_address}
         )
@@ -173,6 +177,14 @@ async def _serve_peer(
         if observer:
             coroutines.append(observer.run(peer))
         await run_concurrently(coroutines)
+
+
+async def _is_original_store(peer: Peer) -> bool:
+    """A copy has no incarnation until it reaches the fleet, where it would fence its running original."""
+    state = peer.components.state
+    while state.saved is None:  # A peer with a slow disk listens before it has read its state file.
+        await asyncio.sleep(_LOAD_POLL_INTERVAL_SECONDS)
+    return state.incarnation is not None
 
 
 @contextmanager

@@ -57,9 +57,8 @@ class LocalDisk:
 
     def get_free_inode_count(self) -> int | None:
         usage = os.statvfs(self._root)
-        return (
-            usage.f_favail if usage.f_files > 0 and usage.f_favail >= 0 else None
-        )  # Btrfs has 0 of 0, CephFS -1.
+        is_known = usage.f_files > 0 and usage.f_favail >= 0  # Btrfs reports 0 of 0, and CephFS -1.
+        return usage.f_favail if is_known else None
 
     def make_directory(self, path: str) -> None:
         Path(self._resolve_path(path)).mkdir(mode=0o700, exist_ok=True)

@@ -8,12 +8,13 @@ import resource
 import socket
 import ssl
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
 from hubfleet.errors import ConfigurationError
 from hubfleet.runtime.rate_limit import RateLimiter
+from hubfleet.transport.absent_address import bind_absent_address
 from hubfleet.transport.address import ALL_INTERFACES, parse_address
 from hubfleet.transport.keyring import Identity
 from hubfleet.transport.network import SMALL_SEGMENT_BYTES, Connection, FrameHandler, WrongPeerError
@@ -34,7 +35,6 @@ _RETENTION_SECONDS = 5.0
 _ACCEPT_RETRY_SECONDS = 1.0
 _WARNING_INTERVAL_SECONDS = 10.0
 _LISTEN_BACKLOG = 1024
-_IP_FREEBIND = 15  # From linux/in.h. It also applies to IPv6.
 _TCP_NOTSENT_LOWAT = 25  # From linux/tcp.h. A Python built against old headers lacks the constant.
 _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -63,8 +63,8 @@ class TlsNetwork:
         max_inbound_connections: int = MAX_INBOUND_CONNECTIONS,
         handshake_timeout: float = HANDSHAKE_TIMEOUT_SECONDS,
     ) -> None:
-        self.requires_local_address = True
-        """If false, listen also binds an address that this machine lacks, and accepts once it is assigned."""
+        self.may_lack_address: Callable[[], Awaitable[bool]] | None = None
+        """Decides whether listen binds an address that this machine lacks, instead of failing."""
         self.on_accept: Callable[[Connection], object] = lambda connection: None
         """Called for each inbound connection before its first frame, which may never arrive."""
         self._listen_address = listen_address
@@ -103,7 +103,7 @@ class TlsNetwork:
             if host == ALL_INTERFACES:
                 host = "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
             endpoints = await self._resolver.resolve_host(host, port)
-            self._bind_listeners(endpoints)
+            await self._bind_listeners(endpoints)
         except (OSError, ValueError) as error:
             self.close()
             raise ConfigurationError(f"cannot listen on {self._listen_address}: {error}") from error
@@ -161,7 +161,7 @@ class TlsNetwork:
         for connection in (*self._inbound, *self._outbound):
             connection.close()
 
-    def _bind_listeners(self, endpoints: list[tuple[socket.AddressFamily, Any]]) -> None:
+    async def _bind_listeners(self, endpoints: list[tuple[socket.AddressFamily, Any]]) -> None:
         for index, (family, endpoint) in enumerate(endpoints):
             try:
                 listener = socket.create_server(  # Sets SO_REUSEADDR.
@@ -172,16 +172,10 @@ class TlsNetwork:
                 has_alternative = self._listeners or index + 1 < len(endpoints)
                 if has_alternative and error.errno in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
                     continue
-                if error.errno != errno.EADDRNOTAVAIL or self.requires_local_address:
+                is_absent = error.errno == errno.EADDRNOTAVAIL
+                if not (is_absent and self.may_lack_address and await self.may_lack_address()):
                     raise
-                _logger.warning(
-                    "this machine lacks listen_address %s of peer.toml, so the peer only dials out",
-                    self._listen_address,
-                )
-                listener = socket.socket(family)
-                listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                listener.setsockopt(socket.SOL_IP, _IP_FREEBIND, 1)
-                listener.bind(endpoint)
+                listener = bind_absent_address("listen_address", family, endpoint)
                 listener.listen(_LISTEN_BACKLOG)
             self._listeners.append(listener)
             _configure_socket(listener)  # Accepted sockets inherit the options.
