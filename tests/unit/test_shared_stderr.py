@@ -74,3 +74,26 @@ def test_stalled_reader_loses_child_output_before_entries_and_the_loss_is_logged
     assert reader.received == b"c\n" * (MAX_QUEUED_CHILD_BYTES // 2) + entry.encode() * kept_count
     dropped_bytes = 2 * MAX_QUEUED_BYTES + entry_count * len(entry) - len(reader.received)
     assert caplog.messages == [f"dropped {dropped_bytes} bytes of output, since stderr was not read in time"]
+
+
+def test_slow_reader_receives_the_last_entry_before_the_exit(tmp_path, monkeypatch):
+    """The reader needs 64 s for the child's output, which refills the queue meanwhile."""
+    stream, received, has_exited = SharedStderr(), bytearray(), threading.Event()
+
+    def write_slowly(descriptor, data):
+        has_exited.wait(0.5)
+        received.extend(data)
+        return len(data)
+
+    monkeypatch.setattr(shared_stderr, "os", SimpleNamespace(read=os.read, write=write_slowly))
+    thread = copy_child_output(stream, tmp_path / "output", b"c" * 2 * MAX_QUEUED_CHILD_BYTES)
+    thread.join(1)
+    stream.write("error\n")
+
+    stream.drain()
+
+    has_received_entry = b"c\nerror\n" in received
+    has_exited.set()
+    thread.join()
+    stream.drain()
+    assert has_received_entry

@@ -39,7 +39,12 @@ class SharedStderr(io.TextIOBase):
     def drain(self) -> None:
         """Call this before the process exits."""
         with self._changed:
+            oldest_item = next(iter(self._queue), None)
             self._changed.wait_for(lambda: not self._queued_bytes, STALL_TIMEOUT_SECONDS)
+            if self._queue and self._queue[0] is not oldest_item:
+                # The reader is slow, not stalled. It gets the log entries first, which name the cause of the exit.
+                self._queue = deque(sorted(self._queue, key=lambda item: item[1]))
+                self._changed.wait_for(lambda: not self._queued_bytes, STALL_TIMEOUT_SECONDS)
 
     def start_copying(self, pipe: IO[bytes]) -> threading.Thread:
         """Copy pipe unchanged until its end, and close it."""
