@@ -24,6 +24,8 @@ the draws of `evaluate` in `train`.
 For 80 MB, a `fit` with empty functions took 16 to 23 ms before. It now takes 38 to 92 ms without `evaluate`, and 76 to 166 ms with it (medians of three
 alternating runs each of one large and 20 small layers, in one process on a busy 32-core VM). The copy is freed before `train`.
 
+The [independent test](independent-test-of-the-adapters.md) limited this copy to modules with loading code of their own, and moved the change of mode out of the snapshot.
+
 ## Flower
 
 `Server.fit` of Flower 1.42 calls `fit_round(R)` and then `evaluate_round(R)` on the new aggregate, from R = 1. Only the strategy evaluates round 0,

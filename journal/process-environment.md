@@ -41,7 +41,7 @@ A running peer keeps training through the connections that it dials, but its nex
 
 **Choice.** A peer that has joined binds with `IP_FREEBIND` and logs a warning, so it accepts connections again if the address returns. A directory that
 has never joined still fails. The guard is the existence of `data/model.safetensors`, since a failed first start already creates the store.
-A copy of a used directory now starts on another box, as it always did with a host name or `*`.
+A copy of a used directory then started on another box too, which the [independent test](independent-test-of-the-adapters.md) corrected.
 
 ## Processes that outlive the trainer
 
