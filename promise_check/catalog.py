@@ -20,6 +20,7 @@ from promise_check.feature_scenarios import (
 from promise_check.settings import Settings
 
 create_settings = partial(Settings, is_observed=True)
+create_recovery_settings = partial(create_settings, has_recovery=True)
 create_odd_settings = partial(Settings, has_statistic=True, is_started_by_scenario=True)
 
 SCENARIOS = {
@@ -32,14 +33,14 @@ SCENARIOS = {
         partial(odd_training.run_with_odd_training, run_steps=scenarios.run_random_faults),
         create_odd_settings((4, 2, 1), is_observed=True),
     ),
-    "founding": (restores.run_founding, create_settings((2, 2, 1), is_started_by_scenario=True)),
+    "founding": (restores.run_founding, create_recovery_settings((2, 2, 1), is_started_by_scenario=True)),
     "restores": (restores.run_restores, create_settings((2, 1, 2), is_started_by_scenario=True)),
     "remove_sites": (operators.run_site_removals, Settings((4, 3, 3, 2))),
     "remove_interrupted": (
         operators.run_interrupted_removals,
         Settings((4, 3, 2, 2, 2, 2), round_period=4, collect_timeout=4),
     ),
-    "fork": (forks.run_fork, Settings((2, 1, 2), has_own_disks=True)),
+    "fork": (forks.run_fork, Settings((2, 1, 2), has_own_disks=True, has_recovery=True)),
     "remove_holders": (operators.run_holder_removals, Settings((4, 3, 3, 2, 1))),
     "remove_substitute": (operators.run_substitute_removal, Settings()),
     "archive_repair": (archive.run_archive_repair, Settings((3, 3, 3, 3), collect_timeout=1)),
@@ -53,11 +54,11 @@ SCENARIOS = {
     ),
     "slow_upload_outages": (data_path.run_slow_upload_outages, Settings((3, 3, 3, 2), 300_000)),
     **scenarios.SCENARIOS,
-    "recover_vote": (recovery.run_kept_vote, create_settings()),
-    "recover_partition": (recovery.run_abandoned_majority, create_settings()),
-    "recover_new_peers": (recovery.run_new_peers, create_settings((4, 4, 4))),
-    "recover_three": (recovery.run_lost_stores, create_settings((2, 1))),
-    "recover_stores": (recovery.run_lost_stores, create_settings((3, 2, 1))),
+    "recover_vote": (recovery.run_kept_vote, create_recovery_settings()),
+    "recover_partition": (recovery.run_abandoned_majority, create_recovery_settings()),
+    "recover_new_peers": (recovery.run_new_peers, create_recovery_settings((4, 4, 4))),
+    "recover_three": (recovery.run_lost_stores, create_recovery_settings((2, 1))),
+    "recover_stores": (recovery.run_lost_stores, create_recovery_settings((3, 2, 1))),
     "outliers": (updates.run_outliers, create_settings((5, 3, 1))),
     "stable_model": (scenarios.run_random_faults, create_settings(has_trainers=True)),
     "failing_trainers": (

@@ -20,7 +20,14 @@ from promise_check.running_variance import STATISTIC_NAME, create_statistic_delt
 from promise_check.settings import Settings
 from promise_check.workload import SAMPLE_COUNTS, Weights, compute_rms, create_delta, create_metrics
 
-DOWN_STATUS = {"state": "down", "round": None, "model_hash": None, "is_voter": False, "fence_reason": None}
+DOWN_STATUS = {
+    "state": "down",
+    "round": None,
+    "model_hash": None,
+    "is_voter": False,
+    "fence_reason": None,
+    "suspension_reason": None,
+}
 RETRY_CODES = (None, 503)
 MAX_UNSETTLED_COUNT = 6  # Below the 8 deferred updates at which a 503 is documented.
 REPETITION_SHARE = 0.05
@@ -133,9 +140,9 @@ class Clients:
             )
             code, body = await self.send_request(peer, f"status{query}", timeout=STATUS_TIMEOUT)
             status = self.statuses[peer] = body if code == 200 else DOWN_STATUS
-            if any(status[field] != previous[field] for field in DOWN_STATUS):
+            if any(status.get(field) != previous.get(field) for field in DOWN_STATUS):
                 kind = "lost_status" if peer in self.lost_peers else "status"
-                self.recorder.append(kind, peer=peer, **{field: status[field] for field in DOWN_STATUS})
+                self.recorder.append(kind, peer=peer, **{field: status.get(field) for field in DOWN_STATUS})
             if self.get_round(peer) > self.latest_round and peer not in self.lost_peers:
                 self.latest_round = status["round"]
                 self.on_new_round(status)
@@ -161,11 +168,19 @@ class Clients:
                 code, _ = await self.send_request(peer, f"rounds/{number}/model")
                 if code != 200:
                     continue
+            query = ""
+            if self.settings.has_recovery:
+                code, body = await self.send_request(peer, f"rounds/{number}")
+                if code != 200:
+                    continue
+                query = f"&base_record_hash={body['record_hash']}"
             base_round = number
             sample_count = self.override_sample_count(peer, base_round) or self.random.choice(SAMPLE_COUNTS)
             key = {"peer": peer, "base_round": base_round, "sample_count": sample_count}
             self.recorder.append("send", **key, rms=self._measure_delta(key))
-            while (answer := await self._post_update(key))["code"] in RETRY_CODES and self.is_submitting:
+            while (answer := await self._post_update(key, query))[
+                "code"
+            ] in RETRY_CODES and self.is_submitting:
                 await asyncio.sleep(2 * self.settings.poll_interval)
                 await wait_until(
                     lambda: self.statuses[peer] is not DOWN_STATUS or not self.is_submitting, 600
@@ -173,7 +188,7 @@ class Clients:
             if answer["update_id"] in self.base_rounds:
                 unsettled_ids.append(answer["update_id"])
                 if self.random.random() < REPETITION_SHARE:
-                    await self._post_update(key)
+                    await self._post_update(key, query)
 
     def _create_tensor_groups(self, key: dict) -> dict[str, Weights]:
         """Return the float32 deltas of an update, by the kind of tensor whose norm is limited."""
@@ -186,12 +201,12 @@ class Clients:
     def _measure_delta(self, key: dict) -> dict[str, float]:
         return {kind: compute_rms(group.values()) for kind, group in self._create_tensor_groups(key).items()}
 
-    async def _post_update(self, key: dict) -> dict:
+    async def _post_update(self, key: dict, query: str) -> dict:
         start = time.monotonic()
         groups = self._create_tensor_groups(key)
         delta = groups["parameters"] | groups.get("statistics", {})
         delta |= {name: create_extra_delta(name, key) for name in self.settings.extra_tensors}
-        path = f"updates?base_round={key['base_round']}&sample_count={key['sample_count']}"
+        path = f"updates?base_round={key['base_round']}&sample_count={key['sample_count']}{query}"
         if self.settings.is_observed:
             path += f"&metrics={quote(json.dumps(create_metrics(key['sample_count'])))}"
         code, body = await self.send_request(key["peer"], path, safetensors.numpy.save(delta))

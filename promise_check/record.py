@@ -64,7 +64,7 @@ def is_outlier(send: dict) -> bool:
 
 
 def is_frozen(status: dict) -> bool:
-    return status["state"] == "recovering" and "frozen" in (status["fence_reason"] or "")
+    return status["state"] == "recovering" and "frozen" in (status.get("suspension_reason") or "")
 
 
 class History:

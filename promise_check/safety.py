@@ -225,15 +225,16 @@ def check_monotonic(history: History) -> Iterator[str]:
 
 
 def check_fencing(history: History) -> Iterator[str]:
-    """A peer may be fenced only between a loss of its store, or a recovery, and its next report as a voter."""
+    """A peer may be fenced only between a loss of its store and its next vote, and frozen only by a recovery."""
     for peer, statuses in history.statuses.items():
         loss_times = [event["time"] for event in history.events["disk_loss"] if event["peer"] == peer]
         voter_time = -math.inf
         for status in statuses:
-            if is_frozen(status) and history.is_recovery_pending(voter_time, status["time"]):
-                continue
-            if status["fence_reason"] and not any(voter_time < time < status["time"] for time in loss_times):
-                yield f"intact {peer} is fenced at {history.format_time(status['time'])}: {status['fence_reason']}"
+            reason = status["fence_reason"]
+            if is_frozen(status) and not history.is_recovery_pending(voter_time, status["time"]):
+                reason = status["suspension_reason"]
+            if reason and not any(voter_time < time < status["time"] for time in loss_times):
+                yield f"intact {peer} stops voting at {history.format_time(status['time'])}: {reason}"
                 break
             if status["is_voter"] and status["state"] == "active":
                 voter_time = status["time"]

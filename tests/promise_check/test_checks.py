@@ -236,7 +236,7 @@ REJECT_OUTLIER = combine_edits(
 RECOVERED_ROUND = {"round": 31, "model_hash": "model-30", "time": 320}
 RECOVER = combine_edits(
     add_event(kind="freeze", time=315),
-    add_event(**{**create_status(316, "a", None, "recovering"), "fence_reason": "frozen"}),
+    add_event(**{**create_status(316, "a", None, "recovering"), "suspension_reason": "frozen"}),
     add_event(
         kind="recovery",
         time=320,
@@ -481,7 +481,7 @@ def test_stable_model_may_be_missing_only_until_a_lost_store_has_caught_up(time,
 
 
 @pytest.mark.parametrize(
-    ("fence_reason", "event_times", "is_violation"),
+    ("reason", "event_times", "is_violation"),
     [
         ("frozen", {"freeze": 112}, False),
         ("frozen", {}, True),
@@ -491,8 +491,8 @@ def test_stable_model_may_be_missing_only_until_a_lost_store_has_caught_up(time,
         (None, {"freeze": 112}, True),
     ],
 )
-def test_only_a_frozen_peer_may_be_recovering_instead_of_isolated(fence_reason, event_times, is_violation):
-    edit = set_fields("status", {"state": "isolated"}, state="recovering", fence_reason=fence_reason)
+def test_only_a_frozen_peer_may_be_recovering_instead_of_isolated(reason, event_times, is_violation):
+    edit = set_fields("status", {"state": "isolated"}, state="recovering", suspension_reason=reason)
     time_edits = [set_fields(kind, {}, time=time) for kind, time in event_times.items()]
     recovery_edits = [RECOVER, *time_edits] if event_times else []
     assert ("isolation" in find_violations(edit, *recovery_edits)) == is_violation
