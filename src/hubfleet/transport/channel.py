@@ -142,10 +142,11 @@ class Channel:
 
         def check_timeout() -> None:
             nonlocal timer
-            hard_deadline = max(start_time, self.progress_time) + HARD_TIMEOUT_FACTOR * timeout
-            remaining = (
-                min(max(self.received_time, self.progress_time) + timeout, hard_deadline) - loop.time()
-            )
+            # Behind a download, a small request times out, so that Messenger repeats it on a new connection.
+            may_wait = request.has_bulk_response or len(payload) or not self.pending_bulk_count
+            progress_time = max(start_time, self.progress_time) if may_wait else start_time
+            hard_deadline = progress_time + HARD_TIMEOUT_FACTOR * timeout
+            remaining = min(max(self.received_time, progress_time) + timeout, hard_deadline) - loop.time()
             if remaining > 0.001:
                 timer = loop.call_later(remaining, check_timeout)
             elif not (future := self._pending[request_id]).done():
