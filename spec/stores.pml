@@ -28,6 +28,7 @@
 #define COPY_KEEPS_INCARNATION 4
 #define UNFROZEN_STORE_VOTES 5
 #define LATE_REGISTRATION_VOTES 6
+#define EARLY_ACTIVATION 7
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -171,7 +172,10 @@ inline read_quorum(first, second) {
         supersede_store(self)
     :: else ->
         if
-        :: SELF.kind == UNUSED -> SELF.kind = CLAIMED; SELF.claim_id = CLAIM_ID(self)
+        :: SELF.kind == UNUSED ->
+            SELF.kind = CLAIMED;
+            SELF.is_activated = MUTATION == EARLY_ACTIVATION;
+            SELF.claim_id = (SELF.is_activated -> 0 : CLAIM_ID(self))
         :: SELF.kind == SUPERSEDED && NUMBER(known.incarnation) < MAX_NUMBER ->
             SELF.incarnation = (MUTATION == COPY_KEEPS_INCARNATION -> known.incarnation
                                 : (NUMBER(known.incarnation) + 1) << 2 | (self ^ RANDOM_ORDER));

@@ -33,6 +33,7 @@ def test_no_store_votes_without_the_votes_of_another(defines: Defines, tmp_path:
     [
         "SHARED_CLAIM_ID",
         "HIGHEST_CLAIM_ID_WINS",
+        "EARLY_ACTIVATION",
         "COPY_IS_NOT_FENCED",
         "COPY_KEEPS_INCARNATION",
         "UNFROZEN_STORE_VOTES",
