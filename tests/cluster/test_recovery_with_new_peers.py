@@ -61,6 +61,19 @@ def test_start_activates_the_new_peers_of_a_recovery_without_either_survivor(
         assert parse_lines(run_as_admin(fleet, other, "start", "--json"))[0]["is_changed"] is False
 
 
+def test_start_through_a_new_peer_that_has_reached_no_survivor_names_that_cause(
+    create_workload: WorkloadFactory, tmp_path: Path
+) -> None:
+    with recover_with_new_peers(create_workload, tmp_path) as (workload, directories, start_process):
+        fleet = workload.fleet
+        fleet.kill(*fleet.names[:2])
+        start_new_peers(workload, directories, start_process)
+
+        result = run_as_admin(fleet, NEW_NAMES[0], "start")
+
+        assert result.returncode == 1 and "reaches a running member or survivor" in result.stderr
+
+
 def test_joined_new_peers_restart_without_the_survivors_before_the_first_vote(
     create_workload: WorkloadFactory, tmp_path: Path
 ) -> None:

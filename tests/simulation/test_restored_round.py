@@ -87,6 +87,26 @@ def test_only_a_copied_store_votes_after_its_archive_is_synced_and_no_store_conf
         assert is_durable()
 
 
+def test_copied_store_whose_fence_has_ended_votes_only_after_its_archive_is_synced():
+    """The other three peers are a quorum, and the sync of round 1, which comes last, outlasts the fence."""
+    with open_simulation(1, 1, 1, 1) as simulation:
+        host = simulation.hosts[0]
+        for round_number in range(10, 301, 10):
+            simulation.wait_for_round(round_number, simulation.hosts)
+        host.move_store()
+        paths = copy_round_without_sync(host, 1)
+        host.disk.min_latency = 0.25
+
+        host.start()
+        simulation.run_until(
+            lambda: host.get_status().round and not host.get_status().fence_reason, 60, "a round"
+        )
+        assert not any(map(host.disk.files.read_durable, paths))
+        simulation.run_until(lambda: host.get_status().is_voter, 120, "the vote")
+
+        assert all(map(host.disk.files.read_durable, paths))
+
+
 @pytest.mark.parametrize("is_running", [False, True])
 def test_restored_round_whose_fsync_fails_is_not_confirmed(is_running):
     with open_simulation(1, 1, 1) as simulation:
