@@ -127,15 +127,16 @@ class Upload:
     async def _report_progress(self) -> NoReturn:
         """While the uplink carries this batch or those before it, its senders wait for it."""
         context, transfers, manifest = self._context, self._transfers, self._vector.manifest
+        is_from_site = context.is_in_site(manifest.updates[0].peer)
         while True:
             sent_bytes, unconfirmed_count = transfers.sent_bytes.total_bytes, len(self._unconfirmed)
             await asyncio.sleep(context.heartbeat_interval)
             is_queued = (
                 context.transfer_engine.wan_uplink.has_queue and transfers.sent_bytes.total_bytes > sent_bytes
             )
-            # On a slow link, one request can outlast the senders' stall timeout.
+            # One request can outlast the senders' stall timeout, and only those of other sites have a faster path.
             receivers = context.messenger.list_receiving_peers(get_time() - context.heartbeat_interval)
-            is_sending = not all(map(context.is_in_site, receivers))
+            is_sending = is_from_site and not all(map(context.is_in_site, receivers))
             if is_queued or is_sending or len(self._unconfirmed) < unconfirmed_count:
                 transfers.progress.note_progress(manifest.base_round)
 
