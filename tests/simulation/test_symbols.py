@@ -3,19 +3,21 @@
 import asyncio
 import errno
 import hashlib
+import math
 from contextlib import contextmanager
 
 import pytest
 
 from hubfleet.archive import symbol_store
 from hubfleet.archive.symbol_keeper import SymbolKeeper
+from hubfleet.archive.symbol_transfer import SymbolTransfer
 from hubfleet.errors import PrunedError, UnavailableError
 from hubfleet.ledger.roster import Settings
 from simulator import Violation, store
 from simulator.runner import FIRST_SYMBOL_FAULT_SEED, run_seed
 from tests.simulation import test_membership, test_recovery
 from tests.simulation.test_forks import create_fork, start_hosts, wait_until_reported
-from tests.simulation.test_membership import commit_change
+from tests.simulation.test_membership import commit_change, submit_change
 from tests.simulation.test_retention import flip_last_bit
 
 SETTINGS = Settings(round_period=20.0, collect_timeout=15.0)
@@ -144,20 +146,27 @@ def test_removal_of_most_peers_waits_for_the_larger_quota():
         assert sum(sorted(map(count_symbols, simulation.hosts))[: simulation.quorum_size]) >= 1056
 
 
-def test_replacements_wait_for_the_refresh_of_earlier_ones():
-    """The first three use up the margin."""
-    with run_fleet(spare_count=4) as simulation:
-        via, refreshing = simulation.hosts[0], simulation.operator.list_spares()[:3]
-        for host in refreshing:
-            host.disk.get_write_seconds = lambda path, size: 10.0 * path.startswith("symbols/")
-        commit_change(simulation, via, removed=simulation.hosts[1:4], added_count=3)
-        simulation.wait_for_round(simulation.history.latest_round + 2, refreshing)
-        rounds = range(1, simulation.history.latest_round - 4)
+def test_replacement_waits_for_the_refresh_once_earlier_ones_have_used_up_the_margin(monkeypatch):
+    with run_fleet(spare_count=FULL_MARGIN + 1) as simulation:
+        via, fetch_file, resume_time = simulation.hosts[0], SymbolTransfer.fetch_file, math.inf
 
-        commit_change(simulation, via, removed=simulation.hosts[1:2], added_count=1)
+        async def fetch_after_delay(*arguments):
+            while simulation.now < resume_time:
+                await asyncio.sleep(1.0)
+            return await fetch_file(*arguments)
 
-        for number in rounds:
-            assert sum(sorted(count_symbols(host, number) for host in simulation.hosts)[:6]) >= 1056
+        monkeypatch.setattr(SymbolTransfer, "fetch_file", fetch_after_delay)
+        for _ in range(FULL_MARGIN):
+            commit_change(simulation, via, removed=simulation.hosts[1:2], added_count=1)
+            simulation.wait_for_round(simulation.history.latest_round + 2, simulation.hosts)
+        request = submit_change(simulation, via, removed=simulation.hosts[1:2], added_count=1)
+        simulation.run_for(2 * SETTINGS.round_period)
+        assert request.round is None and "erasure-code symbols" in request.waiting_for
+
+        resume_time = simulation.now
+        simulation.run_until(lambda: request.round, 120, "the replacement")
+        assert sum(sorted(map(count_symbols, simulation.hosts))[: simulation.quorum_size]) >= 1056
+        simulation.hosts[-1].start()
 
 
 @pytest.mark.parametrize("damage", ["flipped bit", "other round", "other peer"])
