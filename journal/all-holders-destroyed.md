@@ -1,4 +1,4 @@
-# An old round is lost with its 5 holders (open)
+# An old round is lost with its 5 holders
 
 **Found by** the promise check: the 5 peers that a scenario destroyed were the holders of round 1.
 
@@ -15,4 +15,4 @@
 So a fix is possible, and it is the code. It is safe only once every peer has its fragment, so it also needs fragments for the rounds that a peer has missed, a new encoding of the whole archive at each roster
 change, and its own removal, prune, recovery and store format. None of that exists.
 
-**Test.** `test_old_round_survives_the_destruction_of_a_minority`, which is expected to fail.
+**Test.** `test_old_round_survives_the_destruction_of_a_minority`, which was expected to fail. [The erasure code](erasure-code.md) has since fixed it.

@@ -80,7 +80,7 @@ def _restore_rounds(context: FaultContext) -> None:
         with suppress(UnavailableError):
             with suppress(PrunedError):
                 await host.peer.components.symbols.restorer.restore_round(round_number)
-                if not fleet.list_round_holders(round_number) and round_number:
+                if round_number and not fleet.list_round_holders(round_number):
                     return
             fleet.record_event("operator", f"has restored round {round_number} through {host}")
             fleet.history.destroyed_rounds.discard(round_number)

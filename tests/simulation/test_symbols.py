@@ -102,6 +102,23 @@ def test_round_with_a_holder_is_not_decoded():
         assert not restore_round(simulation, simulation.hosts[0])
 
 
+def test_symbols_of_a_fleet_without_faults_need_no_transfer(monkeypatch):
+    monkeypatch.setattr(SymbolTransfer, "fetch_file", lambda *arguments: pytest.fail("a transfer"))
+    with run_fleet(is_audited=False) as simulation:
+        simulation.wait_for_round(8, simulation.hosts)
+
+        assert [measure_margin(simulation, number) for number in range(8)] == [FULL_MARGIN] * 8
+
+
+def test_disk_forecast_counts_the_inode_of_each_symbol_file():
+    with run_fleet(is_audited=False) as simulation:
+        host = simulation.hosts[0]
+        host.disk.get_free_inode_count = lambda: 10**6
+        simulation.wait_for_round(simulation.history.latest_round + 2, simulation.hosts)
+
+        assert host.get_status().rounds_until_disk_full == pytest.approx(10**6 / (1 + 2 * 5 / 11), rel=0.01)
+
+
 def test_round_that_a_third_of_the_peers_missed_survives_without_a_refresh():
     with run_fleet(16, is_audited=False) as simulation:
         for host in simulation.hosts[:5]:

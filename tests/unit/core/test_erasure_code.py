@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import random
+import re
 
 import numpy as np
 import pytest
@@ -18,7 +19,9 @@ from hubfleet.archive.erasure_code import (
     encode_symbols,
 )
 from hubfleet.archive.symbol_quota import compute_margins, compute_quota, needs_refresh
+from hubfleet.cli.disk_forecast import describe_archive_growth
 from hubfleet.ledger.roster import compute_quorum_size
+from tests.unit.core.builders import create_roster
 
 seeded = settings(derandomize=True, database=None, deadline=None, max_examples=25)
 BOUNDARY_SIZES = [base + offset for base in (BLOCK_COUNT, STRIPE_BYTES) for offset in (-1, 0, 1)]
@@ -77,6 +80,13 @@ def test_live_peers_decode_after_the_loss_of_any_minority():
         assert compute_margins(counts)[0] >= 0, (member_count, live_count)
         assert (quota - 1) * live_count <= 10 * BLOCK_COUNT
         assert not needs_refresh(quota, member_count)
+
+
+@pytest.mark.parametrize(("member_count", "megabytes"), [(10, 80 * 5 / 10), (11, 80 * 5 / 11 + 27.5)])
+def test_forecast_of_init_includes_the_symbols(member_count, megabytes):
+    forecast = describe_archive_growth(create_roster(*[1] * member_count), 80 * 10**6, 80 * 10**6, 10**12)
+
+    assert float(re.search(r"([\d.]+) MB per round", forecast)[1]) == pytest.approx(megabytes, abs=0.05)
 
 
 def test_only_a_fleet_with_a_minority_of_five_has_symbols():
