@@ -173,18 +173,15 @@ class ArchiveSpace:
 
     def get_forecast(self) -> DiskForecast:
         context, share = self._context, self._placement.get_share(self._context.peer_id)
-        if self.free_bytes is None or self._usable_bytes is None or not share:
+        if self.free_bytes is None or not share:
             return DiskForecast()
-        symbol_share = self._get_symbol_share()
-        round_count = count_rounds_until_full(
-            context.roster,
-            self._usable_bytes,
-            self._get_round_bytes(),
-            self._vector_size,
-            share + symbol_share,
+        symbol_share, round_bytes = self._get_symbol_share(), self._get_round_bytes()
+        inode_bytes = compute_usable_bytes(UNKNOWN_FREE_BYTES, self._inode_count, round_bytes)
+        limits = (self.free_bytes, symbol_share), (inode_bytes, bool(symbol_share) / FILES_PER_ROUND)
+        round_count = min(
+            count_rounds_until_full(context.roster, size, round_bytes, self._vector_size, share + extra_share)
+            for size, extra_share in limits
         )
-        if symbol_share and self._inode_count is not None:  # The symbols of a round take one more inode.
-            round_count = min(round_count, int(self._inode_count / (FILES_PER_ROUND * share + 1)))
         round_seconds = context.settings.round_period
         if not round_seconds and (first := self._first_commit) and context.ledger.round > first[1]:
             round_seconds = (get_time() - first[0]) / (context.ledger.round - first[1])
