@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+from contextlib import nullcontext
 
 import pytest
 
@@ -19,6 +20,8 @@ from hubfleet.peer.round_driver import RoundDriver
 from simulator import FleetConfig, Simulation, Violation, create_sites
 from simulator.disk import VirtualDisk
 from simulator.filesystem import make_os_error
+from tests.simulation import test_key_closing
+from tests.simulation.test_membership import run_fleet, run_rounds
 
 SETTINGS = Settings(round_period=0.0, collect_timeout=15.0, hub_count=5)
 
@@ -61,6 +64,11 @@ def plant_missing_state_fsync(monkeypatch):
 
 def plant_missing_ledger_check(monkeypatch):
     monkeypatch.setattr(SettledKeys, "add", lambda self, updates, round_number, max_staleness: self)
+
+
+def plant_expiry_with_the_window(monkeypatch):
+    add_updates = SettledKeys.add
+    monkeypatch.setattr(SettledKeys, "add", lambda *arguments: add_updates(*arguments).to_legacy())
 
 
 def plant_quorum_of_hubs(monkeypatch):
@@ -209,6 +217,18 @@ def test_planted_bug_is_caught(monkeypatch, plant_bug, scenario, checker_name, m
     with pytest.raises(Violation, match=message_pattern) as caught:
         run_scenario(scenario, checker_name)
     assert caught.value.checker == checker_name
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_expiry_of_an_update_whose_owner_keeps_its_store_is_caught(monkeypatch, has_bug):
+    if has_bug:
+        plant_expiry_with_the_window(monkeypatch)
+    with (
+        pytest.raises(Violation, match="is still not included") if has_bug else nullcontext(),
+        run_fleet(2, 3, 2, settings=test_key_closing.SETTINGS, training_time=0.5) as simulation,
+    ):
+        test_key_closing.defer_update_on_pair(simulation)
+        run_rounds(simulation, 5)
 
 
 def test_delta_that_every_peer_applies_twice_commits_nothing(monkeypatch):
