@@ -31,6 +31,7 @@
 #define REPLACED_STORE_STAYS_UNFENCED 5
 #define PROPOSAL_IS_DROPPED 6
 #define FROZEN_PEER_VOTES 7
+#define DENIAL_OMITS_EPOCH 8
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -322,11 +323,14 @@ inline check_final_recovery(via) {
   survey(via, set);
   if
   :: is_possible ->
-     order = MAX_COMMANDS + 1;
-     if
-     :: MUTATION == ORDER_BY_CLOCK && recovery[1] == 0 -> order = 1
-     :: else
-     fi;
+     each (member) { /* A member that has locked `via` out names its required epoch in the denial. */
+       highest_epoch = MAX(highest_epoch, has(roster[head[via]], member) * required_epoch(member) * (MUTATION != DENIAL_OMITS_EPOCH))
+     }
+     order = (MUTATION == ORDER_BY_CLOCK -> 1 : highest_epoch + 1);
+     do
+     :: recovery[order] -> order++
+     :: else -> break
+     od;
      recover(via, set, order, false);
      install(source);
      check(RECOVERY_ENDS_EVERY_STATE, recovery[order] && head[source] == recovery[order]);

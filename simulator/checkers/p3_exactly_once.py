@@ -94,6 +94,10 @@ class ExactlyOnceChecker(Checker):
             is_justified = self.is_outcome_pruned(submission)
         else:
             is_in_future = submission.base_round > host.reported_round
+            record_hash = submission.base_record_hash
+            is_abandoned = record_hash is not None and host.ledger.is_conflicting(
+                submission.base_round, record_hash
+            )
             is_too_old = decided_round >= self.fleet.membership.get_last_round(submission.base_round)
             later_count = sum(
                 peer == submission.peer and base_round > submission.base_round
@@ -104,6 +108,7 @@ class ExactlyOnceChecker(Checker):
             is_justified = (
                 not host.is_enrolled
                 or is_in_future
+                or is_abandoned
                 or (is_new and (is_too_old or later_count >= REFUSED_LATER_KEY_COUNT))
             )
         if not is_justified:

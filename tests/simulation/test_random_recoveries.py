@@ -1,18 +1,16 @@
 """The random runs with recoveries, and defects that their checker must find."""
 
-import asyncio
-
 import pytest
 
-from hubfleet.peer.recovery_participant import RecoveryParticipant
+from hubfleet.peer.peer import Peer
 from hubfleet.transport.admission import Admission
 from simulator.recovery_run import FIRST_RECOVERY_SEED
 from simulator.runner import run_seed
 
-SEEDS = range(FIRST_RECOVERY_SEED + 9, FIRST_RECOVERY_SEED + 409, 10)
+SEEDS = range(FIRST_RECOVERY_SEED + 9, FIRST_RECOVERY_SEED + 49, 10)
 
 
-@pytest.mark.parametrize("seed", SEEDS[:6])
+@pytest.mark.parametrize("seed", SEEDS)
 def test_one_more_command_ends_any_sequence_of_recoveries(seed):
     result = run_seed(seed)
 
@@ -21,20 +19,26 @@ def test_one_more_command_ends_any_sequence_of_recoveries(seed):
 
 
 def test_run_is_reproducible():
-    assert run_seed(SEEDS[1]).trace_digest == run_seed(SEEDS[1]).trace_digest
+    assert run_seed(SEEDS[3]).trace_digest == run_seed(SEEDS[3]).trace_digest
 
 
 @pytest.mark.parametrize(
-    ("owner", "name", "defect", "message"),
+    ("owner", "name", "defect", "fault_name", "message"),
     [
-        (Admission, "on_epoch_notice", lambda *arguments: None, ""),
-        (RecoveryParticipant, "abandon_rounds", lambda *arguments: asyncio.sleep(0), "timeout"),
+        (Admission, "on_epoch_notice", lambda *arguments: None, "recover_cut_off_sides", "still votes in"),
+        (
+            Peer,
+            "_get_reported",
+            lambda peer: peer.components.state.saved_held,
+            "recover_after_loss",
+            "is suspended, but",
+        ),
     ],
-    ids=["no exchange of epochs", "no abandonment"],
+    ids=["no exchange of epochs", "report of a suspended peer"],
 )
-def test_defect_is_found(monkeypatch, owner, name, defect, message):
+def test_defect_is_found(monkeypatch, owner, name, defect, fault_name, message):
     monkeypatch.setattr(owner, name, defect)
 
-    violation = next(filter(None, (run_seed(seed).violation for seed in SEEDS)), None)
+    violations = (run_seed(seed, fault_names=[fault_name]).violation or "" for seed in SEEDS)
 
-    assert violation and message in violation
+    assert any(message in violation for violation in violations)

@@ -9,6 +9,7 @@ from hubfleet.provisioning.recovery import RecoveryDraft
 from tests.simulation.test_membership import commit_change, run_rounds
 from tests.simulation.test_recovery import (
     collect_status,
+    freeze_survivors,
     is_suspended,
     open_simulation,
     recover_fleet,
@@ -148,6 +149,28 @@ def test_mistaken_recovery_of_a_cut_off_minority_is_undone_without_loss(rounds_a
             assert view.state == "committed"
         view = simulation.call_peer(majority[0], lambda peer: peer.get_round(majority[0].ledger.round))
         assert view.updates
+
+
+def test_member_that_is_frozen_on_a_branch_which_locked_out_the_fleet_rejoins_after_one_more_command():
+    with open_simulation(4, 5) as simulation:
+        minority, majority = simulation.hosts[:4], simulation.hosts[4:]
+        allow_several_histories(simulation)
+        cut_id = simulation.partition(minority, majority)
+        simulation.run_for(30.0)
+        draft = recover_fleet(simulation, minority[0])
+        wait_for_rounds(simulation, minority, draft.parent.round + 2)
+        for host in minority[2:]:
+            host.wipe_disk()
+            host.start()
+        simulation.run_for(30.0)
+        freeze_survivors(simulation, minority[0], clock_offset=3600.0)
+        for host in minority[1:]:
+            host.kill()
+        simulation.heal_partition(cut_id)
+
+        correct_recovery(simulation, majority)
+
+        wait_until_voting(simulation, [*majority, minority[0]])
 
 
 def test_recovered_majority_is_suspended_by_a_later_recovery_in_a_lower_round():

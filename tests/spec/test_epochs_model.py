@@ -34,6 +34,7 @@ def test_properties_hold_in_every_state(configuration: str, tmp_path: Path) -> N
         ("GOSSIP_ENDS_FENCE", "two_proposals", "NO_FORGOTTEN_VOTE"),
         ("GOSSIP_FREEZE_ORDERS", "two_proposals", "NO_FORGOTTEN_VOTE"),
         ("ORDER_BY_CLOCK", "two_commands", "RECOVERY_ENDS_EVERY_STATE"),
+        ("DENIAL_OMITS_EPOCH", "three_commands", "RECOVERY_ENDS_EVERY_STATE"),
         ("REPLACED_STORE_STAYS_UNFENCED", "new_peer", "NO_FORGOTTEN_VOTE"),
         ("PROPOSAL_IS_DROPPED", "two_proposals", "CHOSEN_ROUND_IS_KEPT"),
         ("FROZEN_PEER_VOTES", "two_proposals", "FROZEN_QUORUM_ENDS_EPOCH"),

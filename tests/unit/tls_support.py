@@ -40,8 +40,7 @@ class Endpoint:
 class PermissiveDirectory:
     """An admission.MemberDirectory that accepts every certificate, with every peer at address."""
 
-    ledger_epoch = installed_epoch = LOWEST_EPOCH
-    is_suspended = False
+    ledger_epoch = installed_epoch = required_epoch = LOWEST_EPOCH
 
     def __init__(self, address):
         self.address = address

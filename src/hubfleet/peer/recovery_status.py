@@ -1,13 +1,14 @@
 """Collects a StoreReport from every member for `hubfleet recover`, on the peer that receives the command."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from functools import partial
 
 import msgspec
 
 from hubfleet.errors import ConflictError, UnavailableError
 from hubfleet.ledger.bitmap import decode_bitmap, has_bit, list_bits, make_bitmap
+from hubfleet.ledger.epoch import Epoch
 from hubfleet.ledger.fork import Branches, find_own_branch
 from hubfleet.ledger.genesis import Checkpoint, Genesis
 from hubfleet.ledger.ledger import Ledger
@@ -28,6 +29,7 @@ from hubfleet.peer.recovery_verification import check_migrated_survivors, restor
 from hubfleet.peer.survey import check_all_running_answered, check_roster_is_current, survey_members
 from hubfleet.runtime.tasks import get_time
 from hubfleet.runtime.text import format_list
+from hubfleet.transport.admission import EpochValue
 from hubfleet.transport.channel import Message, ResponseT
 
 REPORT_ATTEMPT_COUNT = 2
@@ -104,6 +106,7 @@ async def collect_recovery_status(
         raise UnavailableError(f"peer {ledger.roster.get_name(plan.source)}: {error}") from None
     if leaving := sorted(set(plan.survivors).difference(parent.roster.by_id)):
         plan = create_plan(reports, ledger, frozen_epoch, fork, leaving)
+    plan = _add_denying_members(plan, ledger, context.messenger.admission.required_epochs)
     if plan.model_round is None:
         raise ConflictError("no survivor holds a model, so there is nothing to recover from")
     if plan.is_needed:
@@ -117,6 +120,22 @@ async def collect_recovery_status(
     models = {report.held_round: report.held_model for report in on_branch}
     model = models.get(plan.model_round) or parent.record.body.model
     return RecoveryStatus(plan, msgspec.structs.replace(genesis, checkpoint=parent.to_checkpoint()), model)
+
+
+def _add_denying_members(
+    plan: RecoveryPlan, ledger: Ledger, required_epochs: Mapping[int, EpochValue]
+) -> RecoveryPlan:
+    """A member on another branch may have locked this peer out, and wait for a higher epoch than the survivors know."""
+    epochs = {
+        peer_id: Epoch(*epoch)
+        for peer_id, epoch in required_epochs.items()
+        if peer_id in ledger.roster.by_id
+        and peer_id not in plan.survivors
+        and epoch > max(ledger.epoch, plan.installed_epoch)
+    }
+    return msgspec.structs.replace(
+        plan, suspended=(*plan.suspended, *epochs), highest_epoch=max((plan.highest_epoch, *epochs.values()))
+    )
 
 
 async def _collect_reports(

@@ -53,6 +53,8 @@ class Denied(Message, frozen=True):
     """Identifies the record of the removal, so that the receiver can tell if it is on another branch."""
     epoch: EpochValue = LOWEST_EPOCH
     """That of the sender's ledger. The roster of a lower epoch than the receiver's locks nobody out."""
+    required_epoch: EpochValue = LOWEST_EPOCH
+    """Above epoch if the sender is suspended. It can send no report, but a recovery must still exceed this value."""
 
 
 class EpochNotice(Message, frozen=True):
@@ -75,7 +77,7 @@ class MemberDirectory(Protocol):
     def installed_epoch(self) -> EpochValue: ...
 
     @property
-    def is_suspended(self) -> bool: ...
+    def required_epoch(self) -> EpochValue: ...
 
     def encode_recovery(self) -> bytes:
         """Return the value for EpochNotice.recovery."""
@@ -108,6 +110,8 @@ class Admission:
         """The key generation of this peer's current certificate."""
         self.handshake_times: dict[int, float] = {}
         """When each member last proved a certificate that the roster accepts."""
+        self.required_epochs: dict[int, EpochValue] = {}
+        """The latest Denied.required_epoch of each member that has locked this peer out."""
         self.denied_connection_count = 0
         self.rate_limited_message_count = 0
         self._tasks = tasks
@@ -126,6 +130,10 @@ class Admission:
         """Why another peer has recently locked this one out. It is that peer's claim, not a committed fact."""
         reason, time = self._denial
         return reason if get_time() - time < DENIAL_SECONDS else None
+
+    @property
+    def _is_suspended(self) -> bool:
+        return self._directory.ledger_epoch < self._directory.required_epoch
 
     def record_unknown_peer(self, peer_id: int) -> None:
         if self._directory.get_access(peer_id, 0) is Access.UNKNOWN:
@@ -168,7 +176,7 @@ class Admission:
         access = self._get_access(channel)
         if access is Access.MEMBER or not channel.is_open:
             return channel.is_open
-        if self.on_unknown_peer is None or (access is Access.DENIED and not self._directory.is_suspended):
+        if self.on_unknown_peer is None or (access is Access.DENIED and not self._is_suspended):
             self._refuse_channel(channel, may_linger=is_new)
         elif channel.peer_id not in self._unknown_channels:
             self._unknown_channels[channel.peer_id] = channel
@@ -199,8 +207,12 @@ class Admission:
             reason = "this peer's certificate was superseded by a later one"
         may_linger &= peer_id not in self._lingering_peers
         proof = self._directory.get_removal_proof(peer_id) if may_linger else b""
-        branch, epoch = self.get_removal_branch(peer_id), self._directory.ledger_epoch
-        channel.send(Denied(reason, channel.connection.key_generation, proof, branch, epoch))
+        epochs = self._directory.ledger_epoch, self._directory.required_epoch
+        channel.send(
+            Denied(
+                reason, channel.connection.key_generation, proof, self.get_removal_branch(peer_id), *epochs
+            )
+        )
         if may_linger:
             self._start_lingering(channel)
         else:
@@ -226,7 +238,7 @@ class Admission:
 
     def announce_epoch(self) -> None:
         """Call this after an epoch has increased."""
-        if not self._directory.is_suspended:
+        if not self._is_suspended:
             self._denial = "", -math.inf
         for channels in self._channels.values():
             for channel in channels:
@@ -262,6 +274,7 @@ class Admission:
             self._start_lingering(channel)
         else:
             channel.close()
+        self.required_epochs[channel.peer_id] = message.required_epoch
         if message.epoch < self._directory.ledger_epoch:
             return
         if message.key_generation >= self.key_generation:
