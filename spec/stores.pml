@@ -29,6 +29,7 @@
 #define UNFROZEN_STORE_VOTES 5
 #define LATE_REGISTRATION_VOTES 6
 #define EARLY_ACTIVATION 7
+#define UNLISTED_STORE_VOTES 8
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -145,19 +146,26 @@ inline supersede_store(target) {
     stores[target].is_unfenced_copy = false
 }
 
-/* The earlier votes are obsolete. Any other store must adopt the signed recovery, which lists this peer as frozen. */
-inline recover_store() {
+/*
+ * The earlier votes are obsolete, and every store must adopt the signed recovery. If the answer to the freeze was
+ * lost, the recovery does not list this peer.
+ */
+inline recover_store(is_listed) {
     has_recovered = true;
     has_voted = false;
     for (other : 0 .. store_count - 1) {
         stores[other].is_stale = false;
         if
-        :: other != self && MUTATION != UNFROZEN_STORE_VOTES -> supersede_store(other)
+        :: is_listed && other != self && MUTATION != UNFROZEN_STORE_VOTES -> supersede_store(other)
         :: else
         fi
     }
-    SELF.is_unfenced_copy = SELF.kind == SUPERSEDED || SELF.incarnation && !SELF.is_activated;
-    SELF.fence = NO_FENCE
+    if
+    :: is_listed || MUTATION == UNLISTED_STORE_VOTES ->
+        SELF.is_unfenced_copy = SELF.kind == SUPERSEDED || SELF.incarnation && !SELF.is_activated;
+        SELF.fence = NO_FENCE
+    :: else
+    fi
 }
 
 /* A quorum read, and the one durable step that its result allows. */
@@ -218,7 +226,8 @@ end:
     :: d_step { SELF.kind == CLAIMED -> announce_entry(2) }
     :: d_step { SELF.kind == CLAIMED -> copy_store(self) }
     :: d_step { SELF.kind >= CLAIMED && store_count < STORE_COUNT -> copy_store(store_count); store_count++ }
-    :: d_step { HAS_RECOVERY && !has_recovered && SELF.kind >= CLAIMED -> recover_store() }
+    :: d_step { HAS_RECOVERY && !has_recovered && SELF.kind >= CLAIMED -> recover_store(true) }
+    :: d_step { HAS_RECOVERY && !has_recovered && SELF.kind >= CLAIMED -> recover_store(false) }
     :: d_step {
         self == store_count ->
         SELF.kind = (has_recovered -> SUPERSEDED : UNUSED);

@@ -5,11 +5,12 @@ import pytest
 
 from hubfleet.consensus.registry import Registry
 from hubfleet.consensus.state import STATE_PATH
+from hubfleet.provisioning.recovery import RecoveryDraft
 from hubfleet.storage.durable import encode_with_checksum
 from simulator import Simulation
 from tests.simulation.test_founding import read_state, run_until_durable, start_hosts
 from tests.simulation.test_membership import run_rounds
-from tests.simulation.test_recovery import recover_fleet
+from tests.simulation.test_recovery import collect_status, freeze_survivors, install_draft, recover_fleet
 from tests.simulation.test_scenarios import create_config, start_fleet
 
 
@@ -199,6 +200,46 @@ def test_copy_that_a_recovery_has_unfenced_does_not_forget_a_promise_of_its_orig
         )
 
         assert_store_is_fenced_until_a_commit(simulation, host, copy)
+
+
+@pytest.mark.parametrize("is_second_recovery", [False, True])
+def test_recovery_that_does_not_list_a_frozen_copy_leaves_it_fenced(is_second_recovery):
+    """The copy's answer to the freeze is lost, or it misses a second recovery. So its original is not fenced."""
+    with Simulation(create_config(2, 2, 1)) as simulation:
+        start_fleet(simulation)
+        simulation.monitor.checkers.clear()
+        *others, host = simulation.hosts
+        via = others[0]
+        host.lose_power()
+        original = host.create_backup(uses_hard_links=True)
+        for item in simulation.hosts:
+            item.move_store()
+        start_hosts(simulation, simulation.hosts)
+        draft, order = freeze_survivors(simulation, via)
+        host.lose_power()
+        copy = host.create_backup(uses_hard_links=True)
+        if is_second_recovery:
+            install_draft(simulation, via, draft, order)
+            simulation.run_for(10.0)
+            for item in others:
+                item.move_store()
+            start_hosts(simulation, others)
+            recovery_round = recover_fleet(simulation, via).parent.round + 1
+        else:
+            draft = RecoveryDraft(collect_status(simulation, via, order), [], draft.recovery_status)
+            recovery_round = install_draft(simulation, via, draft, order)
+        host.restore_backup(original, "move")
+        host.start()
+        run_until_saved(
+            simulation, host, lambda state: state.acceptor.promised and state.acceptor.round > recovery_round
+        )
+        host.restore_backup(copy, "move")
+        latest_round = via.ledger.round
+
+        host.start()
+
+        simulation.run_until(lambda: host.get_status().is_voter, 120, "the end of the fence")
+        assert host.ledger.round > latest_round
 
 
 def test_unregistered_copy_that_keeps_running_is_fenced_after_later_rounds():

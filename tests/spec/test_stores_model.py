@@ -37,6 +37,7 @@ def test_no_store_votes_without_the_votes_of_another(defines: Defines, tmp_path:
         "COPY_IS_NOT_FENCED",
         "COPY_KEEPS_INCARNATION",
         "UNFROZEN_STORE_VOTES",
+        "UNLISTED_STORE_VOTES",
         "LATE_REGISTRATION_VOTES",
     ],
 )

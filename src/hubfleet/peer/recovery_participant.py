@@ -146,29 +146,35 @@ class RecoveryParticipant:
         raise RestartRequiredError(f"the ledger of round {context.ledger.round} is abandoned")
 
     def _on_epoch_changed(self) -> None:
-        context, state, ledger = self._context, self._state, self._context.ledger
+        state, ledger = self._state, self._context.ledger
         is_new_epoch, self._ledger_epoch = ledger.epoch != self._ledger_epoch, ledger.epoch
         if state.saved is None and state.fence is None:
             return  # The state file is being loaded.
         self._components.catch_up.repeat_quorum_read()
         if is_new_epoch:
-            recovery = ledger.recoveries[ledger.timeline_id]
-            logger.warning("this peer follows the recovery of round %d", recovery.round)
-            frozen_id, context.frozen_epoch = context.frozen_epoch.timeline_id, FIRST_EPOCH
-            has_freeze = ledger.timeline_id in (frozen_id, state.fence and state.fence.timeline_id)
-            frozen_peers = decode_bitmap(recovery.signed.decode().frozen_peers)
-            is_replaced = has_bit(frozen_peers, context.peer_id) and not has_freeze
-            if is_replaced and state.fence is None:
-                state.fence_lost_store("the store is an old copy, since a recovery has frozen another one")
-            elif state.fence and state.fence.timeline_id in ledger.recoveries and not is_replaced:
-                state.fence, state.is_unfenced_copy = None, state.is_unregistered_copy
-            elif state.fence is None and state.incarnation != 0 and frozen_id not in ledger.recoveries:
-                # The H of its last fence may have come from a lost majority.
-                state.set_fence("an earlier store of this peer may have voted since the recovery")
+            self._enter_epoch()
         else:
             logger.warning("suspended: %s", self.describe_suspension())
         state.request_save()
         state.changed.notify()
+
+    def _enter_epoch(self) -> None:
+        """Of the stores of a peer, only the one that the recovery has frozen and lists may lose its fence."""
+        context, state, ledger = self._context, self._state, self._context.ledger
+        recovery, fence = ledger.recoveries[ledger.timeline_id], state.fence
+        logger.warning("this peer follows the recovery of round %d", recovery.round)
+        frozen_id, context.frozen_epoch = context.frozen_epoch.timeline_id, FIRST_EPOCH
+        frozen_peers = decode_bitmap(recovery.signed.decode().frozen_peers)  # 0 up to store version 4.
+        is_listed = has_bit(frozen_peers, context.peer_id)
+        if (fence.timeline_id if fence else frozen_id) == ledger.timeline_id and (
+            is_listed or not frozen_peers
+        ):
+            state.fence, state.is_unfenced_copy = None, state.is_unregistered_copy
+        elif fence is None and is_listed:
+            state.fence_lost_store("the store is an old copy, since a recovery has frozen another one")
+        elif fence is None and state.incarnation != 0:
+            # The H of its last fence may have come from a lost majority.
+            state.set_fence("an earlier store of this peer may have voted since the recovery")
 
     async def _save_state(self) -> None:
         save = self._context.tasks.spawn(self._state.save())
