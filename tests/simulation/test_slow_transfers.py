@@ -10,6 +10,7 @@ from hubfleet.ledger.roster import Settings
 from simulator import Simulation, Site
 from simulator.checkers.p4_catch_up import CatchUpChecker
 from simulator.large_fleet import scale_flow_control
+from simulator.violation import Violation
 from tests.simulation.fleets import create_config, find_host_with_role, run_to_round
 
 
@@ -23,6 +24,7 @@ def run_fleet(
     round_count=1,
     round_period=10.0,
     first_uplink_mbit=10.0,
+    **options,
 ):
     """The links become too slow for promise P4, so that is not checked."""
     config = create_config(
@@ -34,6 +36,7 @@ def run_fleet(
         coordinates_per_peer=4096,
         chunk_count=chunk_count,
         scaled_model_bytes=model_bytes,
+        **options,
     )
     with scale_flow_control(config.byte_scale), Simulation(config, seed) as simulation:
         run_to_round(simulation, round_count)
@@ -132,3 +135,15 @@ def test_old_model_arrives_although_each_chunk_outlasts_the_request_timeout(is_r
         simulation.run_until(task.done, 2000, "the model")
 
         assert bytes(task.result()) == bytes(simulation.history.models[1])
+
+
+@pytest.mark.xfail(strict=False, raises=Violation, reason="the peers of the slow site coordinate in turn")
+def test_rounds_commit_while_the_site_of_a_hub_needs_500_seconds_per_model(monkeypatch):
+    monkeypatch.setattr("simulator.large_fleet.BLOCK_BYTES", 32 * 2**10)
+    options = {"heartbeat_interval": 0.5, "seed": 306, "has_rates_in_roster": False}
+    with run_fleet((1, 2, 2, 1), 62.5e6, chunk_count=64, **options) as simulation:
+        get_ports(simulation, simulation.find_hosts_with_role("hub")[-1]).uplink.set_rate(1.0)
+
+        simulation.run_for(1000.0)
+
+        assert simulation.history.latest_round > 1

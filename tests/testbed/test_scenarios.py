@@ -139,3 +139,10 @@ def test_interrupted_run_leaves_no_process(tmp_path: Path, signal_number: int) -
     assert [process for process in alive if process.status() != psutil.STATUS_ZOMBIE] == []
     if signal_number == signal.SIGINT:
         assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.usefixtures("require_namespaces")
+@pytest.mark.xfail(run=False, reason="a known issue; takes 8 minutes")
+def test_upload_finishes_although_its_queue_outlasts_the_request_timeout() -> None:
+    overrides = "fleet.rate_scale=0.667", "settings.heartbeat_interval=1", "deadlines.catch_up=600"
+    run_scenario(build_command("very-slow-site", *overrides, "deadlines.settle=420"))
