@@ -67,6 +67,7 @@ so a change of under about 20% would not show.
 | --- | --- | --- |
 | 24 peers, 4 MB | 0.72, 0.73, 0.74, 0.79, 0.83, 0.83, 0.92, 1.19 | 0.70, 0.70, 0.71, 0.79, 0.80, 0.80, 1.14, 1.19 |
 | 100 peers, 4 MB | 1.78, 2.05, 2.51 | 2.00, 2.02 |
+| 11 peers, 80 MB | 7.14, 7.43, 8.17 | 7.48, 7.79, 8.33 |
 
 ## Wrong guesses and limits
 
