@@ -37,14 +37,16 @@ The second load stays: a write through `.data` changes no version counter, so no
 
 | trial | result |
 | --- | --- |
-| 5 peers on a store of 0.3.0, with 6 side effects of `evaluate` and random faults | 61 rounds equal plain PyTorch to 1.2e-16 |
+| 5 peers on a store of 0.3.0, with 6 side effects of `evaluate` and 206 kills, restarts, pauses and stalled logs, in 2 runs | All 2,903 rounds equal plain PyTorch to 2.3e-16, with no doubled update |
+| A BatchNorm client on 5 peers and in Flower's `Server`, for 20 rounds with failing evaluations | Floating-point tensors agree to 3e-6, and losses to 3e-7. `num_batches_tracked` differs by 20: it stays 0 in Flower's `FedAvg` |
 | 24 kinds of module, such as DDP, FX, QAT and TorchScript, with two kinds of `evaluate`, in one process | 22 gave the bits of a run without `evaluate`; the other two are above |
 | 16 results of a Flower `evaluate` | More than 64 metrics, an invalid name or an integer beyond float64 lose the update, with an error that names the cause |
 | stderr as a stalled pipe, socket or terminal, a closed pipe or terminal, `/dev/full`, read-only, and at 960 B/s, for 40 s each | Every round had every update, memory grew by under 2 MB, and SIGTERM gave exit code 0 within 2.3 s |
+| A restart without an IPv4 or IPv6 address, and its return | The peer trains, and then accepts connections again |
 | 10 commands with 4 sets of closed descriptors | The same exit codes as with open ones |
 | 11 peers on a real ramfs, and with CephFS's `statvfs` preloaded | They train, restart and pass `audit --all` |
 | 7 kinds of mapped tmpfs file against `memory_limit_mb` | As documented, except that a file with a newline in its name counts as memory |
-| A copy running beside its original, with 12 faults, in 3 runs of 305 to 377 rounds, one on 0.3.0 | No fork and no doubled update. The two fence each other in turn |
+| A copy running beside its original, with 12 faults, in 4 runs of 305 to 383 rounds, one on 0.3.0 | No fork and no doubled update. The two fence each other in turn |
 
 ## A restart during `fit`
 
