@@ -8,7 +8,6 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from hubfleet.api.admin_client import AdminClient
-from hubfleet.api.certificate_client import CertificateClient
 from hubfleet.api.probing_client import ProbingClient
 from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.errors import UnavailableError
@@ -38,7 +37,7 @@ def test_answer_of_a_live_peer_may_take_longer_than_the_silence_timeout(fleet):
     [
         (ProbingClient, ProbingClient.get_health),
         (AdminClient, AdminClient.get_ledger),
-        (CertificateClient, lambda client: client.send_renewal_requests([])),
+        (AdminClient, lambda client: client.send_renewal_requests([])),
         (RecoveryClient, RecoveryClient.get_recovery_status),
     ],
 )

@@ -11,7 +11,7 @@ import msgspec
 from cryptography.hazmat.primitives.serialization import Encoding
 from prometheus_client.parser import text_string_to_metric_families
 
-from hubfleet.api.certificate_client import CertificateClient
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.cluster.ports import reserve_ports
 from hubfleet.distribution.history import Branch, GetCommit
 from hubfleet.provisioning.admin import AdminDirectory
@@ -123,7 +123,7 @@ def test_only_the_admin_key_renews_and_bad_arguments_are_named(tmp_path):
             "has a later certificate": authority.issue_credentials(1, 1),
             "for a key that the peer": authority.issue_credentials(1, 2**47),
         }
-        client = CertificateClient.from_peer_directory(fleet.paths[0])
+        client = AdminClient.from_peer_directory(fleet.paths[0])
         for expected_reason, credentials in forgeries.items():
             request = RenewCertificate(1, 2**47, credentials.certificate.public_bytes(Encoding.DER))
             assert expected_reason in client.send_renewal_requests([request])[0]

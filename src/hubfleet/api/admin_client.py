@@ -1,4 +1,6 @@
-"""The client of the routes that an operator uses to read and change the roster."""
+"""The client of the routes behind an operator's commands."""
+
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -12,7 +14,11 @@ from hubfleet.ledger.change import SignedChange
 from hubfleet.ledger.genesis import Genesis
 from hubfleet.ledger.ledger import Ledger
 from hubfleet.peer.expiry_log import Expiry
+from hubfleet.peer.founding import StartOrder, StartResult, StartStatus
+from hubfleet.peer.recovery_plan import FreezeOrder
+from hubfleet.peer.recovery_status import Installation, RecoveryStatus
 from hubfleet.peer.views import ChangeView, RosterView
+from hubfleet.provisioning.renewal import Outcome, RenewCertificate
 
 
 class AdminClient(ProbingClient):
@@ -66,6 +72,44 @@ class AdminClient(ProbingClient):
             f"/v1/changes?wait={wait_seconds:.3f}&skip_hand_over={skips_drain:d}&repeated={is_repeated:d}"
         )
         return self._decode_response(self._post_msgpack(target, change), ChangeView)
+
+    def send_renewal_requests(self, requests: Sequence[RenewCertificate]) -> list[Outcome]:
+        response = self._send_request("POST", "/v1/certificates", msgspec.json.encode(requests))
+        return self._decode_response(response, list[Outcome])
+
+    def get_start_status(self) -> StartStatus:
+        """Ask every member whether it has started. Changes nothing. Raises ConflictError."""
+        return self._exchange_msgpack("/v1/start", None, StartStatus)
+
+    def found_fleet(self, order: StartOrder) -> StartResult:
+        """After any error, a new survey is safe."""
+        return self._exchange_msgpack("/v1/start", order, StartResult)
+
+    def get_recovery_status(self, first_verified_round: int = 0) -> RecoveryStatus:
+        """Ask every member what it holds, and verify one page of the rounds from first_verified_round on."""
+        query = f"?verify_from={first_verified_round}" if first_verified_round else ""
+        return self._exchange_msgpack(f"/v1/recovery/survey{query}", None, RecoveryStatus)
+
+    def get_verified_recovery_status(self, report_progress: Callable[[int], None]) -> RecoveryStatus:
+        """Repeat the survey until every round is verified. report_progress receives the remaining round count."""
+        status = self.get_recovery_status()
+        while (plan := status.plan).is_needed and plan.unverified_rounds:
+            report_progress(len(plan.unverified_rounds))
+            status = self.get_recovery_status(plan.unverified_rounds[0])
+            if status.plan.survivors == plan.survivors:
+                status = msgspec.structs.replace(
+                    status, plan=status.plan.add_damaged_rounds(plan.damaged_rounds)
+                )
+            else:  # The earlier pages were about other copies.
+                status = self.get_recovery_status()
+        return status
+
+    def freeze_survivors(self, order: FreezeOrder) -> RecoveryStatus:
+        return self._exchange_msgpack("/v1/recovery/freeze", order, RecoveryStatus)
+
+    def install_recovery(self, installation: Installation) -> int:
+        """Return the recovery's round. After UnavailableError the outcome is unknown."""
+        return self._exchange_msgpack("/v1/recovery/install", installation, int)
 
     def _post_msgpack(self, target: str, body: object) -> bytes:
         check_formats(FORMATS, self.get_status().formats)  # A peer before 0.3.0 ignores FORMATS_HEADER.

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from hubfleet.api.certificate_client import CertificateClient
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.cli.changes import (
     DEFAULT_TIMEOUT_SECONDS,
     AdminDirectoryOption,
@@ -45,7 +45,7 @@ def renew_certificates(
     as_json: JsonOption = False,
 ) -> None:
     """Give members new keys while they train, and revoke the old ones. Run it again for those that were off."""
-    client = CertificateClient.from_peer_directory(peer_directory)
+    client = AdminClient.from_peer_directory(peer_directory)
     admin, roster = open_admin_directory(admin_directory, peer_directory), client.get_ledger().roster
     members = _select_members(roster, names or [], older_than, admin_directory)
     installed_count = 0

@@ -8,8 +8,8 @@ from typing import Annotated
 
 import typer
 
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.parameters import MAX_ROUND_NUMBER
-from hubfleet.api.recovery_client import RecoveryClient
 from hubfleet.cli.changes import AdminDirectoryOption, OutputOption, open_admin_directory, save_observation
 from hubfleet.cli.common import (
     JsonOption,
@@ -56,7 +56,7 @@ def recover_fleet(
 ) -> None:
     """Continue this peer's history after a fork, a suspension, or the loss of a majority for good."""
     rows = read_inventory(inventory, is_partial=True) if inventory else []
-    client = RecoveryClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
+    client = AdminClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
     admin = open_admin_directory(admin_directory, peer_directory)
     if skips_verification:
         draft = RecoveryDraft(client.get_recovery_status(MAX_ROUND_NUMBER), rows)
@@ -79,7 +79,7 @@ def _print_progress(round_count: int) -> None:
 
 
 def _run_recovery(
-    client: RecoveryClient,
+    client: AdminClient,
     admin: AdminDirectory,
     preview: RecoveryDraft,
     rows: Sequence[InventoryRow],

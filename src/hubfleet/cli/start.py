@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hubfleet.api.founding_client import FoundingClient
+from hubfleet.api.admin_client import AdminClient
 from hubfleet.api.monitoring.diagnosis import format_count
 from hubfleet.cli.changes import AdminDirectoryOption, open_admin_directory, save_observation
 from hubfleet.cli.common import JsonOption, PeerDirectoryOption, escape_text, print_json
@@ -25,7 +25,7 @@ def start_fleet(
 
     Use it only if no round has committed since `init` or that recovery.
     """
-    client = FoundingClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
+    client = AdminClient.from_peer_directory(peer_directory, REQUEST_TIMEOUT_SECONDS)
     admin = open_admin_directory(admin_directory, peer_directory)
     start_status = client.get_start_status()
     genesis = msgspec.structs.replace(admin.read_genesis(), checkpoint=start_status.checkpoint)
