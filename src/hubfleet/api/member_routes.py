@@ -1,15 +1,19 @@
-"""The routes that show the roster and take changes of it. docs/operations.md describes them."""
+"""The routes that decide the members: roster changes, `hubfleet start` and `hubfleet recover`."""
 
 from collections.abc import Mapping
 
 from aiohttp import web
 
 from hubfleet.api.bodies import create_json_response, create_msgpack_response, read_msgpack_body
-from hubfleet.api.parameters import parse_integer, parse_wait_seconds, read_query
+from hubfleet.api.parameters import MAX_ROUND_NUMBER, parse_integer, parse_wait_seconds, read_query
 from hubfleet.api.schema import BadRequestError
 from hubfleet.ledger.bitmap import has_bit
 from hubfleet.ledger.change import SignedChange
+from hubfleet.ledger.errors import InvalidSignatureError
+from hubfleet.peer.founding import StartOrder
 from hubfleet.peer.peer import Peer
+from hubfleet.peer.recovery_plan import FreezeOrder
+from hubfleet.peer.recovery_status import Installation, collect_recovery_status, install_recovery
 from hubfleet.peer.views import MemberView, RosterView
 
 
@@ -26,6 +30,11 @@ class MemberRoutes:
             web.get("/v1/members", self.get_members),
             web.get("/v1/ledger", self.get_ledger),
             web.post("/v1/changes", self.submit_change),
+            web.get("/v1/start", self.get_start_status, allow_head=False),
+            web.post("/v1/start", self.found_fleet),
+            web.get("/v1/recovery/survey", self.get_recovery_status, allow_head=False),
+            web.post("/v1/recovery/freeze", self.freeze_survivors),
+            web.post("/v1/recovery/install", self.install_recovery),
         ]
 
     async def get_members(self, request: web.Request) -> web.Response:
@@ -62,3 +71,34 @@ class MemberRoutes:
             await read_msgpack_body(request, SignedChange), timeout, skips_drain, is_repeated
         )
         return create_json_response(view, 200 if view.state == "committed" else 202)
+
+    async def get_start_status(self, request: web.Request) -> web.Response:
+        await self._peer.wait_for_start()
+        return create_msgpack_response(await self._peer.founding.collect_start_status())
+
+    async def found_fleet(self, request: web.Request) -> web.Response:
+        order = await read_msgpack_body(request, StartOrder)
+        await self._peer.wait_for_start()
+        return create_msgpack_response(await self._peer.founding.found_fleet(order))
+
+    async def get_recovery_status(self, request: web.Request) -> web.Response:
+        text = read_query(request, ("verify_from",)).get("verify_from", "0")
+        first_round = parse_integer("verify_from", text, 0, MAX_ROUND_NUMBER, BadRequestError)
+        await self._peer.wait_for_start()
+        return create_msgpack_response(
+            await collect_recovery_status(self._peer.components, self._peer.genesis, None, first_round)
+        )
+
+    async def freeze_survivors(self, request: web.Request) -> web.Response:
+        order = await read_msgpack_body(request, FreezeOrder)
+        if not order.is_signed(self._peer.components.context.keyring):
+            raise InvalidSignatureError("the freeze order is not signed with this fleet's admin key")
+        await self._peer.wait_for_start()
+        return create_msgpack_response(
+            await collect_recovery_status(self._peer.components, self._peer.genesis, order)
+        )
+
+    async def install_recovery(self, request: web.Request) -> web.Response:
+        installation = await read_msgpack_body(request, Installation)
+        await self._peer.wait_for_start()
+        return create_msgpack_response(await install_recovery(self._peer.components, installation))

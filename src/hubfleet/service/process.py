@@ -15,9 +15,7 @@ from typing import Any, Protocol
 import uvloop
 
 from hubfleet.api.certificate_routes import CertificateRoutes
-from hubfleet.api.founding_routes import FoundingRoutes
 from hubfleet.api.member_routes import MemberRoutes
-from hubfleet.api.recovery_routes import RecoveryRoutes
 from hubfleet.api.routes import Routes
 from hubfleet.api.server import serve_api
 from hubfleet.distribution.latest_model import LATEST_MODEL_PATH
@@ -161,8 +159,6 @@ async def _serve_peer(
         routes += monitoring.routes
         routes += CertificateRoutes(context).list_definitions()
         routes += MemberRoutes(peer).list_definitions()
-        routes += FoundingRoutes(peer).list_definitions()
-        routes += RecoveryRoutes(peer).list_definitions()
         monitoring.registry.register(certificates)
         token = await disk.run(directory.read_token)
         with _explain_bind_error("api_address", config.api_address):
